@@ -192,7 +192,9 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 			continue
 		}
 		began := time.Now()
-		if err := f.send(ctx, u, lot); err != nil {
+		err := f.send(ctx, u, lot)
+		f.ups.noteOrdersTook(u, time.Since(began))
+		if err != nil {
 			if ctx.Err() == nil {
 				f.ups.note(u, fmt.Errorf("given orders: %w", err))
 			}

@@ -35,6 +35,11 @@ const (
 	nearMargin = 20 * time.Millisecond
 	// The observer goes back to a better upstream for its blocks, but not within returnAfter of leaving it.
 	returnAfter = 10 * time.Second
+	// A call about orders is late by all that it takes beyond its round trip and ordersSlack. An upstream is forgiven
+	// one part in lateShare of the time that passes, and is shunned for loserShunned once it owes maxLateness.
+	ordersSlack = 250 * time.Millisecond
+	lateShare   = 10
+	maxLateness = 2 * time.Second
 	// maxComplaintBytes is how much of an upstream's reason for a failure is logged.
 	maxComplaintBytes = 200
 )
@@ -56,6 +61,7 @@ type upstream struct {
 	trouble      error // why it is taken to be down; nil while it is up
 	shunnedUntil time.Time
 	left         time.Time // when it was last left as the source of blocks
+	lateUntil    time.Time // when it will have been forgiven for its late answers about orders
 
 	height    atomic.Uint64        // as it last claimed
 	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
@@ -132,6 +138,31 @@ func (u *upstream) shun(d time.Duration) {
 	defer u.mu.Unlock()
 	if until := time.Now().Add(d); until.After(u.shunnedUntil) {
 		u.shunnedUntil = until
+	}
+}
+
+// addLateness returns how much lateness the upstream has yet to be forgiven.
+func (u *upstream) addLateness(late time.Duration) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	owed := max(time.Until(u.lateUntil)/lateShare, 0) + max(late, 0)
+	owed = min(owed, maxLateness)
+	u.lateUntil = time.Now().Add(lateShare * owed)
+	return owed
+}
+
+// noteOrdersTook shuns an upstream that keeps answering late, or not at all, since cancels wait behind its answers.
+// Honest ones are all late in an overload, so that is done only while another is prompt.
+func (ups *Upstreams) noteOrdersTook(u *upstream, took time.Duration) {
+	// Its own round trip is no measure, since a liar chooses that.
+	late := took - ordersSlack - min(ups.nearest(), ordersSlack)
+	if u.addLateness(late) < maxLateness || u.standing() == shunned {
+		return
+	}
+	isPrompt := func(other *upstream) bool { return other.standing() > shunned && other.addLateness(0) < maxLateness/4 }
+	if slices.ContainsFunc(ups.all, isPrompt) {
+		ups.logger.Warn("an upstream is slow to answer about orders", "upstream", u.HostPort)
+		u.shun(loserShunned)
 	}
 }
 
@@ -344,7 +375,7 @@ func (ups *Upstreams) States() (states []UpstreamState) {
 	for _, u := range ups.all {
 		state := UpstreamState{Address: u.HostPort, Source: u == ups.source.Load()}
 		if u.standing() == shunned {
-			state.Trouble = "it has lately lied, or lost orders"
+			state.Trouble = "it has lately lied, or lost or delayed orders"
 		}
 		u.mu.Lock()
 		if u.trouble != nil {
