@@ -90,15 +90,16 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		defer from.claim()
 		return readSubmissions(ctx, from, queue, room)
 	})
+	var turnedAway bool
 	start(func() error {
 		var refused streak
 		for first := range queue {
 			if !x.awaitCurrent(ctx) {
 				// The client should move, and send all that is unanswered again. The cancels are taken all the same.
-				x.answer(ctx, first)
-				for more := len(queue); more > 0; more-- {
-					x.answer(ctx, <-queue)
-				}
+				// An observer can take seconds to pass a lot on, so they go together, and so do those that come meanwhile.
+				x.answer(ctx, append([]submission{first}, takeAll(queue)...)...)
+				x.answer(ctx, takeAll(queue)...)
+				turnedAway = true
 				from.stopReading()
 				return gate.ErrCatchingUp
 			}
@@ -124,7 +125,19 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		}
 		return nil
 	})
-	return group.Wait()
+	err := group.Wait()
+	if turnedAway { // the reader that was stopped may have failed first
+		return gate.ErrCatchingUp
+	}
+	return err
+}
+
+// takeAll takes what is in the queue now.
+func takeAll(queue <-chan submission) (lot []submission) {
+	for more := len(queue); more > 0; more-- {
+		lot = append(lot, <-queue)
+	}
+	return lot
 }
 
 // Even a refusal costs CPU. So after maxStreak in a row a stream is answered one

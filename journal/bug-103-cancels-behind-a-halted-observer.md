@@ -1,0 +1,28 @@
+# Bug 103: In a halt an observer sat on a stream, and lost the cancels in it
+
+**Status: fixed.**
+
+## How it showed
+
+In [the check of the promises](../audit/results.md), many cancels that were sent to observers in a halt were never received. To trace that, 4 validators and 2 observers ran at a scale of 0.003, with three validators crashed for 14 s.
+262 cancels got no answer and never took effect, and 11% of the fills were stale.
+
+## Cause
+
+A node that is behind takes a stream's cancels and then ends it, so that the client moves. It took them one message at a time, and an observer with no upstream can take seconds over each.
+So the stream stayed open and silent until the halt was over, and what had come meanwhile was thrown away.
+
+## Fix
+
+All that waits is taken in one lot, and what came meanwhile in a second. Then the stream ends, always with `catching_up`: the error of its stopped reader could win a race before.
+In the same run every cancel then had an outcome, and no fill was stale. Each version was run once, and the larger workload was not run again.
+
+An observer that has no upstream still answers a single call's cancels with `unknown_outcome`, and keeps them. That is the right answer.
+
+## Cost
+
+Clients move between observers more often during a halt.
+
+## Tests
+
+`TestAnObserverThatIsBehindDoesNotForwardAStreamsCancelsOneAtATime` in `internal/api`.
