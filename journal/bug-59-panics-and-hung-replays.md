@@ -25,3 +25,8 @@ One synced write at a start. A validator that is killed in the middle of three r
 
 `TestABugEndsTheStreamAndNotTheValidator` in `internal/api`. `TestABugInTheFeedEndsItsSocketsAndNotTheValidator` and `TestABugInReadingABlockCostsItsAnswersAndTheHistoryButNotTheValidator` in `internal/hlapi`.
 `TestALogWhoseReplayNeverFinishesIsSetAside` and `TestAReplayThatFinishesStartsTheCountAgain` in `internal/engine/wal`. No test hangs a real engine.
+
+## Attempts to break the fix
+
+Every goroutine that the APIs, the gate and the history start was looked at. The gate checked strangers' signatures on one with no guard, and a planted panic there now costs only its pool of envelopes
+(`TestABugInCheckingASignatureCostsItsPoolAndNotTheValidator`). The count of replays was not attacked.

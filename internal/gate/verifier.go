@@ -1,11 +1,13 @@
 package gate
 
 import (
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -23,6 +25,8 @@ const (
 )
 
 var errUnverified = refusal.Errorf(refusal.Overloaded, "too many signatures wait to be checked; send it again shortly, or to another validator")
+
+var errCheckFailed = refusal.Errorf(refusal.Overloaded, "this validator could not check the signature; send it again, or to another validator")
 
 // verifier checks the signatures of all connections in shared batches, which
 // cost less than half as much. It has no goroutine of its own to stop.
@@ -103,14 +107,16 @@ func (v *verifier) check(p *pool) {
 	}
 	v.mu.Unlock()
 
-	for _, c := range p.candidates {
-		c.Enlist(batch, v.genesis)
-	}
-	if all, each := batch.Verify(); !all {
-		for i, c := range p.candidates {
-			if !each[i] {
-				*c.verdict = errBadSignature
-			}
+	// This is no call's own goroutine, so a panic on a stranger's bytes would otherwise end the validator.
+	err := contain.Panics(func() error {
+		v.refuseForged(p.candidates, batch)
+		return nil
+	})
+	if err != nil {
+		slog.Error("checking signatures at the gate", "err", err)
+		batch = new(signature.Batch)
+		for _, c := range p.candidates {
+			*c.verdict = errCheckFailed
 		}
 	}
 	v.batches <- batch
@@ -119,4 +125,17 @@ func (v *verifier) check(p *pool) {
 	v.waiting -= len(p.candidates)
 	v.mu.Unlock()
 	close(p.checked)
+}
+
+func (v *verifier) refuseForged(candidates []candidate, batch *signature.Batch) {
+	for _, c := range candidates {
+		c.Enlist(batch, v.genesis)
+	}
+	if all, each := batch.Verify(); !all {
+		for i, c := range candidates {
+			if !each[i] {
+				*c.verdict = errBadSignature
+			}
+		}
+	}
 }
