@@ -15,7 +15,7 @@ The text was not quoted. A withdrawal could name only an exact amount. The match
 ## Fix
 
 The commands quote destinations, and escape control characters in tables and in JSON. A withdrawal of 2⁶³ − 1 micros, which is `halyard withdraw all`, takes all that is withdrawable in
-its block. A gift still spoils a withdrawal of an exact balance, which is all that the trading screen sends: to leave the gift behind would let anyone keep accounts for a micro each.
+its block. A gift still spoils a withdrawal of an exact balance: to leave the gift behind would let anyone keep accounts for a micro each.
 Both sides of a deleveraging are held to their limits.
 
 ## Cost
@@ -30,3 +30,5 @@ One amount, which was always refused, now has a meaning in the protocol.
 
 `halyard withdraw all` now runs against a devnet in `TestMoneyComesAndGoes`, and its receipt has the whole balance. An account that lost its keys while its review was deferred kept their
 orders in the depth if it was then paid, which is fixed with bug 35.
+
+The trading screen now takes `all` as the amount of a withdrawal too (`web/test/withdraw-all.spec.ts`). A wallet shows its owner the raw number.

@@ -49,6 +49,9 @@ export function readAmount(text: string, most: bigint): bigint {
   return amount;
 }
 
+/** This amount takes all that may leave when its block comes, so a stranger's gift cannot spoil it. */
+const ALL_WITHDRAWABLE = 2n ** 63n - 1n;
+
 function WithdrawDialog() {
   const { client, login, clock } = useSession();
   const { actAsOwner, busyLabel } = useOwner();
@@ -58,11 +61,15 @@ function WithdrawDialog() {
   const [destination, setDestination] = useState(login?.wallet ? client.account! : "");
 
   const most = parseMicros(account?.withdrawable ?? "0");
-  const { value: amount, mistake } = attempt(() => readAmount(text, most));
+  const { value: amount, mistake } = attempt(() => (text.trim() === "all" ? ALL_WITHDRAWABLE : readAmount(text, most)));
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const withdraw = () =>
-    actAsOwner(`Withdraw ${money(amount!)}`, { kind: "withdraw", amount: amount!, destination: destination.trim() });
+    actAsOwner(`Withdraw ${amount === ALL_WITHDRAWABLE ? "everything" : money(amount!)}`, {
+      kind: "withdraw",
+      amount: amount!,
+      destination: destination.trim(),
+    });
   return (
     <Dialog title="Withdraw">
       <SendForm
@@ -81,6 +88,7 @@ function WithdrawDialog() {
           </Fact>
         </Facts>
         <p className="note">The exchange debits your account and issues a receipt. The custodians pay whom the receipt names.</p>
+        <p className="note">To take whatever is free when the block comes, type “all”. A wallet shows that as nine trillion.</p>
       </SendForm>
     </Dialog>
   );
