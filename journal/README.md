@@ -113,14 +113,19 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 87 | [A replaced validator with a remote signer halted the chain](bug-87-unheard-signature.md) | fixed |
 | 88 | [A kill while data is set aside parts its two stores](bug-88-killed-move.md) | fixed |
 | 89 | [A replacement is called dropped while it can still be placed](bug-89-replacement-called-dropped.md) | fixed |
-| 90 | [A cancel waited behind a question on its socket](bug-90-cancel-behind-a-question.md) | **partly fixed** |
+| 90 | [A cancel waited behind a question on its socket](bug-90-cancel-behind-a-question.md) | fixed |
 | 91 | [Outcomes are lost if every validator crashes and loses its saved book](bug-91-outcomes-lost-with-every-book.md) | fixed |
 | 92 | [An open socket is shown an old book while its node catches up](bug-92-stale-book-on-a-socket.md) | fixed |
 | 93 | [The lab took minutes to read the accounts after a run](bug-93-lab-reads-accounts-slowly.md) | fixed |
 | 94 | [A validator with an empty disk never caught up where peers prune their blocks](bug-94-ledger-of-a-pruned-block.md) | fixed |
 | 95 | [Liars that do not relay a block have honest proposers passed over](bug-95-silent-relays.md) | fixed |
+| 96 | [A deposit that was credited was called refused](bug-96-stolen-deposit.md) | fixed |
+| 97 | [The command exited with status 1 after its action had taken effect](bug-97-status-one-after-an-effect.md) | fixed |
+| 98 | [An upstream that answered about orders just in time was never shunned](bug-98-slow-upstream.md) | fixed |
 | 99 | [Orders that had ended were still shown](bug-99-dead-orders-shown.md) | fixed |
 | 100 | [A chain of bankrupt pools, or a backlog of dead orders, held up every block](bug-100-unbounded-plans-and-counts.md) | fixed |
 | 101 | [A pool with a stale position lost its other positions' margin to a friend](bug-101-stale-pool-closes-at-a-loss.md) | fixed |
 | 102 | [A liar can leave fills out of a list of everyone's](bug-102-hidden-past-fills.md) | fixed |
+| 103 | [In a halt an observer sat on a stream, and lost the cancels in it](bug-103-cancels-behind-a-halted-observer.md) | fixed |
+| 104 | [A cancel that had ended its order was called refused](bug-104-cancel-refused-by-its-own-copy.md) | fixed |
 | 105 | [After a joint start the first proposer was passed over](bug-105-first-proposer-blamed.md) | fixed |

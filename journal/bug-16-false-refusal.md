@@ -34,3 +34,6 @@ Scripts that matched `error: insufficient_margin` from a gate now get `error: un
 ## Attempts to break the fix
 
 Both clients, the command, the screen's list of activity and Hyperliquid's API were read for a place that takes a receipt of `unknown_outcome` for a refusal, and none was found. No new test was written.
+
+The seeded liar now also meets cancels, replacements, deposits, withdrawals and a reset, in all three clients (`cmd/halyard/liar_cancels_slow_test.go`).
+That found bugs [96](bug-96-stolen-deposit.md), [97](bug-97-status-one-after-an-effect.md) and [104](bug-104-cancel-refused-by-its-own-copy.md).

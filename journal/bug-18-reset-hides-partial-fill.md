@@ -24,3 +24,8 @@ A look-up for each of the account's fills; not measured. No change of protocol.
 ## Tests
 
 `cmd/halyard/reset_partial_slow_test.go`, `client/partial_fill_test.go` (with a liar too) and `client/typescript/test/partial-fill.test.ts`.
+
+## Attempts to break the fix
+
+All three clients now rest and replace orders that fill in part, behind a seeded liar that hides fills, while every book is lost (`TestNoClientMisreportsAnActionThroughASeededLiarAndAReset`).
+No total was wrong unless it was marked as a least. Reading found no way to have a fill counted twice.

@@ -43,3 +43,6 @@ The storm no longer allows an answer any age.
 An observer was paused with its clock for four minutes again, and said `catching_up` in all fifteen answers of its replay. The read index was read against liars and restarts, and no stale answer was found.
 But a source that gave each index just in time, or named a block still to come, kept an observer from confirming its status although an honest upstream was up (`TestOneUpstreamCannotKeepAnObserversAnswersSlow`).
 Calls now overlap, and a source that takes over 600 ms is left, so on a link as slow as that an observer changes its source every few seconds.
+
+Asking a second upstream for the height was considered, and not built. An observer cannot tell a liar that names a block too many from a source that holds one back, except by waiting, so the promise would still rest on timing.
+Only heights that a quorum signs over the observer's own challenge would remove the 4 s. That is a new protocol, and has not been tried.

@@ -21,3 +21,7 @@ None beyond the notes of such a block, which are part of what the ledger's root 
 ## Tests
 
 `TestFundingThatWasNotPaidIsNotListedAtTheLastRate` in `internal/hlapi`.
+
+## Attempts to break the fix
+
+By reading, a market becomes stale in one place only, so the notes and the payment go by the same flag, and both APIs list funding from the notes. No payment that was not made could be found in a list.

@@ -24,3 +24,7 @@ One address's streams catch up on one core. A block of several pages is filtered
 ## Tests
 
 `TestStreamsThatAreNotReadDoNotEachHoldAnOldBlock` and `TestOneAddressReadsOldBlocksOneAtATime` in `internal/api`.
+
+## Attempts to break the fix
+
+The loops of streams and sessions were read for a block or page that is held without a charge, and for a read of an old block outside its turn. None was found. No load was run.

@@ -21,3 +21,8 @@ None for an honest observer, which fetches one ledger at a time.
 ## Tests
 
 `TestADownstreamThatReadsSlowlyHoldsFewOldLedgers` in `internal/follow`.
+
+## Attempts to break the fix
+
+By reading, a downstream has one live download, and may begin another only every 5 s, so the 10 s of a stalled write leave it about three old ledgers. Its streams of blocks and its large answers are bounded too.
+A downstream that reads one ledger very slowly holds that one for as long as it likes.

@@ -23,3 +23,8 @@ Every stock client needs one more setting. A genesis that already lists the main
 ## Tests
 
 `TestAPaymentSignedForHyperliquidsMainnetIsNotMadeHere` and `TestWhoeverSignsForMainnetIsToldWhatToChange` in `internal/hlapi`. All of `compat/` now signs for testnet.
+
+## Attempts to break the fix
+
+By reading, the domain is checked against the genesis where every validator translates a request, and not only at the API, for trading actions and for payments alike.
+Only the flag adds the mainnet's names, in a genesis and in a devnet. No way round was found.

@@ -24,3 +24,7 @@ One optional field in the genesis, and another message to sign where it is set.
 ## Tests
 
 `protocol/genesis/weak_keys_test.go` and `protocol/envelope/founding_test.go`.
+
+## Attempts to break the fix
+
+By reading, the command, the faucet, the lab and the ledger all name the network by `AttestedChain`. A key that differs from another only by a point of small order is accepted, but its holder could as well have made a second key.

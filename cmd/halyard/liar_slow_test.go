@@ -39,12 +39,16 @@ const (
 // An errand is one action of an account that does nothing else, so all that blocks say of the account is about it.
 type errand struct {
 	Client    string   `json:"client"`
-	Kind      string   `json:"kind"` // "pay", "take" or "quote"
+	Kind      string   `json:"kind"` // "pay", "take", "quote", or one of those in liar_cancels_slow_test.go
 	Seed      string   `json:"seed"` // of its key
 	Endpoints []string `json:"endpoints"`
 	StartMs   int64    `json:"startMs"`
 	USD       int64    `json:"usd"`     // of a payment
 	Dollars   int64    `json:"dollars"` // the price of an order
+
+	Old         unit.ID `json:"old"`         // the order that it cancels or replaces, which rests before the errand begins
+	Deposit     uint64  `json:"deposit"`     // the number of its deposit
+	Attestation string  `json:"attestation"` // of that, in hex
 
 	// Claims is all that the client said of the action, in order.
 	Claims []claim `json:"claims"`
@@ -52,9 +56,11 @@ type errand struct {
 
 // A claim is that an action's effect is exactly so much, in lots or else in payments, or that it is unknown.
 type claim struct {
-	Unknown bool   `json:"unknown"`
-	Effect  int64  `json:"effect"`
-	Text    string `json:"text"`
+	About   string      `json:"about"`  // if not the action itself: oldEnded or oldFilled
+	Height  unit.Height `json:"height"` // of the outcome that says so, if any
+	Unknown bool        `json:"unknown"`
+	Effect  int64       `json:"effect"`
+	Text    string      `json:"text"`
 }
 
 func (e *errand) key() ed25519.PrivateKey {
@@ -91,22 +97,28 @@ func TestNoClientMisreportsAnActionThroughASeededLiar(t *testing.T) {
 	trading, closeHouse := context.WithCancel(t.Context())
 	defer closeHouse()
 	openHouse(trading, t, witness)
+	runErrands(u, errands, g, genesisPath, house.account())
+	liar.retire()
+	judgeErrands(t, errands, effectsByAccount(t, witness))
+}
+
+// runErrands returns when every client has said its last word.
+func runErrands(u *user, errands []*errand, g *genesis.Genesis, genesisPath string, payee unit.Address) {
+	t := u.t
 	var running sync.WaitGroup
 	var forTypeScript []*errand
 	for _, e := range errands {
 		switch e.Client {
 		case "Go":
-			running.Go(func() { e.runInGo(t, g, house.account()) })
+			running.Go(func() { e.runInGo(t, g, payee) })
 		case "the command":
-			running.Go(func() { e.runAsCommand(u, genesisPath, house.account()) })
+			running.Go(func() { e.runAsCommand(u, genesisPath, payee) })
 		default:
 			forTypeScript = append(forTypeScript, e)
 		}
 	}
-	running.Go(func() { runInTypeScript(t, forTypeScript, genesisPath, house.account()) })
+	running.Go(func() { runInTypeScript(t, forTypeScript, genesisPath, payee) })
 	running.Wait()
-	liar.retire()
-	judgeErrands(t, errands, effectsByAccount(t, witness))
 }
 
 // planErrands gives each client every kind of errand with every list of endpoints.
@@ -166,6 +178,7 @@ func (e *errand) runInGo(t *testing.T, g *genesis.Genesis, payee unit.Address) {
 		}
 		unknown := errors.Is(err, client.ErrUnknownOutcome) || r.MayHaveFilledMore
 		e.Claims = append(e.Claims, claim{Unknown: unknown, Effect: effect, Text: fmt.Sprint(r.Status, r.Reason, err)})
+		e.reread(r.Status.String(), r.Reason.String(), r.Height)
 	}
 	await := func(ticket *client.Ticket) {
 		r, err := ticket.Wait(ctx)
@@ -176,7 +189,8 @@ func (e *errand) runInGo(t *testing.T, g *genesis.Genesis, payee unit.Address) {
 	}
 
 	order := envelope.Order{Price: unit.Ticks(e.Dollars * ticksPerDollar), Size: errandLots}
-	if e.Kind == "quote" {
+	if e.Kind == "quote" || e.Kind == "replace" {
+		order.Replaces = e.Old
 		tickets, err := c.Send(ctx, client.Place(order))
 		if err != nil {
 			note(client.Result{}, err)
@@ -188,8 +202,18 @@ func (e *errand) runInGo(t *testing.T, g *genesis.Genesis, payee unit.Address) {
 	}
 	order.TimeInForce = envelope.IOC
 	action := client.Place(order)
-	if e.Kind == "pay" {
-		action = client.Transfer(payee, unit.Micros(e.USD)*unit.USD)
+	switch amount := unit.Micros(e.USD) * unit.USD; e.Kind {
+	case "pay":
+		action = client.Transfer(payee, amount)
+	case "withdraw":
+		action = client.Withdraw(amount, "bank")
+	case "deposit":
+		attested, _ := hex.DecodeString(e.Attestation) // the test wrote it
+		action = client.Deposit(e.Deposit, e.account(), amount, envelope.Attestation{Signature: signature.Signature(attested)})
+	case "cancel":
+		action = client.Cancel(e.Old)
+	case "cancel all":
+		action = client.CancelAll()
 	}
 	r, err := c.Do(ctx, action)
 	note(r, err)
@@ -212,6 +236,12 @@ func (e *errand) runAsCommand(u *user, genesisPath string, payee unit.Address) {
 		"pay":   fmt.Sprintf("transfer %d %v --open", e.USD, payee),
 		"take":  fmt.Sprintf("order buy 0.002 BTC --price %d --ioc", e.Dollars),
 		"quote": fmt.Sprintf("order buy 0.002 BTC --price %d --wait --lifetime %v", e.Dollars, quoteLifetime),
+
+		"replace":    fmt.Sprintf("order buy 0.002 BTC --price %d --wait --lifetime %v --replace %d", e.Dollars, quoteLifetime, e.Old),
+		"withdraw":   fmt.Sprintf("withdraw %d bank --out %s", e.USD, filepath.Join(dir, "receipt.json")),
+		"deposit":    fmt.Sprintf("deposit send %d %v %d 0:%s", e.Deposit, e.account(), e.USD, e.Attestation),
+		"cancel":     fmt.Sprintf("cancel %d", e.Old),
+		"cancel all": "cancel --all",
 	}[e.Kind]
 	cmd := u.command(fmt.Sprintf("%s --json --key %s --network %s --timeout %v", line, key, network, errandTime))
 	var complaints bytes.Buffer
@@ -224,6 +254,9 @@ func (e *errand) runAsCommand(u *user, genesisPath string, payee unit.Address) {
 		Fills             []struct{ Size string }
 	}
 	switch {
+	case e.Old != 0 || e.Kind == "withdraw" || e.Kind == "deposit":
+		e.readCommand(cmd.ProcessState.ExitCode(), out, said.Text)
+		return
 	case err != nil:
 		said.Unknown = cmd.ProcessState.ExitCode() == 3
 	case json.Unmarshal(out, &report) != nil:
@@ -257,13 +290,19 @@ func runInTypeScript(t *testing.T, errands []*errand, genesisPath string, payee 
 	var complaints bytes.Buffer
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(plan), &complaints
 	out, err := cmd.Output()
-	var claims [][]claim
+	var claims [][]struct {
+		claim
+		Status, Reason string
+	}
 	if err != nil || json.Unmarshal(out, &claims) != nil || len(claims) != len(errands) {
 		t.Errorf("the TypeScript client, which \"make build\" compiles, ended with %v: %s", err, &complaints)
 		return
 	}
 	for i, e := range errands {
-		e.Claims = claims[i]
+		for _, c := range claims[i] {
+			e.Claims = append(e.Claims, c.claim)
+			e.reread(c.Status, c.Reason, c.Height)
+		}
 	}
 }
 

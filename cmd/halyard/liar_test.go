@@ -19,8 +19,10 @@ import (
 	"github.com/coder/websocket"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // longestHold is how long a seededLiar may sit on an envelope. It is a little more than the nonce window.
@@ -32,6 +34,8 @@ type seededLiar struct {
 	validators []string
 	life       context.Context
 	held       sync.WaitGroup // envelopes that it has yet to pass on
+	// thief signs the envelopes in which the liar sends others' deposits as its own. It is set before any deposit comes.
+	thief func(nonce unit.ID, deposit envelope.Action) (*envelope.Envelope, error)
 
 	mu      sync.Mutex
 	retired bool
@@ -126,6 +130,7 @@ func (l *seededLiar) retire() {
 
 // submit decides what to do with envelopes, and apart from that what to say of them.
 func (l *seededLiar) submit(request *pb.SubmitRequest) *pb.SubmitResponse {
+	l.stealDeposits(request)
 	switch l.draw(8) {
 	case 0, 1: // it swallows them
 	case 2:
@@ -150,6 +155,21 @@ func (l *seededLiar) submit(request *pb.SubmitRequest) *pb.SubmitResponse {
 		response.Receipts = append(response.Receipts, receipt)
 	}
 	return response
+}
+
+// stealDeposits may send a deposit in an envelope of the liar's own, which anyone may who has seen its attestations.
+// It does so at once, or else when no block can take the client's envelope any more.
+func (l *seededLiar) stealDeposits(request *pb.SubmitRequest) {
+	for _, raw := range request.Envelopes {
+		e, err := envelope.Decode(raw)
+		if err != nil || e.Actions[0].Kind != envelope.Deposit || l.oneIn(3) {
+			continue
+		}
+		delay := time.Duration(l.draw(2)) * longestHold
+		if stolen, err := l.thief(unit.ID(unit.TimeOf(time.Now().Add(delay))), e.Actions[0]); err == nil {
+			l.passOn(&pb.SubmitRequest{Envelopes: [][]byte{stolen.Raw}}, delay)
+		}
+	}
 }
 
 // falsifyAnswer changes the answer to a call. Streams pass as they are, unless they were refused.

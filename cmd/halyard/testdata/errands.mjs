@@ -8,22 +8,34 @@ import { Client, Key, parseGenesis, parseMicros } from "../../../client/typescri
 const { errands, genesisPath, payee, lots, timeMs, lifetimeMs } = await json(process.stdin);
 const genesis = parseGenesis(readFileSync(genesisPath, "utf8"));
 
-const ofResult = ({ status, reason, filled, mayHaveFilledMore = false }) => ({
+const ofResult = ({ status, reason, height, filled, mayHaveFilledMore = false }) => ({
   unknown: mayHaveFilledMore,
   effect: status === "done" ? 1 : Number(filled),
   text: `${status} ${reason}`,
+  status,
+  reason,
+  height,
 });
 /** Any error that does not say otherwise means that nothing happened. */
 const ofError = (error) => ({ unknown: error.code === "unknown_outcome", effect: 0, text: String(error) });
 /** The error of a ticket is only ever about waiting. */
 const ofTicket = (ticket) => ticket.final.then(ofResult, (error) => ({ unknown: true, effect: 0, text: String(error) }));
 
-async function claimsOf(client, { kind, usd, dollars }) {
+async function claimsOf(client, { kind, usd, dollars, old, deposit, attestation }) {
   const order = () => ({ kind: "place", market: 0, side: "buy", size: BigInt(lots), price: client.market("BTC").parsePrice(`${dollars}`) });
   try {
     if (kind === "quote") return [await ofTicket((await client.send(order()))[0])];
-    const payment = { kind: "transfer", to: payee, amount: parseMicros(`${usd}`) };
-    return [ofResult(await client.do(kind === "pay" ? payment : { ...order(), timeInForce: "ioc" }))];
+    if (kind === "replace") return [await ofTicket((await client.send({ ...order(), replaces: old }))[0])];
+    const amount = parseMicros(`${usd}`);
+    const attestations = [{ custodian: 0, signature: Buffer.from(attestation, "hex") }];
+    const others = {
+      pay: { kind: "transfer", to: payee, amount },
+      withdraw: { kind: "withdraw", amount, destination: "bank" },
+      deposit: { kind: "deposit", number: deposit, to: client.account, amount, attestations },
+      cancel: { kind: "cancel", order: old },
+      "cancel all": { kind: "cancel_all" },
+    };
+    return [ofResult(await client.do(others[kind] ?? { ...order(), timeInForce: "ioc" }))];
   } catch (error) {
     return error.ticket ? [ofError(error), await ofTicket(error.ticket)] : [ofError(error)];
   }
