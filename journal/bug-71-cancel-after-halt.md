@@ -36,5 +36,6 @@ The tests are `TestANewClientCanCancelInAHalt`, `client/typescript/test/halt.tes
 
 An early cancel was still forgotten 7 s after a halt, though a validator that stays cut off can bring its order up to 30 s late. Early cancels are now kept for 35 s while they take under a quarter of their room,
 and `TestACancelOutlastsAPartitionThatOutlastsTheHalt` failed before. A validator that has more than that, as in an overload, still forgets the oldest after 7 s.
-The TypeScript client gave those replayed blocks to `onFills` and `onOutcomes` as new, so one liar could have a bot count old fills. Listeners now hear no block that was committed over two spans of patience before such a start (`halt.test.ts`).
+
+The TypeScript client gave the old blocks that it replays after such a start to `onFills` and `onOutcomes` as new, so one liar could have a bot count old fills. Listeners now hear no block that was committed over two spans of patience before such a start (`halt.test.ts`).
 Once a client has started, it still tries paused endpoints one at a time, for 2 s each. That costs time, and no right answer.
