@@ -129,3 +129,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 103 | [In a halt an observer sat on a stream, and lost the cancels in it](bug-103-cancels-behind-a-halted-observer.md) | fixed |
 | 104 | [A cancel that had ended its order was called refused](bug-104-cancel-refused-by-its-own-copy.md) | fixed |
 | 105 | [After a joint start the first proposer was passed over](bug-105-first-proposer-blamed.md) | fixed |
+| 106 | [One block that no peer has hides all older ones from a replaced disk](bug-106-lost-block-hides-older.md) | fixed |

@@ -30,5 +30,9 @@ Two more syncs for each 16 MiB of blocks, which was not measured. Halyard now ha
 
 - `TestEveryValidatorStartsAgainAfterAPowerCut` drops every byte that no sync had covered. It failed on all four validators, and passes. It needs `strace`.
 - `TestASyncedWriteCoversTheWritesToEarlierJournals` checks the rule itself, and needs nothing.
-- On a real ext4, four validators under load were cut off after 20 s, and all started with the block that had been shown. The cut that is aimed at the
-  change of journals was tried twice on four cores, and its moment never came: the load gave too few fills there. So only the first test has covered that moment.
+- On a real ext4, four validators under load were cut off after 20 s, and all started with the block that had been shown.
+
+## Attempts to break the fix
+
+The power of four real validators on ext4 was cut just after a block of over 800 kB had been shown during a change of journals. The load was lighter than the review's, with one block a second, so that three cores could carry it.
+With the fix undone, three validators found their data damaged. With it, in two runs, none did, and the block was still served.

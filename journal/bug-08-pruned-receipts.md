@@ -27,3 +27,5 @@ About 7 kB for ever, by arithmetic with 60 validators, for each block that has a
 ## Attempts to break the fix
 
 The writing, pruning and fetching of receipts were read for a crash, a jump or a liar's page that loses one or stores a false one. None was found, and no new test was run.
+
+Later, a receipt was fetched again after each of 20 power cuts of a whole network. One that no peer had hid all older ones from a replaced disk, which is [bug 106](bug-106-lost-block-hides-older.md).

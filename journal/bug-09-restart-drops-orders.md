@@ -43,3 +43,5 @@ unless every other book is lost too, which is [bug 38](bug-38-too-few-books.md).
 
 `make faults` restarts all 60 validators at its end. With a checkpoint only every 512 blocks, each replayed all 354 blocks of the run, and the slowest took 26.5 s where the limit was 18 s.
 A small book is now saved every 64 blocks, and the slowest took 7 s. The period of a book of over half a million orders is as it was.
+
+Later, four real validators on one ext4 had their power cut 20 times. They traded again each time, and served every row that had been shown.

@@ -22,3 +22,8 @@ A start reads up to 32 MiB of blocks more. That was not measured. One lost block
 ## Tests
 
 `TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage`: 20 of 24 flips left a validator stuck, and none does now.
+
+## Attempts to break the fix
+
+One file of a real validator's data at a time had a bit flipped, a page zeroed or its end cut off, or was removed, 19 times in all. It always came back by itself, and then agreed with a steady validator.
+The draw never struck the history index, nor the block store's journal, which the test above covers.

@@ -25,3 +25,7 @@ None.
 `TestALostMarkerIsDamageAndNothingIsDeleted` and `TestAKillDuringARebuildLeavesNoSilentHole` failed, and pass. The second now passes because nothing is removed, so
 `TestAnIndexThatHasLostItsMarkerIsKeptAndBuiltAgain` and a case of `TestDamageTakesOnlyWhatCannotBeRead` stage the bad states themselves.
 On a real `reindex`, the kill that lost 23 of 28 trades finds no removal to strike, and none is lost.
+
+## Attempts to break the fix
+
+Real validators were killed at chosen system calls of their starts, some with a store's marker removed, and had their disks filled 24 times. No list had a hole outside a named gap, and a full disk was never taken for damage.

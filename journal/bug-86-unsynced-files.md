@@ -23,3 +23,7 @@ Two syncs for each file. A command needs leave to write in the file's folder, an
 
 `TestWhatACommandHasMadeSurvivesAPowerCut` traces the syncs, and needs `strace`. On a real ext4 that was shut down 20 s after the commands, 18 files were empty before the fix and none after it.
 The receipt then verified, and the homes passed `check`.
+
+## Attempts to break the fix
+
+The power was cut again 20 s after the commands, on a real ext4: no file was empty, and the receipt verified. A search for other writes that bypass `internal/durable` found no command that reports success before a sync.

@@ -26,3 +26,5 @@ None.
 ## Attempts to break the fix
 
 The setting aside and putting back of the stores were read for a crash between any two renames, and no loss was found. No new test was run.
+
+Later a real validator's start was killed 54 times, at a chosen sync, rename or removal or else after 1.5 s, often with its archive damaged and with a power cut after. It always came back by itself. Not every such call was reached.

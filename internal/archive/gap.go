@@ -59,9 +59,12 @@ func (a *Archive) savedHeight() (unit.Height, error) {
 }
 
 // Gap returns the newest gap, unless there is none among the blocks to be kept.
-func (a *Archive) Gap() (gap Gap, found bool, err error) {
+func (a *Archive) Gap() (gap Gap, found bool, err error) { return a.GapUpTo(a.Height()) }
+
+// GapUpTo is Gap for those that begin at or below a height.
+func (a *Archive) GapUpTo(h unit.Height) (gap Gap, found bool, err error) {
 	err = a.ledgerStore.scan(gapSpace, func(it *pebble.Iterator) {
-		if it.Last() {
+		if it.SeekLT(numbered(gapSpace, h+1)) {
 			to, _ := binary.Uvarint(it.Value())
 			gap = Gap{heightOf(it.Key()), unit.Height(to)}
 		}
@@ -81,15 +84,22 @@ func (a *Archive) WholeFrom(books bool) (unit.Height, error) {
 	return max(from, cmp.Or(oldest, a.Height()+1)), errors.Join(blockErr, gapErr, bookErr)
 }
 
-// Fill stores records for the top of a gap, from its To downwards. The caller
-// must have verified them.
+// Fill stores records of a gap, whose heights go down one by one. What is left above and below them stays a gap.
+// The caller must have verified them.
 func (a *Archive) Fill(gap Gap, records []*Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	above := Gap{records[0].Height + 1, gap.To}
+	below := Gap{gap.From, records[len(records)-1].Height - 1}
 	return a.ledgerStore.write(func(b *batch) {
 		for _, record := range records {
 			record.put(b)
-			gap.To--
 		}
-		gap.put(b)
+		if above.From <= above.To {
+			above.put(b)
+		}
+		below.put(b)
 	})
 }
 

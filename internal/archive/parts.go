@@ -161,6 +161,20 @@ func (a *Archive) LackingReceipt(first, last uint64) (lacking uint64, err error)
 	return lacking, err
 }
 
+// LastHeld is the highest number, up to last, of a receipt or a block that is on disk. It is 0 if there is none.
+func (a *Archive) LastHeld(part Part, last uint64) (number uint64, err error) {
+	space := byte(blockSpace)
+	if part == Receipts {
+		space = withdrawalSpace
+	}
+	err = a.ledgerStore.scan(space, func(it *pebble.Iterator) {
+		if it.SeekLT(append(numbered(space, last), 0)) {
+			number = uint64(heightOf(it.Key()))
+		}
+	})
+	return number, err
+}
+
 // Holds reports whether an item of Statements, Terms or Endings is here.
 func (a *Archive) Holds(part Part, h unit.Height) (bool, error) {
 	if _, ok := a.books.held(h); ok {

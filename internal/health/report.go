@@ -284,7 +284,7 @@ func (r *Report) warnings() (all []string) {
 	warn(len(n.Versions) > 1, "the network runs %d versions", len(n.Versions))
 	warn(r.Ledger.StaleMarkets > 0, "markets with no fresh index price: %d", r.Ledger.StaleMarkets)
 	for _, lack := range r.Backfill.Gone {
-		warn(true, "no peer has the %s from %d down, which this node would keep", lack.Part, lack.Number)
+		warn(true, "no peer has some of the %s that this node would keep; the newest is number %d", lack.Part, lack.Number)
 	}
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all

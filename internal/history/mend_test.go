@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -120,4 +121,28 @@ func TestABlockWhoseOutcomesAreLostHidesNoOlderOrder(t *testing.T) {
 	same(t, "causes", causes(gaps), []Cause{Missed, UnfilledPruned})
 	excused := func(o Order) bool { return o.Filled == 0 || o.Height == lost }
 	same(t, "orders that filled", slices.DeleteFunc(orders, excused), slices.DeleteFunc(truth, excused))
+}
+
+func TestABlockThatIsLostHidesNoOlderTrade(t *testing.T) {
+	c := newChain(t, 9, minute)
+	donor, v := c.validator(forever).run(), c.validator(forever)
+	top := c.grow(40)
+	lost := top - 5
+	v.check(v.archive.Jump(c.state, top))
+	v.boot(forever)
+	c.grow(10)
+	v.run().follow()
+	donor.follow()
+	for h := top; h >= 1; h-- {
+		if h != lost {
+			item := must(donor.archive.Export(archive.Blocks, uint64(h), c.txs))
+			gap, _, err := v.archive.GapUpTo(h)
+			v.check(errors.Join(err, v.archive.Fill(gap, []*archive.Record{must(archive.DecodeBlock(h, item))})))
+		}
+	}
+	v.growUntilMended()
+
+	trades, gaps := all(t, v.Trades, 1, Page{})
+	honest(t, "trades", trades, gaps, c.trades(1))
+	same(t, "trades", trades, slices.DeleteFunc(c.trades(1), func(trade Trade) bool { return trade.Height == lost }))
 }

@@ -235,14 +235,14 @@ func (s *stream) mend() error {
 	return s.store(p, g)
 }
 
-// splitHole is for a hole whose top cannot be read. A block's outcomes may be lost for good, and that must not hide the
-// orders that ended before it. So if the archive has any of those, their part becomes a hole of its own.
+// splitHole is for a hole whose top cannot be read. A block or its outcomes may be lost for good, and that must not hide
+// what came before it. So if the archive has any of that, its part becomes a hole of its own.
 func (s *stream) splitHole(i int) error {
-	if s != s.index.orders || len(s.holes) == maxHoles {
+	if len(s.holes) == maxHoles {
 		return nil
 	}
 	whole := s.holes[i]
-	height, err := s.index.archive.LastEndings(whole.low, whole.high-1)
+	height, err := s.lastReadable(whole.low, whole.high-1)
 	if err != nil || height == 0 {
 		return err
 	}
@@ -258,6 +258,29 @@ func (s *stream) splitHole(i int) error {
 	defer s.mu.Unlock()
 	s.holes = slices.Concat(s.holes[:i], []hole{older, newer}, s.holes[i+1:])
 	return nil
+}
+
+// lastReadable is the greatest height, from low to high, of a block that is not empty and of which the archive has
+// something for the stream. It is 0 if there is none.
+func (s *stream) lastReadable(low, high unit.Height) (unit.Height, error) {
+	a := s.index.archive
+	if s == s.index.orders {
+		return a.LastEndings(low, high)
+	}
+	for {
+		held, err := a.LastHeld(archive.Blocks, uint64(high))
+		height := unit.Height(held)
+		if err != nil || height < max(low, 1) {
+			return 0, err
+		}
+		r, err := a.Block(height)
+		if notKept(err) || errors.Is(err, archive.ErrNotYet) {
+			return 0, nil
+		} else if err != nil || !r.Empty() {
+			return height, err
+		}
+		high = height - 1
+	}
 }
 
 // refetch makes a segment of the top of a hole, and shrinks the hole by it. It also returns

@@ -72,6 +72,8 @@ type search struct {
 	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
 	answers   map[uint64]map[unit.Validator]unit.Hash
 	goneSince time.Time // zero unless no peer has the next item, and it is one that is never given up
+	// sweep has, by peer, the highest number below that item about which the peer has yet to be asked, or 0.
+	sweep []uint64
 }
 
 // NewBackfill registers its messages with the meshes, which must not have started.
@@ -149,6 +151,8 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		}
 		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
 		switch {
+		case s.isSweeping():
+			status.Fetching = append(status.Fetching, Lack{s.part, s.sweptTo()})
 		case !s.goneSince.IsZero():
 			status.Gone = append(status.Gone, Lack{s.part, s.next})
 		case s.next > s.soughtTo:
@@ -202,10 +206,13 @@ func (b *Backfill) insistOn(s *search, number uint64) bool {
 		s.next, s.goneSince = number, time.Time{}
 	}
 	if b.hopeless(s, number) {
+		if s.goneSince.IsZero() {
+			b.beginSweep(s)
+		}
 		clear(s.answers)
 		s.goneSince = time.Now()
 	}
-	return s.goneSince.IsZero() || time.Since(s.goneSince) > askAgainAfter
+	return s.goneSince.IsZero() || s.isSweeping() || time.Since(s.goneSince) > askAgainAfter
 }
 
 // lookThroughHeights passes over the items that are here, are not needed or cannot be had.
@@ -223,7 +230,12 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 			return false, err
 		case need == lacksRecord && awaitsBlocks:
 			return false, nil
-		case need == lacksRecord, need == tooOld:
+		case need == lacksRecord:
+			s.next, err = b.belowGap(s.next)
+			if err != nil {
+				return false, err
+			}
+		case need == tooOld:
 			s.next = s.soughtTo
 		case need == lacksItem && !b.hopeless(s, s.next):
 			return true, nil
@@ -237,6 +249,15 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 		s.toNote = s.soughtTo
 	}
 	return false, err
+}
+
+// belowGap is the height just below the gap in which a block is, or 0 if that block has been pruned.
+func (b *Backfill) belowGap(height uint64) (uint64, error) {
+	gap, found, err := b.archive.GapUpTo(unit.Height(height))
+	if !found || uint64(gap.To) < height {
+		return 0, err
+	}
+	return uint64(gap.From) - 1, err
 }
 
 // A need is how one height stands, for a part that comes from the book.
@@ -279,6 +300,9 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 
 // ask puts a search's question to the peer whose turn it is, and stores what is true of the answer.
 func (b *Backfill) ask(ctx context.Context, s *search) error {
+	if s.isSweeping() {
+		return b.sweep(ctx, s)
+	}
 	peer, found := b.nextPeer(s, time.Now())
 	if !found {
 		return watch.Sleep(ctx, pageGap)
@@ -303,7 +327,7 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	if g.Hashes {
 		return nil
 	}
-	err := b.store(s, items)
+	err := b.store(s, s.next, items)
 	if errors.Is(err, errFalseHistory) {
 		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
 		s.hear(peer, s.next, nil)

@@ -17,15 +17,15 @@ func falseItem(number uint64, why error) error {
 	return fmt.Errorf("%w at %d: %w", errFalseHistory, number, why)
 }
 
-// store keeps the items of a page, which go down from the next of a search, as far as the first that is false.
-func (b *Backfill) store(s *search, items page) error {
+// store keeps the items of a page, which go down from the number top, as far as the first that is false.
+func (b *Backfill) store(s *search, top uint64, items page) error {
 	switch s.part {
 	case archive.Receipts:
-		return b.storeReceipts(s.next, items)
+		return b.storeReceipts(top, items)
 	case archive.Blocks:
-		return b.storeBlocks(items)
+		return b.storeBlocks(unit.Height(top), items)
 	default:
-		return b.storeFromBooks(s, items)
+		return b.storeFromBooks(s, top, items)
 	}
 }
 
@@ -62,8 +62,8 @@ func (b *Backfill) checkReceipt(number uint64, item []byte) (*archive.Record, er
 	return record, b.checkCommit(record, record.MatchesReceipt)
 }
 
-func (b *Backfill) storeBlocks(items page) error {
-	gap, found, err := b.archive.Gap()
+func (b *Backfill) storeBlocks(top unit.Height, items page) error {
+	gap, found, err := b.archive.GapUpTo(top)
 	if err != nil || !found {
 		return err
 	}
@@ -73,7 +73,7 @@ func (b *Backfill) storeBlocks(items page) error {
 		if len(item) == 0 {
 			break
 		}
-		height := gap.To - unit.Height(i)
+		height := top - unit.Height(i)
 		record, err := archive.DecodeBlock(height, item)
 		if err == nil {
 			err = b.checkCommit(record, record.Matches)
@@ -106,10 +106,10 @@ func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []by
 	return nil
 }
 
-func (b *Backfill) storeFromBooks(s *search, items page) (lie error) {
+func (b *Backfill) storeFromBooks(s *search, top uint64, items page) (lie error) {
 	endings := map[unit.Height][]byte{}
 	for i, item := range items {
-		number := s.next - uint64(i)
+		number := top - uint64(i)
 		height := unit.Height(number)
 		need, err := b.needOf(s.part, height)
 		if err != nil {

@@ -104,18 +104,20 @@ func (m *bookless) Read(r *wire.Reader) {
 type getPage struct {
 	Part     archive.Part
 	Hashes   bool // Only the hash of each item is wanted.
+	Locate   bool // Only the highest number of a receipt or block that is held is wanted, as the page's one item.
 	From, To uint64
 	Offset   uint64 // in the encoded page, of the piece that is wanted
 }
 
 func (m *getPage) Append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendUint(b, m.Part), m.Hashes)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, m.Part), m.Hashes), m.Locate)
 	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.From), m.To), m.Offset)
 }
 
 func (m *getPage) Read(r *wire.Reader) {
 	m.Part = wire.UpTo(r, archive.Endings)
 	m.Hashes = r.Bool()
+	m.Locate = r.Bool()
 	m.From = wire.Uint[uint64](r)
 	m.To = wire.Uint[uint64](r)
 	m.Offset = wire.Uint[uint64](r)

@@ -86,6 +86,10 @@ func pieceOf(a *archive.Archive, txs archive.TxsSource, g *getPage) []byte {
 }
 
 func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) {
+	if g.Locate {
+		held, _ := a.LastHeld(g.Part, g.To) // What cannot be read is not here.
+		return page{wire.AppendUint(nil, held)}
+	}
 	const framingBytes = 8 * pageItems
 	room := pieceBytes - framingBytes
 	if g.Hashes {
