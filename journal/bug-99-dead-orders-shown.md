@@ -15,14 +15,14 @@ The fix of [bug 35](bug-35-slow-block.md) put off the removal of such orders, an
 
 The block in which an order dies marks it (`book.MarkDead`). A marked order counts for nothing in its level, so the depth and its stream of changes leave it out, and so does the list of open orders.
 The mark is undone, saved and hashed like a size. An order that is marked and has no outcome yet is in no history either, so a question about it is refused with `catching_up`, and is not answered "no such order".
+A post-only order now also removes the expired orders and those of lost keys that it would cross, or it would be dropped for an order that nobody can see.
 
 ## Cost
 
 An exact depth needs each order that dies to be touched once, so marking has no bound but the book's size. With a million orders, the block in which they die took 0.4 to 0.5 s of CPU, of which about half was
 marking. It took 1.0 s before, when it swept more ([bug 100](bug-100-unbounded-plans-and-counts.md)). No block within the bounds marks anything. The book's checkpoint has one more byte for each order, and a new version.
 
-A dead order's outcome still comes later, so a client that follows outcomes alone learns of its end later than one that lists its orders. A post-only order can still be dropped for
-crossing an expired order, or one of a lost key, that waits to be removed.
+A dead order's outcome still comes later, so a client that follows outcomes alone learns of its end later than one that lists its orders.
 
 ## Tests
 

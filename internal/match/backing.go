@@ -225,15 +225,18 @@ func (r *run) reviewAt(d *desk) {
 func (r *run) unsigned(t *trader) iter.Seq[book.Handle] {
 	return func(yield func(book.Handle) bool) {
 		var signers envelope.Signers
-		funds := r.funds(t)
 		for h := range t.Before(unit.MaxID + 1) {
-			t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
-			isSigned := funds != nil && funds.MayTrade(signers.Of(t.desk.evidence))
-			if !isSigned && !yield(h) {
+			if !r.isSigned(t, h, &signers) && !yield(h) {
 				return
 			}
 		}
 	}
+}
+
+// isSigned reports whether the key behind one of a trader's orders may still trade.
+func (r *run) isSigned(t *trader, h book.Handle, signers *envelope.Signers) bool {
+	t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
+	return r.funds(t) != nil && t.funds.MayTrade(signers.Of(t.desk.evidence))
 }
 
 // watchKeys has the book wake an account with open orders when its next key expires.

@@ -79,7 +79,7 @@ func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
 	if size > 0 && !owner.CouldFill(maker.Market, maker.Side, size, m.draft.MakerCost(maker.Market, maker.Side, maker.Price, size)) {
 		size = 0
 	}
-	if m.expired(maker) {
+	if m.isOver(maker) {
 		size = 0
 	}
 	weight := countOf(maker.x.Account, m.whenTakerBegan)
@@ -93,8 +93,8 @@ func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
 
 func (m *model) dropCrumbs(crumbs []*modelOrder) {
 	for _, crumb := range crumbs {
-		if m.expired(crumb) {
-			m.settle(crumb, block.Expired, refusal.None)
+		if m.isOver(crumb) {
+			m.removeWhatIsOver(crumb)
 		} else {
 			m.settle(crumb, block.Dropped, refusal.BlockFull)
 		}

@@ -100,7 +100,7 @@ func (r *run) realSize(owner *trader, h book.Handle) unit.Lots {
 	o, _ := r.book.Order(h)
 	terms := tagged(o.Tag)
 	size := r.tradable(owner, &envelope.Order{Market: o.Market, Side: terms.Side, ReduceOnly: terms.ReduceOnly}, o.Left)
-	if size == 0 || envelope.Expired(o.Expiry, r.height, r.time) || r.isDead(h) {
+	if _, isOver := r.endOf(owner, h); isOver || size == 0 {
 		return 0
 	}
 	if !owner.funds.CouldFill(o.Market, terms.Side, size, r.draft.MakerCost(o.Market, terms.Side, o.Price, size)) {
@@ -112,10 +112,10 @@ func (r *run) realSize(owner *trader, h book.Handle) unit.Lots {
 // dropCrumbs adds a step for each to the present walk.
 func (r *run) dropCrumbs(crumbs []book.Handle) {
 	for _, h := range crumbs {
-		o, owner := r.book.Order(h)
+		_, owner := r.book.Order(h)
 		s := step{maker: h, owner: r.trader(owner.Address()), status: block.Dropped, reason: refusal.BlockFull}
-		if envelope.Expired(o.Expiry, r.height, r.time) {
-			s.status, s.reason = block.Expired, refusal.None
+		if cause, isOver := r.endOf(s.owner, h); isOver {
+			s.status, s.reason = cause.status, cause.reason
 		}
 		r.steps = append(r.steps, s)
 	}
