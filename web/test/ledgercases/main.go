@@ -132,7 +132,9 @@ func (c *chain) fill(m unit.Market) fillCase {
 		maker := sign("ben", id, testkit.Place(order))
 		order.Side = side
 		makerCode, code := d.Trade(maker, sign("ana", id, testkit.Place(order)), size)
-		if f.Allowed = code == refusal.None; makerCode != refusal.None || !f.Allowed && code != refusal.InsufficientMargin {
+		f.Allowed = code == refusal.None
+		lacksMargin := code == refusal.InsufficientMargin || code == refusal.UnknownAccount // An empty account is closed within a day.
+		if makerCode != refusal.None || !f.Allowed && !lacksMargin {
 			log.Fatalf("%+v was refused: %v to the maker, %v to the taker", order, makerCode, code)
 		}
 	})
