@@ -69,3 +69,6 @@ A `keep_blocks` below the anchor's age left nothing to check a copy against (`Te
 And an anchor was synced in one piece, by all validators at once, so that every vote's sync could wait behind hundreds of megabytes (`TestAnAnchorIsSyncedAsItIsWritten`).
 In a trial of the disk alone, beside two files of 400 MB, the slowest small sync fell from 320 to 400 ms to under 20 ms. That disk took 900 MB/s, and a slower one would have held up votes for longer.
 No vote or match waits for an anchor otherwise, but writing it still takes a core of every validator for some seconds. Whether the sync or the core halved the pace on a busy machine was not measured.
+
+A holder's wait for blocks that it had jumped over also applied to blocks that it had pruned, and put off a needed reset by a minute. The adversary found that in one disaster of about thirty,
+with `keep_blocks` at 64. `TestAHolderDoesNotWaitForBlocksThatItHasPruned` failed, and passes.

@@ -115,7 +115,9 @@ func (d *copyDonor) prepare(head voter.Head) {
 		d.promise, d.promised = promise, began
 	}
 	item, err := d.write(head.Height, func(w io.Writer) error { return writeCopy(w, d.Config, anchor, head) })
-	if errors.Is(err, errNoBlock) && began.Sub(d.promised) < backfillWait {
+	someArePruned := d.KeepBlocks > 0 && head.Height > anchor.Height+unit.Height(d.KeepBlocks)
+	blockMayCome := errors.Is(err, errNoBlock) && !someArePruned
+	if blockMayCome && began.Sub(d.promised) < backfillWait {
 		return
 	}
 	d.mu.Lock()

@@ -141,3 +141,15 @@ func TestAHolderWaitsForTheBlocksThatItJumpedOver(t *testing.T) {
 		})
 	}
 }
+
+// A promise of a copy puts off the reset, and a block that has been pruned will never come.
+func TestAHolderDoesNotWaitForBlocksThatItHasPruned(t *testing.T) {
+	for keep, promises := range map[uint64]bool{9: true, 8: false} {
+		d, head := newHolder(t, func(unit.Height) ([][]byte, error) { return nil, errors.New("not kept") })
+		d.KeepBlocks = keep
+		d.prepare(head)
+		if o := d.offer(head); (o != nil) != promises {
+			t.Errorf("keeping %d of the 9 blocks since its anchor, the holder offers %+v", keep, o)
+		}
+	}
+}

@@ -45,6 +45,8 @@ type Config struct {
 	Anchors *AnchorFolder
 	Blocks  Blocks
 	Abstain func(bool) // stops this validator witnessing, or lets it go on
+
+	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
