@@ -35,6 +35,24 @@ func TestProposerThatGoesAbsentIsNotWaitedFor(t *testing.T) {
 	w.reach(10, 0, 1, 2)
 }
 
+// Bug 107. To CometBFT, a wall clock that steps back just after a commit is a commit whose time lies ahead.
+func TestAClockThatStepsBackDuringACommitDoesNotHoldUpTheNextHeight(t *testing.T) {
+	w := newNetwork(t, 1)
+	var engine atomic.Pointer[Engine]
+	var steppedAt atomic.Uint64
+	w.apps[0].onApply = func(d Decided) error {
+		if e := engine.Load(); e != nil && steppedAt.Load() == 0 {
+			comet.RoundState(e.state).CommitTime = time.Now().Add(time.Hour)
+			steppedAt.Store(d.Height)
+		}
+		return nil
+	}
+	w.start(0)
+	engine.Store(w.engines[0])
+	await(t, "the step", func() bool { return steppedAt.Load() > 0 })
+	w.reach(int(steppedAt.Load())+2, 0)
+}
+
 func TestWrongAbsentCostsOnlyTime(t *testing.T) {
 	w := newNetwork(t, 4)
 	for i := range w.configs {
