@@ -33,6 +33,7 @@ func (w *world) runDisaster() {
 	w.judge.lostBeyondF = lossRate > 0
 	w.judge.mayReset = lossRate > 0 || losesBooks
 	outage := oneOf(0, between(time.Second, 20*time.Second))
+	w.oldBlocksFrom = time.Now().Add(oneOf(0, outage+10*time.Second))
 	struck := between(len(others)/2, len(others)+1)
 	for i, m := range others {
 		switch {

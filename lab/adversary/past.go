@@ -5,11 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/adversary/forge"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // pastWithin is how long a validator has to fetch what it has missed, once the network has recovered.
 const pastWithin = 60 * time.Second
+
+// losesRequest reports whether a message asks for an old block while those are not to be had. A seed's blocks are
+// so few that they would otherwise always come before a ledger does, and only pruning would make a validator jump.
+func (w *world) losesRequest(m forge.Message) bool {
+	const old = 20
+	height, asks := m.AskedBlock()
+	return asks && height+old < int64(w.judge.height()) && time.Now().Before(w.oldBlocksFrom)
+}
 
 // requireWholePast requires every honest validator to come to hold each block that it keeps, with its outcomes.
 // It does not matter whether it followed that block, jumped over it, or lost it with its disk.

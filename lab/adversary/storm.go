@@ -33,6 +33,9 @@ func (w *world) runStorm() {
 
 	every := oneOf(300*time.Millisecond, time.Second, 3*time.Second)
 	end := time.Now().Add(every * between[time.Duration](4, 10))
+	if chance(0.7) {
+		w.oldBlocksFrom = end
+	}
 	for ; time.Now().Before(end); time.Sleep(between(0, 2*every)) {
 		honest := shuffled(w.honest())
 		struck := honest[:oneOf(1, 1, between(1, len(honest)), len(honest))]
@@ -46,6 +49,7 @@ func (w *world) runStorm() {
 	if !poll(rebuildWithin, func() bool { return w.judge.lastOpen.After(calm) }) {
 		w.fail("%v after a storm of crashes, no order can fill", rebuildWithin)
 	}
+	w.awaitJumpsOverPrunedBlocks()
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
 	w.judge.requireWholePast()
@@ -61,4 +65,18 @@ func (w *world) strike(m *machine, away time.Duration, lossRate float64) {
 	losesDisk := powerOf(untrusted) <= w.f() && chance(lossRate)
 	w.crash(m, losesDisk)
 	time.AfterFunc(away, m.start)
+}
+
+// awaitJumpsOverPrunedBlocks gives a validator on an old disk the minute of docs/recovery.md. For so long it keeps its
+// book and asks for its next block, if the peers that it can hear have pruned that block and another is down.
+func (w *world) awaitJumpsOverPrunedBlocks() {
+	isDown := func(m *machine) bool { return m.process == nil }
+	if w.settings.KeepBlocks == 0 || len(w.those(isDown)) == 0 {
+		return
+	}
+	waits := func(m *machine) bool {
+		parts := m.running()
+		return m.amnesiac && parts != nil && parts.Replica.Position.Load().Book.Orders > 0
+	}
+	poll(time.Minute, func() bool { return len(w.those(waits)) == 0 })
 }

@@ -28,6 +28,9 @@ func (w *world) pass(from, to *machine, packet forge.Packet, blocks *forge.Assem
 		return
 	}
 	w.judge.sent(from, m)
+	if w.losesRequest(m) {
+		return
+	}
 	if to.liar && packet.Link == forge.Consensus {
 		w.plot.hearing(to, from, m, blocks)
 	}

@@ -39,7 +39,8 @@ type world struct {
 	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
 
-	faultsToCome sync.WaitGroup // see inflictAfter
+	oldBlocksFrom time.Time      // see losesRequest
+	faultsToCome  sync.WaitGroup // see inflictAfter
 
 	trace  hash.Hash
 	counts map[string]int

@@ -142,6 +142,18 @@ func (m Message) Wants() []lane.Want {
 	return nil
 }
 
+// AskedBlock returns the height of the committed block that m asks for, if it asks for one.
+func (m Message) AskedBlock() (height int64, asks bool) {
+	if m.Kind.Form != reflect.TypeFor[getBlock]() {
+		return 0, false
+	}
+	value, err := decode(m)
+	if err != nil {
+		return 0, false
+	}
+	return value.(*getBlock).Height, true
+}
+
 // Proposal returns the proposal that m carries, or nil.
 func (m Message) Proposal() *cmtproto.Proposal {
 	switch m.Kind.Form {
