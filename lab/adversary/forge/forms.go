@@ -105,7 +105,7 @@ type (
 	}
 	getPage struct {
 		Part             uint8
-		Hashes           bool
+		Hashes, Locate   bool
 		From, To, Offset uint64
 	}
 	page struct {
