@@ -36,4 +36,4 @@ An honest order of under $1,000, from an account with under $250 for each open o
 
 `TestAPoorerThiefCannotKeepAStopFromTheBookUntilItsOwnerIsLiquidated`, and `TestAPoorerThiefCannotFillBlocksInFrontOfAStop`, with $98,000 against a victim of $600,000.
 `TestAShieldTakesMoreMoneyThanItsVictimHas`, `TestARichTakerCannotClearAwayRealQuotes` and the script `shields`. The matcher's model has the rule.
-The thief plays shields, and walls of more orders than a block holds: see [its results](thief.md).
+The thief plays shields, and walls of more orders than a block holds: see [its results](thief.md#ambushes).

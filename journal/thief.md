@@ -83,3 +83,23 @@ Before those fixes, with the corrected referee, in ranges of 400 games and 100,0
 | 1306000 | 1306039 |
 | 1307000 | 1307233, 1307341 |
 | 1308000, not played before | 1308105 |
+
+## Ambushes
+
+From seed 60,000,000 the gang also keeps far quotes through halts, shields stops with small orders, sells to a friend in spikes of under 20%, and drains pools with stale positions.
+From 80,000,000 it builds walls of more orders than a block holds, and closes positions at a loss to a friend. Each fix was undone in turn, for the 48 games from that seed:
+
+| What was undone | Games that broke a promise |
+|---|---|
+| [62](bug-62-stops-after-a-pause.md): a reopening book holds stops near the index | 29 |
+| [63](bug-63-stop-kept-from-the-book.md): all of it | 34 |
+| 63: only the dropping of crumbs | 17 |
+| [64](bug-64-wrong-index-cashed.md): margin for a spike of under 20% | 9 |
+| 64: the rule for stale pools | 22 |
+| [101](bug-101-stale-pool-closes-at-a-loss.md) | 7 |
+| [74](bug-74-memory-for-little-money.md): the last dollar | 2 |
+
+The first try at 63 found nothing, because the referee let a stop end with `match_limit`. It no longer does. It was also too strict in three games, in which an account's second stop
+waited in a full block after its first had used the account's share.
+
+With every fix in, `make thief` passed 100,000 blocks from seed 1799162619000. The ledger's model passed 100,000 from seed 1799162200000.

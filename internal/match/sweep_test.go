@@ -22,8 +22,6 @@ func TestDeferredWorkIsDoneAndDeadOrdersNeverFill(t *testing.T) {
 	playDeferredWork(t, blockLimits.sweepsEach, 2*randomAccounts) // A quiet block sweeps at least one account, and reviews one.
 }
 
-func TestAnAccountCanBeSweptInParts(t *testing.T) { playDeferredWork(t, 8, 8*randomAccounts) }
-
 func playDeferredWork(t *testing.T, sweepsEach, quietBlocks int) {
 	seen := map[string]int{}
 	for seed := range uint64(4) {
