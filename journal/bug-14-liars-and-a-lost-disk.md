@@ -20,6 +20,8 @@ and saves them, for which it needs no book. So f+1 books are still enough to tra
 A quorum has at least two honest members. If neither relied on others, each has saved the batches. Otherwise take the first honest validator that did. It saw the word of f+2,
 of whom two are honest, and those gave it earlier, so each of them has saved the batches.
 
+Once a round has failed, a proposer needs f+2 signatures, and offers an empty block without them. So the chain goes on even if no more than f+1 can get the batches.
+
 The second holder may not advertise the block, so books that get nothing from those who do ask every other peer in turn (`gossip/scarce.go`).
 
 **The ten minutes are gone.** While f+1 books wait for a block, they wait for as long as any validator is silent.
@@ -43,6 +45,7 @@ filling it after its committed cancel. Applying the block's fills does not help,
 - No format changes. A validator that is no witness waits for 21 prevotes of 60 instead of 20, and for 3 of 4 instead of 2. It now waits for those under a certificate too, unless that has f+2 signers.
   That is one crossing of the network. A proposer that has borrowed its cut waits for one more signature.
 - If only f+1 witness a block, it waits 100 ms and a fetch longer. If no other validator can get its batches, it does not commit. Among four, that takes one validator down and another cut off from gossip, which used to trade.
+  In general, f down and a third lagging leave f+2 only if the number of validators is a multiple of three, as 60 and 150 are. With any other, trading then goes at the laggards' pace.
 - Latency at the peak was not measured.
 - If both holders stay away, trading stays stopped until the key of each is started on some machine. That takes f liars and two more faults.
 - A validator with about a third of the power or more may be the only honest member of a quorum. Its disk is then not covered.

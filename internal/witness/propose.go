@@ -385,7 +385,7 @@ func (s *Service) gather(
 			milestone.Certified.Passed(t.request)
 			return txs, nil
 		}
-		if txs != nil && saved == nil {
+		if txs != nil && saved == nil && s.mayLeaveSavingToVoters(q.Height) {
 			saved = make(chan bool, 1)
 			go func() { saved <- s.awaitSaved(ctx, &head, txs) }()
 		}

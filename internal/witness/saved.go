@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -42,6 +43,9 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 	if header == nil {
 		return true
 	}
+	if parent == nil {
+		s.lastVotedOn.Store(uint64(header.Height))
+	}
 	patient, stopWaiting := context.WithTimeout(ctx, wordWait)
 	defer stopWaiting()
 	if s.AwaitSigned(patient, header.Hash()) {
@@ -57,6 +61,12 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 	case <-ctx.Done():
 	}
 	return s.AwaitSigned(untilSaved, header.Hash()) || ctx.Err() == nil
+}
+
+// mayLeaveSavingToVoters reports whether a proposer may offer a block that fewer than f+2 have signed. It may not once
+// another has failed at that height. Perhaps nobody else can get the batches, and then only an empty block can commit.
+func (s *Service) mayLeaveSavingToVoters(height unit.Height) bool {
+	return s.lastVotedOn.Load() != uint64(height)
 }
 
 // headerToSave is nil if the block has no cut, or if its certificate shows that two honest witnesses have saved the

@@ -58,4 +58,11 @@ func TestABlockWithFewWitnessesIsSavedByWhoeverVotesForIt(t *testing.T) {
 	if !n.validators[proposer].AwaitSaved(patient, txs) {
 		t.Error("a validator that can get the batches does not vote")
 	}
+
+	// That block has failed, perhaps because nobody else can get its batches. Another like it would halt the chain.
+	again, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := n.validators[proposer].Propose(again); err == nil {
+		t.Error("after a failed round, the proposer offers a block that only two have signed, and not an empty one")
+	}
 }

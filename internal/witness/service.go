@@ -104,7 +104,9 @@ type Service struct {
 	matched [2]atomic.Pointer[takenUp] // see lastMatched
 	timing  timing
 	restart restart
-	savings chan saving
+
+	savings     chan saving
+	lastVotedOn atomic.Uint64 // the height of the last proposal whose certificate did not show its batches to be safe
 
 	signing       sync.Mutex                // held to change signedHeaders
 	signedHeaders *watch.Value[[]unit.Hash] // newest first
