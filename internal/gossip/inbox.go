@@ -27,6 +27,7 @@ type delivery struct {
 	duplicate bool      // Another sender's copy is in the store, or is being verified in this round.
 	original  *delivery // that copy, in the second case
 	vouched   bool      // It has been stored without a verdict, so it has only to leave the inbox.
+	parked    bool      // It is in its queue's parked list.
 	overheard bool      // Admission heard of it when it was parked.
 	kept      bool      // It is another lane's, and the store has taken it with its verdict.
 }
@@ -84,6 +85,7 @@ func (in *inbox) park(d *delivery, now unit.Time) bool {
 		return false
 	}
 	in.note(d, now)
+	d.parked = true
 	q.parked = append(q.parked, d)
 	q.parkedWork += d.work()
 	return true
@@ -119,6 +121,7 @@ func (in *inbox) note(d *delivery, now unit.Time) {
 }
 
 func (in *inbox) enqueue(q *queue, d *delivery) {
+	d.parked = false
 	q.deliveries = append(q.deliveries, d)
 	q.work += d.work()
 	in.work += d.work()
@@ -132,6 +135,15 @@ func (in *inbox) anyHalfFull() bool {
 // holds reports whether that sender's copy of a batch is in the inbox.
 func (in *inbox) holds(from unit.Validator, batch unit.Hash) bool {
 	return slices.ContainsFunc(in.pending[batch], func(d *delivery) bool { return d.from == from })
+}
+
+// repeats reports whether a batch that has come by that route adds nothing to the inbox.
+// A pulled copy is needed now, so one that is parked does not stand in for it.
+func (in *inbox) repeats(from unit.Validator, route lane.Route, batch unit.Hash) bool {
+	if route != lane.Relayed {
+		return in.holds(from, batch)
+	}
+	return slices.ContainsFunc(in.pending[batch], func(d *delivery) bool { return d.from == from && !d.parked })
 }
 
 // find returns any copy of a batch, or nil if there is none.

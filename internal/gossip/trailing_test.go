@@ -62,6 +62,22 @@ func TestTrailingBookVerifiesNothingUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
+// Bug 109. A validator with no book reads a block's batches in order to save them, before any block has vouched for them.
+func TestAParkedBatchCanBePulledFromItsOrigin(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 4, nil)
+	net.trail(3, 0, 1, 2)
+	net.nodes[1].stop()
+	net.nodes[2].stop()
+
+	received := net.nodes[3].Stats().Received
+	parked := net.publish(0)
+	meshtest.Eventually(t, "the batch has come", func() bool { return net.nodes[3].Stats().Received > received })
+	if got := net.read(3, net.cut(), net.choose(0, parked...), 3); !slices.Equal(got, parked) {
+		t.Errorf("it read %v, not %v", got, parked)
+	}
+}
+
 func TestTrailingBookStillFindsAVoidBatch(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, 4, nil)
