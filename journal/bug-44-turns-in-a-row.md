@@ -30,6 +30,7 @@ With only the first three, 19 liars of 60 in a row still stopped trading for ove
 | Play dead until their turns, for deadlines up to twice as long | That lengthens only the first two turns of a row |
 | Play dead while an honest turn was wasted, and come back to a doubled deadline | Whoever helped to double it does not get the doubling |
 | Commit cuts that read nothing, and so begin each count afresh | A stale or postdated cut belongs to the row |
+| Commit empty blocks in second rounds, so that each height began by skipping the last liar | In a row up to 100 ms of that counts against the next turn |
 | Date such a cut ahead, so that the next turn began later | In a row a cut gets no vote before its time. Having witnesses refuse it did not work, since one witness is enough |
 
 **What is left.** A liar can spoil the first honest turn after a fresh cut, and its proposer is then passed over. To prevent that, every cut would have to wait about half a second for adverts.
@@ -53,6 +54,6 @@ From the third turn of a row, honest proposers get no longer for there being val
 - `TestAPenaltyRunsFromTheEndOfTheStall` and `TestALaneThatHasSpoiledACutIsReadOnlyAsFarAsOthersHaveIt`.
 - `TestLiarsThatAdvertiseEachOthersBatchesCannotSpoilACut`, `TestAfterAWastedTurnACutReadsOnlyWhatHasSpread` and `TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread`.
 - `TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds` adds up the deadlines and the failed rounds of eight plans, and the longest is 14.2 s. Also `TestLiarsCannotSetTheDeadlineInTheFirstLap` and `TestInARowACutGetsNoVoteBeforeItsTime`.
-- `make adversary SEEDS=6 ARGS=-row=60` runs 60 whole validators on a simulated clock, each 100 ms from every other. The 19 liars never vote, and their turns come in the first lap.
+- `make adversary SEEDS=7 ARGS=-row=60` runs 60 whole validators on a simulated clock, each 100 ms from every other. The 19 liars never vote, and their turns come in the first lap.
   Before the fix it failed at 15 s, when they split the votes. The longest wait for a block that reads an honest lane is now 12.7 to 13.7 s, by their tactic. It is too slow for CI.
 - `TestALiarCannotSpoilACutByAForkThatNobodyHasSeen` shows what is left, and is expected to fail.

@@ -17,6 +17,8 @@ const (
 	// Validators that are unfit lengthen the deadline for only the first lengthenedTurns of a row. They may be liars that
 	// will be back for their own turns.
 	lengthenedTurns = 2
+	// maxSkipTime is the most of a turn in a row that the skipping of the rounds before it can use up.
+	maxSkipTime = 100 * time.Millisecond
 )
 
 // A row counts the turns since the last block with a fresh cut.
@@ -59,6 +61,17 @@ func (s *Standing) VoteGrace() time.Duration {
 		return voteGrace / 2
 	}
 	return voteGrace
+}
+
+// skipTime is how much of the awaited turn went by while earlier rounds were skipped. In a row, each height may begin with
+// the liar that made its parent, and to pass that one over takes a journey. The next proposer is at work meanwhile.
+func (s *Standing) skipTime() time.Duration {
+	sinceParent := s.turn.began.Sub(s.decidedAt)
+	isFirstAwaited := s.turn.height != 0 && sinceParent < leastDeadline
+	if !isFirstAwaited || s.row.turns == 0 || !s.liarsMayBeToBlame() {
+		return 0
+	}
+	return min(max(sinceParent, 0), maxSkipTime)
 }
 
 // hasEarnedTheDoublings reports whether the awaited proposer helped to double the deadline by being unfit. If a third

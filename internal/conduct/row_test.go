@@ -15,6 +15,7 @@ type plan struct {
 	honestTurns unit.Height                   // that have been had since the validator started
 	spoiledTurn bool                          // the honest turn before the row is wasted too
 	staleCuts   bool                          // each commits a cut that reads nothing
+	staggered   bool                          // each commits an empty block, in a height that begins by skipping the one before
 	playsDead   func(liar, proposer int) bool // or nil
 }
 
@@ -44,6 +45,12 @@ func (p plan) stall() time.Duration {
 			s.Decided(Decision{Height: height, Maker: v, LeftWaiting: clock.Sub(now)}, clock)
 			height++
 		}
+		if p.staggered {
+			const timeToSkip = journey + tellWithin
+			s.Decided(Decision{Height: height, Maker: v, Empty: true}, clock)
+			height++
+			clock = clock.Add(timeToSkip)
+		}
 	}
 	return clock.Sub(now)
 }
@@ -58,6 +65,8 @@ func TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds(t *testing.T) {
 		"the later half plays dead":                {honestTurns: 60, playsDead: func(liar, proposer int) bool { return liar > max(proposer, 9) }},
 		"they commit cuts that read nothing":       {honestTurns: 60, staleCuts: true},
 		"they commit such cuts, and play dead":     {honestTurns: 60, staleCuts: true, playsDead: func(liar, proposer int) bool { return liar != proposer }},
+		"each height begins with a skip":           {honestTurns: 60, staggered: true},
+		"it does, and they play dead":              {honestTurns: 60, staggered: true, playsDead: untilTheirTurns},
 		"they spoil an honest turn first":          {honestTurns: 60, spoiledTurn: true},
 		"they spoil an honest turn, and play dead": {honestTurns: 60, spoiledTurn: true, playsDead: func(liar, proposer int) bool { return liar > max(proposer, 3) }},
 	} {

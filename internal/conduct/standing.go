@@ -30,10 +30,11 @@ const (
 type Standing struct {
 	validators genesis.Validators
 
-	mu      sync.Mutex
-	records []record
-	turn    turn
-	decided unit.Height
+	mu        sync.Mutex
+	records   []record
+	turn      turn
+	decided   unit.Height
+	decidedAt time.Time
 
 	row                 row
 	wastedInARow        int   // turns, since the last block with a cut

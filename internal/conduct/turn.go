@@ -144,7 +144,7 @@ func (s *Standing) Deadline(down, trailing int64) time.Duration {
 	if s.row.turns >= lengthenedTurns && s.liarsMayBeToBlame() {
 		extra = 0
 	}
-	return deadline + extra + s.turn.excused
+	return deadline + extra + s.turn.excused - s.skipTime()
 }
 
 // liarsLeft is the power whose turns may be wasted before the deadline is blamed. The more validators are faulty
@@ -258,6 +258,7 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 	}
 	s.turn = turn{}
 	s.decided = d.Height
+	s.decidedAt = now
 	if !d.Empty {
 		s.noteTrading(now)
 	}

@@ -142,7 +142,7 @@ func (a *act) tacticsFor(when trigger, kind *forge.Kind, liar *machine) (tactics
 // blocks is nil on a link that carries no blocks.
 func (p *plot) sending(liar, to *machine, m forge.Message, blocks *forge.Assembler) {
 	a := p.act
-	if a != nil && a.mutes || p.row != nil && p.row.withholds(to, m) {
+	if a != nil && a.mutes || p.row != nil && p.row.withholds(liar, to, m) {
 		return
 	}
 	if blocks != nil {

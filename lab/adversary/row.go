@@ -25,9 +25,11 @@ const (
 	postdated waste = "commit a postdated cut that reads nothing"
 	// Liars say that their books trail until their turns are next, so that the others' deadlines are longer.
 	malinger waste = "show an empty block to a few, and malinger before"
+	// Each height then begins with the liar that has just made its parent, and whom the others have yet to pass over.
+	staggered waste = "commit an empty block at the last moment, after the first has proposed nothing"
 )
 
-var wastes = []waste{idle, split, lateEmpty, lateCut, postdated, malinger}
+var wastes = []waste{idle, split, lateEmpty, lateCut, postdated, malinger, staggered}
 
 const (
 	// farthest is the distance of every host in a row's network, so that each message takes 100 ms.
@@ -41,6 +43,7 @@ const (
 type row struct {
 	*world
 	waste waste
+	first *machine   // the liar whose turn comes first
 	few   []*machine // the honest validators that are shown a split block
 
 	proposer int       // the last liar whose turn has begun, or -1
@@ -56,7 +59,7 @@ func (w *world) runRow(seed uint64) {
 		w.machines[v].distance = farthest
 		w.machines[v].liar = first <= i && i <= last
 	}
-	w.row = &row{world: w, waste: wastes[seed%uint64(len(wastes))], few: w.honest()[:2], proposer: -1}
+	w.row = &row{world: w, waste: wastes[seed%uint64(len(wastes))], first: w.machines[turns[first]], few: w.honest()[:2], proposer: -1}
 	for _, m := range w.liars() {
 		if w.row.waste == postdated {
 			m.ahead = 500 * time.Millisecond
@@ -98,13 +101,15 @@ func (j *judge) lastMaker(turns []int) int {
 }
 
 // withholds reports whether the liars keep a message from a validator.
-func (r *row) withholds(to *machine, m forge.Message) bool {
+func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	switch {
+	case m.Kind.Name == mesh.KindBorrow.String():
+		return true // An honest lender's cut would end the stall.
 	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
 	case m.Kind.Name == mesh.KindSuspects.String():
 		return r.waste == malinger
-	case m.Kind == forge.Vote, r.waste == idle:
+	case m.Kind == forge.Vote, r.waste == idle, r.waste == staggered && liar == r.first:
 		return true
 	}
 	return (r.waste == split || r.waste == malinger) && !slices.Contains(r.few, to)
