@@ -28,3 +28,8 @@ for 15 s for a stale cut. No format changed.
 `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood`, on 16 whole validators, failed before and passes with its control.
 `TestAWitnessDoesNotInsistOnANewIncarnationThatAProposerMayBeUnableToReach` and `TestALongRunOfEmptyBlocksBringsACutThatReadsNothing` show the two rules.
 The adversary now has liars that spend their credit. With the fix undone (`9-spent-credit`), it found the stall in 2 of 6 such seeds.
+
+## Attempts to break the fix
+
+The two rules were read for other lanes that a proposer cannot afford while a witness insists on them: a large and a small rival, two starts, and a first batch. Each is excused, or ends in a proof of a fork.
+With either rule undone, its test fails.

@@ -37,3 +37,6 @@ The adversary now steps clocks. With the fix undone (`8-postdated-cut`), it foun
 ## Attempts to break the fix
 
 The rule was attacked by reading only, for a halt on a locked block or among clocks that differ. None was found: a lock has a quorum's prevotes, which release the proposal, and late rounds offer blocks with no date.
+
+The clock for pruning remembered a machine's date that was too early, and caught up only at the blocks' pace. One moment a year behind thus stopped pruning for a year, or until a restart.
+It now remembers only the blocks' time, and `TestHistoryIsPrunedAgainOnceAClockThatWasBehindIsRight` failed before.

@@ -25,3 +25,7 @@ admitted more freely until the meters have fallen, which takes some seconds. No 
 
 `TestLiarsCheapWorkDoesNotRaiseTheBudgetBeyondWhatBlocksCarry` failed before. The budget now stops at 1,468,006, and an honest batch waited 170 ms.
 Also `TestCheapWorkDoesNotRaiseTheCapacityBeyondWhatBlocksCarry`. `TestNoConstantCapsAFastMachine` now has blocks that can carry its load.
+
+## Attempts to break the fix
+
+With the ceiling undone, its test fails. By reading, the ceiling is still a little too high when blocks come at under 70% of the genesis's pace. That was not shown to delay anybody.

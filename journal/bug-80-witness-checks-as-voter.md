@@ -22,3 +22,7 @@ Leaving that work out [had saved 0.22 cores and no time](cheaper-fills.md) at th
 ## Tests
 
 `TestAWitnessChecksItsOwnMatchAsAVoterWould`.
+
+## Attempts to break the fix
+
+The rehearsal was read for a check that only a voter with no book makes, and for a verdict that is reused for other bytes, another parent or another certificate. None was found. With the check undone, its test fails.

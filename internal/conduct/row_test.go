@@ -119,3 +119,15 @@ func TestARowEndsWithAFreshCutOrWhenItOutgrowsTheLiars(t *testing.T) {
 		t.Error("a row outlasts a fresh cut")
 	}
 }
+
+// The first blocks of a new network are slow. With the liars' own turns, they would be enough for a median.
+func TestTheTurnsOfARowDoNotLengthenItsDeadline(t *testing.T) {
+	s := newStanding()
+	giveBlocks(s, 1, 3, func(unit.Validator) time.Duration { return leastDeadline })
+	for liar := range unit.Validator(19) {
+		s.Awaiting(10+liar, 4, leastDeadline, now.Add(time.Minute))
+		if got := s.Deadline(0, 0); got != leastDeadline {
+			t.Fatalf("after %d wasted turns the deadline is %v", liar, got)
+		}
+	}
+}

@@ -13,17 +13,17 @@ const (
 // trusted: the clock is ahead of neither the blocks nor this machine, and it follows a leap of both only slowly.
 type pruningClock struct {
 	lastBlock unit.Time
-	time      unit.Time // 0 before the first block
+	time      unit.Time // by the blocks alone, so that a machine's wrong date leaves no trace; 0 before the first
 }
 
 // advance returns the time after a block, given this machine's.
 func (c *pruningClock) advance(block, machine unit.Time) unit.Time {
-	next := min(block, machine)
+	next := block
 	if c.time != 0 {
 		step := min(pruningCatchUp*max(block-c.lastBlock, 0), maxPruningStep)
 		next = min(next, c.time+step)
 	}
 	c.lastBlock = block
 	c.time = next
-	return next
+	return min(next, machine)
 }

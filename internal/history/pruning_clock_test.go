@@ -48,3 +48,14 @@ func TestThePruningClockTrustsNoLeap(t *testing.T) {
 		t.Errorf("as long after a halt as it lasted, the clock is %v behind", behind.Duration())
 	}
 }
+
+// A machine may boot with no idea of the date. Its history would otherwise not be pruned for as long as it was behind by.
+func TestHistoryIsPrunedAgainOnceAClockThatWasBehindIsRight(t *testing.T) {
+	const start = 50 * year
+	var c pruningClock
+	c.advance(start, start)
+	c.advance(start+unit.Second, start-year)
+	if behind := start + minute - c.advance(start+minute, start+minute); behind != 0 {
+		t.Errorf("the pruning clock is still %v behind", behind.Duration())
+	}
+}
