@@ -30,7 +30,7 @@ With only the first three, 19 liars of 60 in a row still stopped trading for ove
 | Play dead until their turns, for deadlines up to twice as long | That lengthens only the first two turns of a row |
 | Play dead while an honest turn was wasted, and come back to a doubled deadline | Whoever helped to double it does not get the doubling |
 | Commit cuts that read nothing, and so begin each count afresh | A stale or postdated cut belongs to the row |
-| Commit empty blocks in second rounds, so that each height began by skipping the last liar | In a row up to 100 ms of that counts against the next turn |
+| Commit empty blocks in second rounds, so that each height began by skipping the last liar | That liar is skipped without waiting for the others' reports, and up to 100 ms of the skip counts against the next turn |
 | Date such a cut ahead, so that the next turn began later | In a row a cut gets no vote before its time. Having witnesses refuse it did not work, since one witness is enough |
 
 **What is left.** A liar can spoil the first honest turn after a fresh cut, and its proposer is then passed over. To prevent that, every cut would have to wait about half a second for adverts.

@@ -93,6 +93,7 @@ func (j *Jury) hear(from unit.Validator, suspects []byte, now time.Time) {
 
 // Tally counts the current opinions about a proposer. left says who has left the proposer's round, and may be nil.
 func (j *Jury) Tally(proposer unit.Validator, left func(validator int) bool, now time.Time) skip.Tally {
+	hasJustWasted := j.standing.hasJustWasted(proposer, now)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	tally := skip.Tally{BookTrails: j.opinions[proposer].names(proposer, now)}
@@ -109,6 +110,10 @@ func (j *Jury) Tally(proposer unit.Validator, left func(validator int) bool, now
 		if opinion.current(now) && !opinion.names(unit.Validator(juror), now) {
 			tally.BooksCurrent += power
 		}
+	}
+	// Everybody has seen that block, and to wait for their word would give each liar of a row more time.
+	if hasJustWasted {
+		tally.Suspecting = tally.Total
 	}
 	return tally
 }

@@ -24,12 +24,14 @@ const (
 // A row counts the turns since the last block with a fresh cut.
 type row struct {
 	turns int
-	power int64 // of their proposers
+	power int64 // of their proposers, each counted once
 }
 
 func (s *Standing) extendRow(v unit.Validator) {
 	s.row.turns++
-	s.row.power += s.validators[v].Power
+	if !s.records[v].isInRow {
+		s.row.power += s.validators[v].Power
+	}
 	s.records[v].isInRow = true
 }
 
@@ -61,6 +63,16 @@ func (s *Standing) VoteGrace() time.Duration {
 		return voteGrace / 2
 	}
 	return voteGrace
+}
+
+// hasJustWasted reports whether v wasted its turn on the last block, and the others' suspicions may still be on their way.
+// If that was not its height's first round, v may have the next turn too.
+func (s *Standing) hasJustWasted(v unit.Validator, now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.records[v]
+	isNews := v == s.lastMaker && now.Sub(s.decidedAt) < leastDeadline
+	return isNews && r.isInRow && now.Before(r.overdueUntil) && s.liarsMayBeToBlame()
 }
 
 // skipTime is how much of the awaited turn went by while earlier rounds were skipped. In a row, each height may begin with

@@ -46,10 +46,13 @@ func (p plan) stall() time.Duration {
 			height++
 		}
 		if p.staggered {
-			const timeToSkip = journey + tellWithin
 			s.Decided(Decision{Height: height, Maker: v, Empty: true}, clock)
 			height++
-			clock = clock.Add(timeToSkip)
+			jury := &Jury{standing: s, opinions: make([]opinion, 60)}
+			if !jury.Skipped(v, clock) {
+				clock = clock.Add(tellWithin + journey) // for the others' suspicions
+			}
+			clock = clock.Add(journey) // for their votes to skip it
 		}
 	}
 	return clock.Sub(now)

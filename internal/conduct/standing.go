@@ -35,6 +35,7 @@ type Standing struct {
 	turn      turn
 	decided   unit.Height
 	decidedAt time.Time
+	lastMaker unit.Validator
 
 	row                 row
 	wastedInARow        int   // turns, since the last block with a cut

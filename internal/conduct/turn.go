@@ -259,6 +259,7 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 	s.turn = turn{}
 	s.decided = d.Height
 	s.decidedAt = now
+	s.lastMaker = d.Maker
 	if !d.Empty {
 		s.noteTrading(now)
 	}
