@@ -53,7 +53,7 @@ From the third turn of a row, honest proposers get no longer for there being val
 - `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn`: one turn of six was lost, where all six had been.
 - `TestAPenaltyRunsFromTheEndOfTheStall` and `TestALaneThatHasSpoiledACutIsReadOnlyAsFarAsOthersHaveIt`.
 - `TestLiarsThatAdvertiseEachOthersBatchesCannotSpoilACut`, `TestAfterAWastedTurnACutReadsOnlyWhatHasSpread` and `TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread`.
-- `TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds` adds up the deadlines and the failed rounds of eight plans, and the longest is 14.2 s. Also `TestLiarsCannotSetTheDeadlineInTheFirstLap` and `TestInARowACutGetsNoVoteBeforeItsTime`.
+- `TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds` adds up the deadlines and the failed rounds of ten plans, and the longest is 14.2 s. Also `TestLiarsCannotSetTheDeadlineInTheFirstLap` and `TestInARowACutGetsNoVoteBeforeItsTime`.
 - `make adversary SEEDS=7 ARGS=-row=60` runs 60 whole validators on a simulated clock, each 100 ms from every other. The 19 liars never vote, and their turns come in the first lap.
   Before the fix it failed at 15 s, when they split the votes. The longest wait for a block that reads an honest lane is now 12.7 to 13.7 s, by their tactic. It is too slow for CI.
 - `TestALiarCannotSpoilACutByAForkThatNobodyHasSeen` shows what is left, and is expected to fail.
