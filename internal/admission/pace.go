@@ -13,7 +13,8 @@ import (
 const (
 	// A lane is overloaded while it is offered over overloadedPercent of its share. Orders are being shed
 	// anyway then, so it spends only overloadSpending percent. Blocks are shorter, and cancels commit sooner.
-	// But it spends all while blocks are prompt. Shedding makes traders send more, and must not keep itself going.
+	// But it spends all while blocks are prompt, or if the overload lasts. Shedding makes traders send more,
+	// and must not keep itself going.
 	overloadedPercent = 150
 	overloadSpending  = 80
 
@@ -71,7 +72,7 @@ func (p *pace) update(terms Terms, now unit.Time) {
 // spending is the percentage of the budget that lanes should spend for now.
 func (p *pace) spending(terms Terms) unit.Work {
 	percent := unit.Work(100)
-	if p.overloaded(terms) && !terms.BlocksArePrompt {
+	if p.overloaded(terms) && !terms.MaySpendAll {
 		percent = overloadSpending
 	}
 	if terms.leftBehind() > maxLeftBehind {

@@ -54,8 +54,8 @@ type Terms struct {
 	// Affordable is the work a second of all lanes that would make blocks short again.
 	// It is 0 while they are short.
 	Affordable unit.Work
-	// BlocksArePrompt says that blocks come about as often as the genesis allows.
-	BlocksArePrompt bool
+	// MaySpendAll says that an overload is no reason to leave part of the budget unspent.
+	MaySpendAll bool
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.

@@ -40,6 +40,12 @@ const (
 	// recentBlocks is how many blocks are judged together. A lost round makes one slow block, and the
 	// match of its backlog another, and those two should change nothing.
 	recentBlocks = 5
+
+	// An overload or full cores make a validator cautious: it sheds more than slow blocks alone would have it shed, so that
+	// cancels stay quick. But shedding is itself an overload, and takes processor time, so caution can keep itself going after
+	// its cause has gone. It therefore ends after longestCaution, and can begin again once restTime has passed with neither.
+	longestCaution = 30 * unit.Second
+	restTime       = 10 * unit.Second
 )
 
 // Capacity measures what one validator could carry: as much as its slowest stage. The stages
@@ -61,6 +67,8 @@ type Capacity struct {
 	isSwamped bool
 	// committed is the work a second that blocks have lately taken, while they traded.
 	committed unit.Work
+	// pressedFor is how long an overload or full cores have come and gone, and restedFor how long both have been absent.
+	pressedFor, restedFor unit.Time
 }
 
 type match struct {
@@ -115,6 +123,7 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	c.waited += elapsed
 	c.coresAreFull = 100*busy >= fullPercent*elapsed
 	c.isSwamped = false
+	c.notePressure(overloaded || c.coresAreFull, elapsed)
 
 	// A validator that is cut off from gossip, or whose chain has halted, is busy with other things. That says
 	// nothing of what work costs. If it counted, a third of the validators being cut off would shrink the budget.
@@ -132,18 +141,31 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	beyondFixed := (100*busy - fixedPercent*elapsed) / (100 - fixedPercent)
 	busy = max(beyondFixed, busy/2) * machineWeight / 100
 	// In an overload the test is stricter, since fuller cores would only trade the cancels' speed for more orders.
-	passesInOverload := c.BlocksArePrompt() || c.medianMatch() < c.lightMatch()
+	passesInOverload := c.MaySpendAll() || c.medianMatch() < c.lightMatch()
 	if !c.isStrained() && (!overloaded || passesInOverload) {
 		busy = min(busy, elapsed*provenBusyPercent/100)
 	}
 	// As an overload begins, the validator takes in more than its blocks keep up with. That must not raise the capacity.
 	// But late blocks alone must not hold it down, or it could only fall for as long as they were late.
 	outrunsBlocks := blockIsLate && 4*work > 5*c.committed.During(elapsed)
-	if c.coresAreFull || outrunsBlocks {
+	if c.coresAreFull && c.isCautious() || outrunsBlocks {
 		busy = max(busy, unit.Time(work)*unit.Second/unit.Time(max(c.Machine.capacity, 1)))
 	}
 	c.Machine.Observe(work, busy)
 }
+
+func (c *Capacity) notePressure(isPressed bool, elapsed unit.Time) {
+	c.pressedFor += elapsed
+	c.restedFor += elapsed
+	if isPressed {
+		c.restedFor = 0
+	}
+	if c.restedFor >= restTime {
+		c.pressedFor = 0
+	}
+}
+
+func (c *Capacity) isCautious() bool { return c.pressedFor < longestCaution }
 
 // Measure returns the capacity in work a second.
 func (c *Capacity) Measure(now unit.Time) unit.Work {
@@ -164,8 +186,11 @@ func (c *Capacity) matchTime() unit.Time { return c.slowBlock * 3 / 4 }
 // cores are full then, it is with something else, such as a flood, and the budget must not follow that down.
 func (c *Capacity) lightMatch() unit.Time { return c.matchTime() / 5 }
 
-// BlocksArePrompt reports whether blocks come about as often as the genesis allows.
-func (c *Capacity) BlocksArePrompt() bool { return median(c.intervals) <= c.slowBlock*4/5 }
+// MaySpendAll reports whether an overload is no reason to leave part of the budget unspent. That is so
+// while blocks come about as often as the genesis allows, and once caution has ended.
+func (c *Capacity) MaySpendAll() bool {
+	return median(c.intervals) <= c.slowBlock*4/5 || !c.isCautious()
+}
 
 // CoresAreFull reports whether the validator had no processor time to spare at the last reading.
 func (c *Capacity) CoresAreFull() bool { return c.coresAreFull }

@@ -80,7 +80,7 @@ func (g *Gossip) tickQueue() {
 func (g *Gossip) updateTerms(now unit.Time) {
 	g.terms.Affordable = g.capacity.Affordable(now)
 	g.terms.CoresAreFull = g.capacity.CoresAreFull()
-	g.terms.BlocksArePrompt = g.capacity.BlocksArePrompt()
+	g.terms.MaySpendAll = g.capacity.MaySpendAll()
 	g.terms.Room = g.writer.Room()
 	g.terms.Pending = g.writer.Pending()
 	g.queue.SetTerms(g.terms)
