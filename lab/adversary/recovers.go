@@ -12,9 +12,9 @@ import (
 const (
 	recoverWithin = 10 * time.Second
 	paceWindow    = 4 * time.Second
-	// Blocks must come at half of their usual pace. Liars that have left no longer propose, and
+	// Blocks must come at this percentage of their usual pace. Liars that have left no longer propose, and
 	// each block then waits for the vote of the most distant honest validator.
-	slowdownAllowed = 2
+	leastPacePercent = 75
 	// A validator may do this many times its usual work for each second, and for a restart.
 	extraWorkAllowed = 4
 	// Loading a disk while the liars are at work may include replaying a full block, or a height's flood.
@@ -58,7 +58,7 @@ func (j *judge) requireRecovery(usual pace) {
 	time.Sleep(recoverWithin)
 	cutBefore := j.chain[j.height()].state.Cut()
 	now := j.measurePace()
-	if now.open*slowdownAllowed < usual.open || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
+	if 100*now.open < leastPacePercent*usual.open || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
 		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v",
 			recoverWithin, paceWindow, now, usual)
 	}
