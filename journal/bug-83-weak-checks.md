@@ -26,14 +26,26 @@ The checks had been fitted to the system. Some excused a bug that was known, and
 
 The audit's test record was made again, because the stricter `cancels_pass` rightly failed the old one: it held a refusal of [bug 71](bug-71-cancel-after-halt.md).
 
+Six more were tightened later.
+
+| Check | Now | What catches a planted bug |
+|---|---|---|
+| `recovers` accepted half of the usual pace | In simulated time, where no machine varies, the adversary wants three quarters. In the lab, each minute from 60 s after the last fault must have 10 s at four fifths | A block interval that grows by half fails the adversary's first seed. `TestALastingLossOfAThirdOfThePaceIsCaught` |
+| Any stall under 15 s passed | The lab and the audit allow a block the 10 s of P39, unless too many were faulty in the last 15 s. The lab allows a cut no more, if the stall begins and ends with a fault | `TestNoGapBetweenBlocksIsOverTenSeconds`, `TestAStallForTheWholeOfAShortFaultIsCaught`, `TestAGapOfOverTenSecondsNeedsTooManyFaults` |
+| `TestBlockSpaceIsSharedFairlyAndStaysLevel` | It tries every cut of the busy lane, and each batch that fits its quota must be owed. That is all of P51, which assumes a lane within its quota | A quota that is one batch short fails it |
+| `triggers` let any stop fire two blocks late | It must fire in its first block, unless the record shows a cause | `TestAStopThatFiresOneBlockLateIsCaught`, `TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed` |
+| `fair_drops` | A waiting stop or a slice excuses no drop behind a better quote. In the audit, isolation excuses a want of margin only if the pool may be poor | `TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade`, `TestARichGuestLacksMarginOnlyIfItsIsolatedPoolIsPoor` |
+| No run reached the voters' own checks of fills | With f liars none can. `lies/too-many-false-fills.toml` has f+1, and on ten validators each of its five false fills was refused for its own fault. It is not in CI, but `TestEachFalseFillFailsOnlyTheCheckThatIsMeantForIt` is | With the voters' check of signatures removed, an invented fill committed and the run failed |
+
+A lost book no longer excuses lost outcomes, since [bug 91](bug-91-outcomes-lost-with-every-book.md). The storm's P58 and P64 were tightened too ([changed tests](changed-tests.md#a-third-look)).
+The thief's 20 s of cancel-only blocks after a halt are what P53 allows, and stay.
+
 ### Still open
 
-- **`recovers` is content with half of the usual pace.** Validators that share a machine vary too much for more. It needs a measure of the machine's own load.
-- **A stall of under 15 s passes,** even if it lasts exactly as long as a fault that should be tolerated.
-- **`priority` does not see the order of two accounts within a block.** That order is now drawn by lot ([bug 72](bug-72-backdated-stamps.md)), and neither checker repeats the draw.
-- **`TestBlockSpaceIsSharedFairlyAndStaysLevel`** lets a lane be starved above its quota, as the protocol does.
-- **`fair_drops` and `triggers` keep their excuses** for waiting stops, late exits, slices and isolated guests. So does the thief for cancel-only blocks within 20 s of a halt.
-- **No run with at most f liars reaches the voters' own checks of fills,** since the certificate is refused first.
+- **A TWAP's slice excuses a self-trade** of its owner for two blocks after it was taken, in the lab. The audit has no such excuse.
+- **In real time, a single 10 s may have half of the usual pace.** Validators that share a machine vary too much for more. The turns of caught liars are also skipped for ten minutes:
+  10 s after the lies of `make faults`, 60 validators made 86 to 106% of their usual pace, and seven on a busy machine 72%.
+- **`priority` does not see the order of two accounts within a block.** P10 does not promise it, and no record can show it, since blocks do not hold the batches that it is drawn from. Only the tests of `internal/lane` and `internal/match` hold it.
 
 ## Cost
 
@@ -49,4 +61,4 @@ Each of these violations passed the checker as it was before.
 
 The simulator catches the planted bug `cancel-only-for-35-s` by its new rule. The adversary's new rule has no planted bug of its own.
 
-Expected to fail, for the first two open points: `TestALastingLossOfAThirdOfThePaceIsCaught` and `TestAStallForTheWholeOfAShortFaultIsCaught`.
+Expected to fail, for the first open point: `TestASliceOfTheBlockBeforeExcusesNoSelfTrade`.

@@ -370,13 +370,25 @@ func TestAGapOfOverTenSecondsNeedsTooManyFaults(t *testing.T) {
 	}
 }
 
-func TestARichIsolatedGuestLacksMarginOnlyIfItHasAPosition(t *testing.T) {
-	for size, fair := range map[int64]bool{0: false, 1: true} {
-		rich := &account{balance: 100_000 * wire.Million, isolated: true, size: size}
+func TestARichGuestLacksMarginOnlyIfItsIsolatedPoolIsPoor(t *testing.T) {
+	const price = 100
+	for name, x := range map[string]struct {
+		size, margin int64
+		fair         bool
+	}{
+		"it has no position": {0, 0, false},
+		"its pool is rich":   {1, 50 * wire.Million, false},
+		"its pool is poor":   {1, 5 * wire.Million, true},
+	} {
+		rich := &account{balance: 100_000 * wire.Million, isolated: true, leverage: 10, size: x.size, margin: x.margin}
 		c := &checker{accounts: map[wire.Address]*account{"": rich}, last: &block{Block: &wire.Block{Height: 1}}}
+		c.index = map[int64]int64{1: price}
+		c.market.Tick, c.market.Lot = wire.Million, wire.Million
+		rich.cost = x.size * c.market.Value(price)
 		drop := report{action: new(action), Outcome: wire.Outcome{Status: wire.Dropped, Reason: insufficientMargin}}
-		if got := c.fairDrop(drop, nil); got != fair {
-			t.Errorf("with a position of %d, that the drop is fair is %v", size, got)
+		drop.Price = price
+		if got := c.fairDrop(drop, nil); got != x.fair {
+			t.Errorf("%s: that the drop is fair is %v", name, got)
 		}
 	}
 }

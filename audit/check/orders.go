@@ -179,10 +179,7 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	case keyNotAllowed:
 		return o.envelope.Signer != o.account && c.last.Time >= owner.keys[o.envelope.Signer]
 	case insufficientMargin:
-		// An isolated pool may be poor though its owner is rich. With no position there is no such pool.
-		tradedNow := len(owner.fills) > 0 && owner.fills[len(owner.fills)-1].height == c.last.Height
-		hadIsolatedPool := owner.isolated && (owner.size != 0 || tradedNow)
-		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || hadIsolatedPool
+		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || c.isolatedPoolMayLack(owner, o)
 	case selfTrade:
 		isOwnTaker := func(other report) bool {
 			return other.account == o.account && !other.isTWAP() && crosses(other.action)
@@ -234,6 +231,26 @@ func (c *checker) mayBeCrumb(o *action, all []report) bool {
 		}
 	}
 	return ahead >= 48 && o.shown()*c.market.Value(o.Price) < 1000*wire.Million
+}
+
+// isolatedPoolMayLack reports whether an account may have had an isolated pool that was too poor for o.
+func (c *checker) isolatedPoolMayLack(a *account, o *action) bool {
+	if !a.isolated {
+		return false
+	}
+	if len(a.fills) > 0 && a.fills[len(a.fills)-1].height == c.last.Height {
+		return true // It did not stand all block as it does now.
+	}
+	if a.size == 0 {
+		return false
+	}
+	index, known := c.index[c.last.Height]
+	if !known || a.unsure {
+		return true
+	}
+	value := c.market.Value(index)
+	worstLoss := abs(c.market.Value(o.Price)-value) + value/100 // on each lot, with more than any fee
+	return a.pool(value)-abs(a.size)*worstLoss < c.initial(a, value)
 }
 
 // cutReduceOnly limits each account's resting reduce-only orders to its position, in their order of priority.

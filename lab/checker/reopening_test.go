@@ -27,7 +27,7 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 	}{
 		"it waits while the book reopens": {distant, bid + 1, reopening, ""},
 		"it waits for too long":           {distant, bid + 1, reopening + 1, "still armed"},
-		"it waits, though it could fill":  {distant, bid, maxTriggerDelay + 1, "still armed"},
+		"it waits, though it could fill":  {distant, bid, 1, "still armed"},
 		"it ends unfilled":                {near, bid + 1, 1, "while the book was reopening"},
 	} {
 		s := blankStory(t, func(g *genesis.Genesis) {

@@ -61,11 +61,17 @@ func (r *replay) mayFireLate(h unit.Height, o *order, reopening bool) bool {
 	if hasEntry && t.armed == h {
 		return true // Its entry may have ended after the block's triggers had fired.
 	}
-	if reopening {
-		return true // The quotes that the block leaves may have come after its turn.
+	if reopening && (o.timeInForce == envelope.FOK || r.aTriggerCameToRest(o.market)) {
+		return true // The quotes that the block leaves may be unable to fill it whole, or may have come after its turn.
 	}
 	best := r.orders.book.best(o.market, o.side.Opposite())
 	return best != nil && abs(best.price-m.index) > m.reach(m.Band) // That side does not trade until the band has cleared it.
+}
+
+func (r *replay) aTriggerCameToRest(market unit.Market) bool {
+	return slices.ContainsFunc(r.orders.reported, func(o report) bool {
+		return o.market == market && o.hasTrigger() && o.Status == block.Resting
+	})
 }
 
 // markDeadExits notes the reduce-only orders that outlive their positions because the block has used up tiedRoom.

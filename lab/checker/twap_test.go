@@ -3,6 +3,7 @@ package checker
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -53,6 +54,19 @@ func TestOnlyASliceThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 			expectDropIsJudged(t, s, s.outcome(5, "ask"), refusal.SelfTrade, FairDrops, c.fair)
 		})
 	}
+}
+
+// The TWAP took its slice in block 1, and the next is not due for a minute.
+func TestASliceOfTheBlockBeforeExcusesNoSelfTrade(t *testing.T) {
+	if knownbug.Open(t, 83, "the checker finds") {
+		return
+	}
+	s := blankStory(t)
+	s.place("ben", "twap", buyingTWAP(100, 10, 60))
+	s.commit(100_000)
+	s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 100_100})
+	s.commit(100_000)
+	expectDropIsJudged(t, s, s.outcome(2, "ask"), refusal.SelfTrade, FairDrops, false)
 }
 
 func TestATWAPIsDroppedForMarginOnlyIfItLacksIt(t *testing.T) {
