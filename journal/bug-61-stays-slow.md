@@ -1,6 +1,8 @@
 # Bug 61: a network stayed slow after its faults had ended
 
-**Status: open.** It was not reproduced, so nothing was fixed, and nothing shows that it is gone.
+**Status: partly fixed.**
+
+One way to stay slow was found in a model of slow hosts, and removed. The bug has not been reproduced on real nodes, so nothing shows that it was that one.
 
 ## How it showed
 
@@ -13,10 +15,25 @@ Two smaller signs were filed with it. CometBFT often logs "error adding vote" af
 
 The trigger of the collapse is unknown. Two things that kept it going were removed earlier: a budget that did not fall when verifying did, and resends that were carried again.
 
+**The budget could remember trouble.** Three rules made it cautious, so that cancels stay quick as an overload begins: an overloaded lane spent 80% of its share, its busy cores counted in full,
+and full cores could not raise the capacity. The first two were waived only for blocks under 320 ms apart, which 60 validators on slow hosts do not make even when idle.
+But a lane whose budget has fallen is overloaded by its ordinary traders. So the caution kept the budget low, and the low budget kept up the caution.
+
+A model showed it, with the real `budget.Capacity` and 486 kinds of host. In the second minute after an overload, 109 of them carried under 90% of what they had before.
+
+Other state was read for the same fault. The deadline's doublings are gone after 192 blocks, and the timing of cuts forgets after 15. A proposer's penalty is not renewed by a turn that is skipped.
+It can last 32 minutes, though, and for up to a third of the validators. Each skip then costs two nil votes, which is some of the pace but no collapse.
+
 **"Error adding vote" is harmless.** The inbox passes on only votes of the open height, but they then wait in CometBFT's own queue. If the height is decided meanwhile, CometBFT tries
 each waiting precommit on the commit. One of another round is refused with "unexpected step", and changes nothing. Dropping votes earlier would not help, since they were not late when they were let in.
 
 The 7.9 s were not seen again. See [bug 84](bug-84-false-alarms.md).
+
+## Fix
+
+Caution ends after 30 s of overload or full cores, and can begin again after 10 s with neither. Slow blocks still hold the budget down for as long as they last. None of the 486 then stays slow.
+
+What is left is in hosts for which refusing work costs as much as carrying it. A few of those, with slow blocks or full cores even in calm, climb back too slowly.
 
 ## What was tried
 
@@ -24,16 +41,25 @@ Four validators with one processor each went through a burst, two halts and a cr
 With a burst of 60,000 messages a second they shed nothing. With 150,000 they were overloaded, and refused 623,000 in all.
 Both times they made 3.9 to 4.0 blocks a second in each 10 s from 60 s after the restart, against 4.1 before the faults.
 
+Without the fix, four validators on one or two cores, with round trips of 230 and 560 ms, were also given an overload or had their cores taken away for 20 s.
+In all four runs they stopped shedding within 15 s of its end. Their matches are so short once the budget has fallen that the caution does not apply.
+
 No run had 60 hosts, slow hosts at the peak, or a lossy network. The bug needs a run at its own size.
 
 ## Cost
 
-None. The validator did not change. The new test takes three minutes of `make regressions`.
+Cancels are slower in an overload that lasts. Four validators on one core were offered nearly four times what they carried. From 30 to 70 s into that, cancels took a median of 1.7 s and a p99 of 3.2 s,
+against 1.3 s and 2.7 s without the fix. That is one run of each, on a busy machine. A host whose cores are always full has no caution when an overload begins. No format changed.
 
 ## Tests
 
-There is no test that fails, since the bug cannot be brought about at a size that CI can afford.
-
-- `TestThePaceReturnsAfterOverloadHaltsAndARestartOfAll` is the run above, with the larger burst.
+- `TestTheBudgetKeepsNoMemoryOfTrouble` is the model. It fails without the fix. `TestTheBudgetRecoversThoughSheddingSavesNothing` shows what is left, and is expected to fail.
+- `TestThePaceReturnsAfterOverloadHaltsAndARestartOfAll` is the first run above, with the larger burst.
 - The lab's `recovers` now judges every 10 s from 60 s after the last fault of any kind, so any run that meets the collapse fails. `TestTheUsualPaceMustReturnAndLast` shows that on a record that collapses after 80 s.
 - `TestAPrecommitOfAnotherRoundThatIsQueuedAtACommitIsOnlyLogged` brings about the log line, and shows that the validator goes on voting.
+
+## The stale fills of `relapses`
+
+That workload misses its target of 0.1% stale fills, and this is not why. Its seed 619074 was run again on ten validators at a scale of 0.01, and two phases had 0.7% and 1.3%, or 21 fills.
+The report traces 15 of their cancels. Each was sent during a halt, and was received only by validators that were cut off (4) or crashed (11) before trading resumed.
+The lab's clients resend only their last 2 s, and by then those went to validators that were down too. P51 assumes that the validator stays up and connected, so no promise was broken.

@@ -3,6 +3,7 @@ package budget
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -51,7 +52,7 @@ func (l *loop) run(length unit.Time, offered unit.Work, slowdown float64) (carri
 }
 
 // hosts has every combination of some fast and slow traits.
-func hosts() []host {
+func hosts(sheddingCosts ...float64) []host {
 	all := []host{{}}
 	vary := func(set func(*host, float64), values ...float64) {
 		var varied []host
@@ -68,12 +69,21 @@ func hosts() []host {
 	vary(func(h *host, share float64) { h.fixedShare = share }, 0.15, 0.3, 0.5)
 	vary(func(h *host, share float64) { h.workShare = share }, 0.3, 0.45, 0.6)
 	vary(func(h *host, share float64) { h.matchShare = share }, 0.1, 0.3, 0.5)
-	vary(func(h *host, cost float64) { h.sheddingCost = cost }, 0.2, 0.6)
+	vary(func(h *host, cost float64) { h.sheddingCost = cost }, sheddingCosts...)
 	return all
 }
 
-// A minute after trouble has ended, a network must carry what it did before, and as quickly.
-func TestTheBudgetKeepsNoMemoryOfTrouble(t *testing.T) {
+func TestTheBudgetKeepsNoMemoryOfTrouble(t *testing.T) { expectRecovery(t, hosts(0.2, 0.6)) }
+
+func TestTheBudgetRecoversThoughSheddingSavesNothing(t *testing.T) {
+	if knownbug.Open(t, 61, "stayed slow") {
+		return
+	}
+	expectRecovery(t, hosts(1))
+}
+
+// expectRecovery requires that a minute after trouble has ended, each network carries what it did before, and as quickly.
+func expectRecovery(t *testing.T, hosts []host) {
 	const minute = 60 * unit.Second
 	for name, trouble := range map[string]struct {
 		offered  unit.Work
@@ -84,7 +94,7 @@ func TestTheBudgetKeepsNoMemoryOfTrouble(t *testing.T) {
 		"both":         {3 * peak, 2},
 	} {
 		stuck := 0
-		for _, h := range hosts() {
+		for _, h := range hosts {
 			l := &loop{machine: newMachine(New(validators)), host: h, total: New(validators).Total, interval: h.consensus}
 			l.run(2*minute, peak, 1)
 			usualWork, usualBlocks := l.run(minute, peak, 1)
@@ -100,7 +110,7 @@ func TestTheBudgetKeepsNoMemoryOfTrouble(t *testing.T) {
 			}
 		}
 		if stuck > 0 {
-			t.Errorf("after %s, %d of %d kinds of host stayed slow", name, stuck, len(hosts()))
+			t.Errorf("after %s, %d of %d kinds of host stayed slow", name, stuck, len(hosts))
 		}
 	}
 }
