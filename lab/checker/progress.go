@@ -35,8 +35,10 @@ func (c *checker) checkProgress() {
 	trading := c.withoutCancelOnly(cuts)
 	c.checkStalls(Live, "none", blocks, maxStall, canCommit)
 	c.checkStalls(Trading, "none", cuts, maxStall, canCut)
-	c.checkGaps(blocks, canCut) // With too few witnesses, each proposer waits for them in vain.
-	c.checkShortFaults(cuts, canCut)
+	// P39 counts a validator that lags among the f.
+	withinF := func(faulty, lagging int) bool { return faulty+lagging <= f }
+	c.checkGaps(blocks, withinF)
+	c.checkShortFaults(cuts, withinF)
 	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCut)
 	c.checkPaceAfterLies(cuts, trading)
 	c.checkPaceAfterFaults(cuts, trading)
