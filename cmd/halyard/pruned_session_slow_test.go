@@ -60,7 +60,7 @@ func (l *severableLink) relayTo(t *testing.T, endpoint string) string {
 
 // Nobody lies. The client is cut off for longer than its validators keep blocks, and is then connected again.
 func TestAClientThatWasAwayForLongerThanBlocksAreKeptGoesOn(t *testing.T) {
-	n := newNetwork(t)
+	n := newNetwork(t, "--chain-id", config.DevnetPrefix+"-pruned") // Only a devnet may keep so few blocks.
 	n.killAll()
 	for i := range n.nodes {
 		path := filepath.Join(config.HomeOf(n.dir, i), "config.toml")

@@ -206,12 +206,19 @@ func TestASecondPowerCutDuringTheReplayLosesNothing(t *testing.T) {
 		reads[v].Store(0)
 	}
 	n.start(everyValidator...)
-	for v := range n.configs {
-		n.setUp("a part of the replay", func() bool {
-			at := n.status(v).GetBookHeight()
-			return 0 < at && at < placedBy
-		})
-	}
+	// Validators save their books in turn, so one of them may have just done so, and have next to nothing to replay.
+	n.setUp("a part of the replay", func() bool {
+		var partway, done int
+		for v := range n.configs {
+			switch at := n.status(v).GetBookHeight(); {
+			case at >= placedBy:
+				done++
+			case at > 0:
+				partway++
+			}
+		}
+		return partway+done == len(n.configs) && done <= 1
+	})
 	cutPower()
 	stalling.Store(false)
 	n.stop(everyValidator...)
