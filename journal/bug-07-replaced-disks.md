@@ -59,3 +59,6 @@ A third attempt found that a node could say `Whole past: yes` while it lacked wh
 or after the store of outcomes was lost (`TestRaisingKeepBlocksMakesAGapOfWhatWasPruned`, `TestWhatMayHaveGoneIsSoughtAgain`). A start now makes a gap of what was pruned, and searches again (`internal/archive/retention.go`).
 So `--wait ready` can take as long after raising either setting as after replacing a disk.
 The rule of equal hashes from over a third of the power was read and found sound: one of those peers is honest, and has the item from its own book or by the same rule.
+
+That gap left out blocks whose transactions only the engine had pruned, as it may have just before a kill. A start now makes a gap of those too.
+`TestBlocksThatOnlyTheEngineHasPrunedAreFetchedAgain` builds such an archive by hand. It failed, and passes.

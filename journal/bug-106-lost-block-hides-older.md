@@ -25,3 +25,9 @@ The request for a page has one more field. `--wait ready` lasts for one more que
 ## Tests
 
 `TestABlockThatNoPeerHasHidesNoOlderOne`, which has a liar, and `TestABlockThatIsLostHidesNoOlderTrade` failed, and pass.
+
+## Attempts to break the fix
+
+One peer that was down, or a liar that never said what it held, still hid all that was older (`TestAPeerThatSaysNothingDoesNotHideWhatIsBelowALostBlock`). The search now goes on below an item
+once every peer has been asked for it, and takes turns with the asking for that item. And a block that came after it had been called gone never got its outcomes (`TestABlockThatComesAfterItWasCalledGoneGetsItsOutcomes`).
+The searches that passed over it now go back. Both tests failed, and pass.

@@ -72,3 +72,5 @@ No vote or match waits for an anchor otherwise, but writing it still takes a cor
 
 A holder's wait for blocks that it had jumped over also applied to blocks that it had pruned, and put off a needed reset by a minute. The adversary found that in one disaster of about thirty,
 with `keep_blocks` at 64. `TestAHolderDoesNotWaitForBlocksThatItHasPruned` failed, and passes.
+
+The inheriting of an anchor was read for a late signature or a liar's copy that puts a useless anchor in its place. None was found, and no new test was run.

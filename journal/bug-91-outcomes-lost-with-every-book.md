@@ -36,3 +36,7 @@ and 7 ms (at most 23) for 30,000, which is a block of the peak. It was not measu
 - `internal/archive/witnessed_test.go`: two power cuts, rival blocks, a jump, and the bound.
 - The case that found it, `lost-outcomes`, lost nothing in twenty rounds.
 - The simulator no longer excuses lost outcomes when only saved books were lost.
+
+## Attempts to break the fix
+
+It was attacked by reading only. Liars that fill the bound cost empty blocks, since an empty block needs no witness and closes the height. Outcomes are shown only if their header's hash is that of the committed block.

@@ -75,6 +75,50 @@ func (a *Archive) makeGapOfPruned() error {
 	})
 }
 
+// MakeGapOfLacking makes gaps of the oldest blocks that are to be kept, for as long as their transactions are not.
+// A validator's engine keeps those, and it can have pruned more than the archive when KeepBlocks is raised.
+func (a *Archive) MakeGapOfLacking(lacksTxs func(unit.Height) bool) error {
+	for from := a.KeptFrom(); ; {
+		lacking, end, err := a.lackingRun(from, lacksTxs)
+		if err == nil && lacking.From <= lacking.To {
+			err = a.ledgerStore.write(lacking.put)
+		}
+		if err != nil {
+			return err
+		}
+		gap, found, err := a.GapUpTo(end)
+		if err != nil || !found || gap.To < end {
+			return err
+		}
+		from = gap.To + 1
+	}
+}
+
+// lackingRun returns the blocks from a height on that lack their transactions. It also returns the height at which it
+// stopped, which is that of a whole block, of one that is not here, or of one in a gap.
+func (a *Archive) lackingRun(from unit.Height, lacksTxs func(unit.Height) bool) (lacking Gap, end unit.Height, err error) {
+	lacking = Gap{from, from - 1}
+	for h := from; ; h++ {
+		gap, found, err := a.GapUpTo(h)
+		if err != nil || found && h <= gap.To {
+			return lacking, h, err
+		}
+		record, err := a.Block(h)
+		_, notKept := errors.AsType[*NotKeptError](err)
+		switch {
+		case notKept, errors.Is(err, ErrNotYet):
+			return lacking, h, nil
+		case err != nil:
+			return lacking, h, err
+		case record.Empty():
+		case lacksTxs(h):
+			lacking.To = h
+		default:
+			return lacking, h, nil
+		}
+	}
+}
+
 // reopenSearches takes back SoughtTo for the parts that come from the book. It goes back to the beginning
 // if more is to be kept than at the last start, and to the end of the books' store if that has lost its newest writes.
 func (a *Archive) reopenSearches() error {

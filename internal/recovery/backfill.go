@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -44,6 +45,8 @@ type Backfill struct {
 	restsUntil []time.Time // by peer
 	searches   []*search   // each depends only on those before it
 	status     *watch.Value[BackfillStatus]
+
+	askAgainAfter time.Duration // the constant, except in tests
 }
 
 // BackfillStatus says what a node still lacks. Each entry is the newest such item of its part.
@@ -71,21 +74,25 @@ type search struct {
 
 	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
 	answers   map[uint64]map[unit.Validator]unit.Hash
-	goneSince time.Time // zero unless no peer has the next item, and it is one that is never given up
-	// sweep has, by peer, the highest number below that item about which the peer has yet to be asked, or 0.
-	sweep []uint64
+	goneSince time.Time               // zero unless no peer has the next item, and it is one that is never given up
+	asked     map[unit.Validator]bool // about the next item, whether or not they have answered
+	sweep     *sweep                  // nil unless every peer has been asked about that item in vain
 }
 
 // NewBackfill registers its messages with the meshes, which must not have started.
 func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers int) *Backfill {
 	b := &Backfill{pager: newPager(cfg, a, txs, peers), peers: peers, loaded: cfg.Head.Load(), status: watch.New(BackfillStatus{})}
+	b.askAgainAfter = askAgainAfter
 	b.restsUntil = make([]time.Time, peers)
 	isObserver := int(cfg.Self) >= peers
 	for part := archive.Receipts; part <= archive.Endings; part++ {
 		if isObserver && needsVouching(part) {
 			continue
 		}
-		b.searches = append(b.searches, &search{part: part, turn: rand.IntN(peers), answers: map[uint64]map[unit.Validator]unit.Hash{}})
+		b.searches = append(b.searches, &search{
+			part: part, turn: rand.IntN(peers),
+			answers: map[uint64]map[unit.Validator]unit.Hash{}, asked: map[unit.Validator]bool{},
+		})
 	}
 	return b
 }
@@ -102,6 +109,9 @@ func (b *Backfill) Status() BackfillStatus { return b.status.Load() }
 // Fill works until ctx ends or the disk fails.
 func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	b.verify = verify
+	if err := b.archive.MakeGapOfLacking(b.lacksTxs); err != nil {
+		return err
+	}
 	for _, s := range b.searches {
 		s.soughtTo, err = b.archive.SoughtTo(s.part)
 		if err != nil {
@@ -129,6 +139,11 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	return ctx.Err()
 }
 
+func (b *Backfill) lacksTxs(h unit.Height) bool {
+	_, err := b.txs(h)
+	return errors.Is(err, archive.ErrNoTxs) || refusal.CodeOf(err) == refusal.NotKept
+}
+
 // look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
 func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
 	status := BackfillStatus{Begun: true}
@@ -141,7 +156,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 			ready, err = b.lookForReceipt(s, lastWithdrawal)
 		case archive.Blocks:
 			ready, err = b.lookForBlock(s)
-			awaitsBlocks = ready
+			awaitsBlocks = ready && s.sweep == nil
 		default:
 			ready, err = b.lookThroughHeights(s, last, awaitsBlocks)
 			last = s.soughtTo // The next part follows behind this one, which it builds on.
@@ -152,7 +167,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
 		switch {
 		case s.isSweeping():
-			status.Fetching = append(status.Fetching, Lack{s.part, s.sweptTo()})
+			status.Fetching = append(status.Fetching, Lack{s.part, s.sweep.highest()})
 		case !s.goneSince.IsZero():
 			status.Gone = append(status.Gone, Lack{s.part, s.next})
 		case s.next > s.soughtTo:
@@ -178,7 +193,8 @@ func (b *Backfill) lookForReceipt(s *search, last uint64) (ready bool, err error
 		return false, err
 	}
 	if lacking == 0 {
-		s.soughtTo, s.goneSince = s.top, time.Time{}
+		s.soughtTo = s.top
+		s.forgetFailures()
 		return false, b.archive.SetSoughtTo(s.part, s.top)
 	}
 	return b.insistOn(s, lacking), nil
@@ -193,7 +209,8 @@ func (b *Backfill) lookForBlock(s *search) (ready bool, err error) {
 		if s.next > 0 {
 			b.Logger.Info("fetched the blocks that were jumped over")
 		}
-		s.soughtTo, s.next, s.goneSince = 0, 0, time.Time{}
+		s.soughtTo, s.next = 0, 0
+		s.forgetFailures()
 		return false, nil
 	}
 	s.soughtTo = uint64(max(gap.From, b.archive.KeptFrom()) - 1)
@@ -203,16 +220,39 @@ func (b *Backfill) lookForBlock(s *search) (ready bool, err error) {
 // insistOn makes an item the next, and reports whether to ask for it now. If no peer has it, all are asked again later.
 func (b *Backfill) insistOn(s *search, number uint64) bool {
 	if s.next != number {
-		s.next, s.goneSince = number, time.Time{}
+		s.next = number
+		s.forgetFailures()
 	}
-	if b.hopeless(s, number) {
-		if s.goneSince.IsZero() {
-			b.beginSweep(s)
-		}
+	isGone := b.hopeless(s, number)
+	if s.sweep == nil && (isGone || b.hasAskedInVain(s)) {
+		b.beginSweep(s)
+	}
+	if isGone {
 		clear(s.answers)
 		s.goneSince = time.Now()
 	}
-	return s.goneSince.IsZero() || s.isSweeping() || time.Since(s.goneSince) > askAgainAfter
+	return s.isSweeping() || b.mayAskForNext(s)
+}
+
+// forgetFailures is called once a search has got the item on which it insisted.
+func (s *search) forgetFailures() {
+	s.goneSince = time.Time{}
+	s.sweep = nil
+	clear(s.asked)
+}
+
+func (b *Backfill) mayAskForNext(s *search) bool {
+	return s.goneSince.IsZero() || time.Since(s.goneSince) > b.askAgainAfter
+}
+
+// hasAskedInVain reports whether some peer lacks a search's next item, and no other has given it in its turn.
+func (b *Backfill) hasAskedInVain(s *search) bool {
+	for peer := range unit.Validator(b.peers) {
+		if peer != b.Self && !s.asked[peer] {
+			return false
+		}
+	}
+	return len(s.answers[s.next]) > 0
 }
 
 // lookThroughHeights passes over the items that are here, are not needed or cannot be had.
@@ -286,9 +326,8 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 	} else if err != nil {
 		return nothingToFetch, err
 	}
-	age := (b.Head.Load().State.Time() - record.Time).Duration()
 	switch {
-	case part != archive.Endings && age > b.archive.KeepOutcomes():
+	case b.isTooOld(part, record):
 		return tooOld, nil
 	case record.Header.Statements.Count == 0:
 		return nothingToFetch, nil
@@ -298,10 +337,20 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 	return lacksItem, nil
 }
 
+// isTooOld reports whether a block's item of a part that comes from the book is no longer to be kept.
+func (b *Backfill) isTooOld(part archive.Part, record *archive.Record) bool {
+	age := (b.Head.Load().State.Time() - record.Time).Duration()
+	return part != archive.Endings && age > b.archive.KeepOutcomes()
+}
+
 // ask puts a search's question to the peer whose turn it is, and stores what is true of the answer.
 func (b *Backfill) ask(ctx context.Context, s *search) error {
 	if s.isSweeping() {
-		return b.sweep(ctx, s)
+		// The two take turns, since a silent peer can make either last for ever.
+		s.sweep.wentLast = !s.sweep.wentLast || !b.mayAskForNext(s)
+		if s.sweep.wentLast {
+			return b.sweep(ctx, s)
+		}
 	}
 	peer, found := b.nextPeer(s, time.Now())
 	if !found {
@@ -312,6 +361,7 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	began := time.Now()
 	items, answered := b.fetch(ctx, peer, g)
 	b.restIfSlow(peer, began, time.Now())
+	s.asked[peer] = true
 	if !answered {
 		return nil
 	}

@@ -84,6 +84,9 @@ func (b *Backfill) storeBlocks(top unit.Height, items page) error {
 		}
 		records = append(records, record)
 	}
+	if err := b.reopenFor(records); err != nil {
+		return err
+	}
 	if err := b.archive.Fill(gap, records); err != nil {
 		return err
 	}

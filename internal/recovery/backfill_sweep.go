@@ -1,6 +1,6 @@
 package recovery
 
-// This file goes on below a receipt or a block that no peer has. Peers may still have older ones, and those would
+// This file goes on below a receipt or a block that no peer gives. Peers may still have older ones, and those would
 // be lost too once their disks had been replaced. So each peer is asked where its own resume, and then for those.
 
 import (
@@ -15,41 +15,48 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// beginSweep follows the finding that no peer has a search's next item.
+// A sweep is the part of a search that goes on below its next item.
+type sweep struct {
+	left     []uint64 // by peer: the highest number about which it has yet to be asked, or 0
+	turn     int      // whose it is to be asked
+	wentLast bool     // The search's last question was the sweep's.
+}
+
+// beginSweep follows the finding that no peer gives a search's next item.
 func (b *Backfill) beginSweep(s *search) {
-	s.sweep = make([]uint64, b.peers)
-	for peer := range s.sweep {
+	s.sweep = &sweep{left: make([]uint64, b.peers), turn: s.turn}
+	for peer := range s.sweep.left {
 		if peer != int(b.Self) {
-			s.sweep[peer] = s.next - 1
+			s.sweep.left[peer] = s.next - 1
 		}
 	}
 }
 
-// sweptTo is the highest number that some peer has yet to be asked about, or 0. A sweep must have begun.
-func (s *search) sweptTo() uint64 { return slices.Max(s.sweep) }
+// highest is the highest number that some peer has yet to be asked about, or 0.
+func (w *sweep) highest() uint64 { return slices.Max(w.left) }
 
-func (s *search) isSweeping() bool { return !s.goneSince.IsZero() && s.sweptTo() != 0 }
+func (s *search) isSweeping() bool { return s.sweep != nil && s.sweep.highest() != 0 }
 
-// sweep takes one step down through what the peer whose turn it is has. Each step stores an item, passes over some
-// that are here already, or ends that peer's part. So a liar cannot make it last.
+// sweep takes one step down through what the peer whose turn it is has. Each answer stores an item, passes over some
+// that are here already, or ends that peer's part. A peer that gives none holds up only its own part.
 func (b *Backfill) sweep(ctx context.Context, s *search) error {
-	peer, found := b.nextSweptPeer(s)
+	peer, found := b.nextSweptPeer(s.sweep, time.Now())
 	if !found {
 		return watch.Sleep(ctx, pageGap)
 	}
 	began := time.Now()
 	defer func() { b.restIfSlow(peer, began, time.Now()) }()
 
-	located, answered := b.fetch(ctx, peer, getPage{Part: s.part, Locate: true, From: 1, To: s.sweep[peer]})
+	located, answered := b.fetch(ctx, peer, getPage{Part: s.part, Locate: true, From: 1, To: s.sweep.left[peer]})
 	if !answered {
 		return nil
 	}
 	var held uint64
 	if len(located) == 1 {
-		held = min(wire.Uint[uint64](wire.NewReader(located[0])), s.sweep[peer])
+		held = min(wire.Uint[uint64](wire.NewReader(located[0])), s.sweep.left[peer])
 	}
 	first, last, err := b.lackingUpTo(s.part, held)
-	s.sweep[peer] = last
+	s.sweep.left[peer] = last
 	if err != nil || last == 0 || last < held {
 		return err
 	}
@@ -61,17 +68,17 @@ func (b *Backfill) sweep(ctx context.Context, s *search) error {
 	items = items[:min(uint64(len(items)), last-first+1)]
 	err = b.store(s, last, items)
 	if len(items) == 0 || len(items[0]) == 0 || errors.Is(err, errFalseHistory) {
-		s.sweep[peer] = 0
+		s.sweep.left[peer] = 0
 		return nil
 	}
 	return err
 }
 
-func (b *Backfill) nextSweptPeer(s *search) (unit.Validator, bool) {
+func (b *Backfill) nextSweptPeer(w *sweep, now time.Time) (unit.Validator, bool) {
 	for range b.peers {
-		peer, found := b.nextPeer(s, time.Now())
-		if found && s.sweep[peer] != 0 {
-			return peer, true
+		w.turn = (w.turn + 1) % b.peers
+		if w.left[w.turn] != 0 && !now.Before(b.restsUntil[w.turn]) {
+			return unit.Validator(w.turn), true
 		}
 	}
 	return 0, false
@@ -90,4 +97,36 @@ func (b *Backfill) lackingUpTo(part archive.Part, top uint64) (first, last uint6
 		return 0, 0, err
 	}
 	return uint64(max(gap.From, keptFrom)), min(uint64(gap.To), top), nil
+}
+
+// reopenFor precedes the storing of blocks, whose heights go down. If a search has passed over one of them for want of
+// its record, it goes back below them, as do the searches that build on it.
+func (b *Backfill) reopenFor(records []*archive.Record) error {
+	reopens := false
+	for _, s := range b.searches {
+		wasMissed := func(r *archive.Record) bool {
+			return s.hasPassed(uint64(r.Height)) && r.Header.Statements.Count > 0 && !b.isTooOld(s.part, r)
+		}
+		reopens = reopens || comesFromTheBook(s.part) && slices.ContainsFunc(records, wasMissed)
+		if !reopens {
+			continue
+		}
+		below := uint64(records[len(records)-1].Height) - 1
+		s.soughtTo = min(s.soughtTo, below)
+		s.top, s.next = s.soughtTo, s.soughtTo
+		s.toNote = min(s.toNote, below)
+		noted, err := b.archive.SoughtTo(s.part)
+		if err == nil && noted > below {
+			err = b.archive.SetSoughtTo(s.part, below)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasPassed reports whether a search has gone by a number, in this pass or an earlier one.
+func (s *search) hasPassed(number uint64) bool {
+	return number <= s.soughtTo || s.next < number && number <= s.top
 }

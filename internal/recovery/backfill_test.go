@@ -150,6 +150,11 @@ func (p *past) join(m *mesh.Mesh) {
 func (p *past) fill() *Backfill {
 	m := p.net.Listen(3)
 	b := NewBackfill(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
+	p.run(b, m)
+	return b
+}
+
+func (p *past) run(b *Backfill, m *mesh.Mesh) {
 	p.join(m)
 	var filling sync.WaitGroup
 	filling.Go(func() {
@@ -158,7 +163,6 @@ func (p *past) fill() *Backfill {
 		}
 	})
 	p.t.Cleanup(filling.Wait)
-	return b
 }
 
 func (p *past) newcomerTxs(h unit.Height) ([][]byte, error) {
