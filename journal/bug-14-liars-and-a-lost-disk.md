@@ -58,3 +58,6 @@ filling it after its committed cancel. Applying the block's fills does not help,
 ## Attempts to break the fix
 
 The rules for giving up a book were attacked by reading only, with liars that advertise any height or fall silent. No way was found to make f+1 honest books give up while their batches come or their holder is silent.
+
+The rule that a proposer needs f+2 signatures after a failed round at first applied at once. With just f+1 books, any failed round then cost an empty block, and in about one
+of ten of the adversary's seeds with liars a restart took over 10 s. It now applies once the height has been open for 5 s after such a block, and the nine seeds that had failed pass.

@@ -43,8 +43,9 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 	if header == nil {
 		return true
 	}
-	if parent == nil {
-		s.lastVotedOn.Store(uint64(header.Height))
+	isOpen := parent == nil && header.Height == s.Head.Load().Height+1 // A liar's header may name any height.
+	if first := s.firstVotedOn.Load(); isOpen && (first == nil || first.height != header.Height) {
+		s.firstVotedOn.Store(&sighting{header.Height, time.Now()})
 	}
 	patient, stopWaiting := context.WithTimeout(ctx, wordWait)
 	defer stopWaiting()
@@ -64,9 +65,17 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 }
 
 // mayLeaveSavingToVoters reports whether a proposer may offer a block that fewer than f+2 have signed. It may not once
-// another has failed at that height. Perhaps nobody else can get the batches, and then only an empty block can commit.
+// the height has stayed open for longStall after another such block. Perhaps nobody else can get the batches, and then
+// only an empty block can commit. A single failed round shows no such thing, since any crash can cause one.
 func (s *Service) mayLeaveSavingToVoters(height unit.Height) bool {
-	return s.lastVotedOn.Load() != uint64(height)
+	first := s.firstVotedOn.Load()
+	return first == nil || first.height != height || time.Since(first.at) < longStall
+}
+
+// A sighting is when a proposal of some height was seen.
+type sighting struct {
+	height unit.Height
+	at     time.Time
 }
 
 // headerToSave is nil if the block has no cut, or if its certificate shows that two honest witnesses have saved the

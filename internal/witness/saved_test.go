@@ -60,6 +60,11 @@ func TestABlockWithFewWitnessesIsSavedByWhoeverVotesForIt(t *testing.T) {
 	}
 
 	// That block has failed, perhaps because nobody else can get its batches. Another like it would halt the chain.
+	seen := *n.validators[proposer].firstVotedOn.Load()
+	if !n.validators[proposer].mayLeaveSavingToVoters(seen.height) && time.Since(seen.at) < longStall {
+		t.Error("one failed round keeps f+1 books from trading")
+	}
+	time.Sleep(longStall)
 	again, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if _, err := n.validators[proposer].Propose(again); err == nil {

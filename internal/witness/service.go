@@ -105,8 +105,8 @@ type Service struct {
 	timing  timing
 	restart restart
 
-	savings     chan saving
-	lastVotedOn atomic.Uint64 // the height of the last proposal whose certificate did not show its batches to be safe
+	savings      chan saving
+	firstVotedOn atomic.Pointer[sighting] // of the newest height's first proposal whose certificate did not show its batches to be safe
 
 	signing       sync.Mutex                // held to change signedHeaders
 	signedHeaders *watch.Value[[]unit.Hash] // newest first
