@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -41,7 +42,7 @@ type judge struct {
 	chain      []committed // by height, from genesis
 	extending  sync.Mutex  // the ledger checks a block on several goroutines, so others run meanwhile
 	signatures map[signingStep]cmtproto.BlockID
-	cancelled  map[unit.ID]time.Time // by quote: when every honest validator took its cancel
+	cancelled  map[unit.ID]heldCancel // by quote
 	checked    map[*forge.Kind]int
 	locks      map[*machine]lock
 
@@ -77,7 +78,7 @@ type signingStep struct {
 func newJudge(w *world) *judge {
 	return &judge{
 		world: w, chain: []committed{{at: time.Now(), state: ledger.New(w.genesis)}},
-		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]time.Time{},
+		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]heldCancel{},
 		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{},
 	}
 }
@@ -180,7 +181,7 @@ func (j *judge) filled(height unit.Height, fill block.Fill) {
 		return
 	}
 	// A validator that was away has the cancel only from when it came back.
-	hidden := fill.Taker.Order.Time().Clock().Sub(latest(held, j.lastUnwell))
+	hidden := fill.Taker.Order.Time().Clock().Sub(latest(held.since, j.lastUnwell))
 	if hidden > longestHidden {
 		j.fail("block %d fills a quote with an order signed %v after every honest validator held its cancel",
 			height, hidden)
@@ -188,12 +189,16 @@ func (j *judge) filled(height unit.Height, fill block.Fill) {
 	j.count("fills of quotes whose cancel was on its way")
 }
 
-// crashed is told of each crash. A cancel that no block has committed is only in memory, so it is lost once no
-// honest validator is running.
+// A heldCancel has been taken by every honest validator.
+type heldCancel struct {
+	since  time.Time
+	takers []*process
+}
+
+// crashed is told of each crash. A cancel that no block has committed is only in memory, so it may be lost once all
+// that took it have crashed.
 func (j *judge) crashed() {
-	if len(j.those(func(m *machine) bool { return !m.liar && m.process != nil })) == 0 {
-		clear(j.cancelled)
-	}
+	maps.DeleteFunc(j.cancelled, func(_ unit.ID, c heldCancel) bool { return !slices.ContainsFunc(c.takers, (*process).alive) })
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -108,14 +108,15 @@ func (t *traders) quote() {
 		t.submit(oneOf(t.honest()...), offer)
 		time.Sleep(quoteEvery)
 		cancel := t.sign(maker, envelope.Action{Kind: envelope.Cancel, Target: offer.Nonce})
-		takenByAll := true
+		var takers []*process
 		for _, m := range t.honest() {
-			if !t.submit(m, cancel) {
-				takenByAll = false
+			taker := m.process
+			if t.submit(m, cancel) {
+				takers = append(takers, taker)
 			}
 		}
-		if takenByAll {
-			t.judge.cancelled[offer.Nonce] = time.Now()
+		if len(takers) == len(t.honest()) {
+			t.judge.cancelled[offer.Nonce] = heldCancel{time.Now(), takers}
 		}
 	}
 }
