@@ -123,3 +123,21 @@ the simulator, and none of 900 did on real processes. Over 6,000 earlier seeds h
 - With each fix undone, about 48 cores searched for 90 s. They found defect 3 at seed 80600, defect 4 at eight seeds, defect 5 at 83323 and 84814, and defect 6 at 83934.
   The four seeds named here pass with the fixes in. **Defect 2 was not found.** Defect 1 was found at seed 92, on bf98cf0.
 - `reencode.toml` and `relay-height.toml` kept every promise on 16 validators, with the seeds 7210 to 7214. They were not run on 60.
+
+## Power cuts, storms and slow matches
+
+The adversary has since learnt power cuts, crash storms, slow matches and restarts on wrong clocks. An order must now be able to fill every 15 s, and every validator must end with the whole past.
+About 3,000 new seeds, on code that changed as they ran, found bugs [95](bug-95-silent-relays.md), [107](bug-107-clock-steps-back-in-a-commit.md) and
+[109](bug-109-parked-batch-cannot-be-pulled.md), and two slips in the fixes of bugs 14 and 38. Three failures were the judge's own.
+
+| Bug whose fix is undone | Patch | A seed that fails on 50b3d93, and passes with the fix |
+|---|---|---|
+| 1 | `lost-disks` | 137 |
+| 3 | `forgotten-lock` | 26 |
+| 5 | `dripped-block` | 24 |
+| 36 | `9-spent-credit` | 1 |
+| 38 | `too-few-books` | 5 |
+| 40 | `8-postdated-cut` | 22 |
+
+**A seed does not always repeat itself.** One cause is gone: the order of Go's global run queue depended on the collector. Yet one seed of about 40 that were run twice
+since then gave two histories, both of which passed. That was not traced.

@@ -20,7 +20,7 @@ and saves them, for which it needs no book. So f+1 books are still enough to tra
 A quorum has at least two honest members. If neither relied on others, each has saved the batches. Otherwise take the first honest validator that did. It saw the word of f+2,
 of whom two are honest, and those gave it earlier, so each of them has saved the batches.
 
-Once a round has failed, a proposer needs f+2 signatures, and offers an empty block without them. So the chain goes on even if no more than f+1 can get the batches.
+Once a height has stayed open for 5 s after such a block, a proposer needs f+2 signatures, and offers an empty block without them. So the chain goes on even if no more than f+1 can get the batches.
 
 The second holder may not advertise the block, so books that get nothing from those who do ask every other peer in turn (`gossip/scarce.go`).
 
