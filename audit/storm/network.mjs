@@ -56,6 +56,10 @@ export class Validator {
     fs.rmSync(this.data, { recursive: true, force: true });
   }
 
+  loseBook() {
+    fs.rmSync(path.join(this.data, "book"), { recursive: true, force: true });
+  }
+
   // backUp copies the data folder as a power cut would leave it. The node must be paused or down.
   async backUp() {
     const copy = `${this.home}-old`;

@@ -105,6 +105,24 @@ export const SCHEDULES = {
     await r.rest(6, 9);
   },
 
+  // All are killed at once, and all or all but one lose their saved books.
+  async bookless(n, r) {
+    if (r.chance(0.6)) await n.nextBlock();
+    await n.kill([...n.validators, ...n.observers]);
+    await n.kill(r.draw(n.validators, n.validators.length - r.pick([0, 0, 1])), "bookless");
+    await r.rest(0, 2);
+    n.heal();
+    await n.ready(90_000);
+    await r.rest(9, 15);
+  },
+
+  // Halts of up to 14 s, in which the observers stay up and go on taking cancels.
+  async halts(n, r) {
+    await strike(n, r, r.draw(n.validators, r.pick([n.f + 1, n.validators.length - n.f])), GENTLE, 6, 14);
+    await n.ready(90_000);
+    await r.rest(6, 9);
+  },
+
   // Faults come every second or so, to any nodes, with no regard for what is in force. At most f disks are lost in one bout.
   async frenzy(n, r) {
     const all = [...n.validators, ...n.observers],

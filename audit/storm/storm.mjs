@@ -31,6 +31,7 @@ const { values: flags } = parseArgs({
     seconds: text("150"),
     delay: text("0"),
     "sync-after": text("256"),
+    "keep-blocks": text("0"),
     funding: { type: "boolean" },
     out: { type: "string" },
     judge: { type: "string" },
@@ -49,6 +50,7 @@ if (flags.judge) process.exit(report(verdict(v8.deserialize(fs.readFileSync(flag
 const folder = fs.mkdtempSync(path.join(os.tmpdir(), "storm-")),
   count = Number(flags.validators),
   random = seeded(flags.seed),
+  keepBlocks = Number(flags["keep-blocks"]),
   accounts = makeCrowd();
 let nodes = [];
 process.on("exit", () => {
@@ -72,11 +74,11 @@ const network = await makeNetwork({
   folder: path.join(folder, "net"),
   port: Number(process.env.STORM_PORT ?? 14100),
   count,
-  chainID: "storm",
+  chainID: keepBlocks ? "devnet-storm" : "storm", // only a devnet may keep so few blocks that a run prunes any
   custodian: accounts.custodian.key.toString("hex"),
   funds: accounts.all.map((a) => [a.address, a.dollars]),
   relayed: true,
-  settings: { state_sync_after: flags["sync-after"] },
+  settings: { state_sync_after: flags["sync-after"], keep_blocks: keepBlocks },
   upstreams: Array.from({ length: Number(flags.observers) }, (_, k) => random.draw([...Array(count).keys()], 1 + (k % 3))),
   editGenesis(genesis) {
     genesis.markets.length = 3;
@@ -239,6 +241,7 @@ const n = {
       }),
     );
     await Promise.all(some.map((v) => (disk === "wipe" ? v.wipe() : disk === "old" && v.restore())));
+    if (disk === "bookless") some.forEach((v) => v.loseBook());
   },
   cut(some, from = nodes) {
     fault("cut", (n.apart = some));
@@ -277,23 +280,46 @@ const n = {
   },
 };
 
+async function fromAny(method, query) {
+  for (const node of nodes) {
+    const answer = await node.call(method, query, 5000).catch(() => null);
+    if (answer) return answer;
+  }
+}
+
+// collect records what the replay needs of a block besides its fills and outcomes.
+async function collect(height) {
+  const header = record.blocks.get(height)?.header;
+  if (!header) return;
+  const index = await fromAny("GetIndex", { height }),
+    full = await fromAny("GetBlock", { height, withTxs: true, headerOnly: true });
+  if (index) record.indexes.set(height, provenIndex(index.index, header));
+  if (full?.txs && H(base64(full.txs[1])).toString("hex") === header.body) record.bodies.set(height, base64(full.txs[1]));
+  const block = header.withdrawals.count && (await fromAny("GetBlock", { height, format: "FORMAT_PROVED" }));
+  if (block)
+    record.withdrawals.set(
+      height,
+      block.withdrawalLeaves.map((leaf) => decodeWithdrawal(provenItem(leaf, header.withdrawals))),
+    );
+}
+
+// collectBeforePruning keeps a few blocks behind the newest, since the end of the run would be too late.
+async function collectBeforePruning() {
+  for (let height = 1; running; await sleep(100)) for (; height < newest - 2; height++) await collect(height);
+}
+
 // At the end, every node is asked the same questions about the whole past.
 async function audit(crowd) {
   const last = (record.lastHeight = newest);
   await Promise.all(
     nodes.map(async (node) => {
       let at = { next: 1 };
+      const oldestOwed = () => (keepBlocks ? Math.min(last, newest - keepBlocks + 4) : 1);
       for (const end = Date.now() + 45_000; at.next <= last && Date.now() < end; await sleep(300))
-        at = await read(node, "fills", at.next, last);
+        at = await read(node, "fills", Math.max(at.next, oldestOwed()), last);
       record.rereads.push({ node: node.index, reached: at.next - 1, why: at.why });
     }),
   );
-  const fromAny = async (method, query) => {
-    for (const node of nodes) {
-      const answer = await node.call(method, query, 5000).catch(() => null);
-      if (answer) return answer;
-    }
-  };
   await sleep(1000);
   crowd.listening = false;
   record.finalAt = Date.now();
@@ -326,18 +352,7 @@ async function audit(crowd) {
     for (const node of nodes) if (!record.blocks.has(height)) await read(node, "fills", height, height);
     for (const node of nodes)
       if (!record.kept.has(height) && (await read(node, "statements", height, height)).next > height) record.kept.add(height);
-    const header = record.blocks.get(height)?.header;
-    if (!header) continue;
-    const index = await fromAny("GetIndex", { height }),
-      full = await fromAny("GetBlock", { height, withTxs: true, headerOnly: true });
-    if (index) record.indexes.set(height, provenIndex(index.index, header));
-    if (full?.txs && H(base64(full.txs[1])).toString("hex") === header.body) record.bodies.set(height, base64(full.txs[1]));
-    const block = header.withdrawals.count && (await fromAny("GetBlock", { height, format: "FORMAT_PROVED" }));
-    if (block)
-      record.withdrawals.set(
-        height,
-        block.withdrawalLeaves.map((leaf) => decodeWithdrawal(provenItem(leaf, header.withdrawals))),
-      );
+    await collect(height);
   }
 }
 
@@ -354,6 +369,7 @@ for (const node of nodes) {
   follow(node, "statements");
   watch(node);
 }
+if (keepBlocks) collectBeforePruning();
 try {
   await n.ready(60_000);
   await crowd.start();

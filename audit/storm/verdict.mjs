@@ -783,7 +783,7 @@ function receipts(j) {
     if (s.kind === "down") {
       check(record.nodes[s.node].observer ? 82 : 43, true);
       check(45, true);
-      if (s.what !== "kill") check(44, true);
+      if (["wipe", "old"].includes(s.what)) check(44, true);
     }
 }
 
@@ -837,6 +837,9 @@ function progress(j) {
   }
   for (const block of j.blocks.filter((b) => b.header?.reset)) {
     const lastCut = j.blocks.findLast((b) => b.height < block.height && b.header),
+      lostBooks = j.spells.filter((s) => ["wipe", "old", "bookless"].includes(s.what) && s.from < block.seenAt),
+      since = j.blocks.findLast((b) => b.height < block.height && b.fills.length)?.seenAt ?? 0,
+      spared = validators.filter((v) => !lostBooks.some((s) => s.node === v && s.to > since - 30_000)),
       holders = validators.filter((v) => {
         const s = record.statuses.findLast((x) => x.node === v && x.at < (lastCut?.seenAt ?? 0) + 500);
         return s?.book && !j.spells.some((x) => x.node === v && x.kind === "down" && x.from > s.at && x.from < block.seenAt);
@@ -846,6 +849,12 @@ function progress(j) {
       3 * holders.length < validators.length,
       "a reset while a third had books",
       () => `block ${block.height} (${j.when(block.seenAt)}): validators ${holders}`,
+    );
+    check(
+      92,
+      spared.length === 0,
+      "a reset while a validator had its saved book",
+      () => `block ${block.height} (${j.when(block.seenAt)}): validators ${spared}`,
     );
   }
 }
