@@ -70,6 +70,7 @@ export function answers(j) {
     }
     return depths.get(height);
   };
+  const isOwedTime = (time) => j.isOwedBlock(blocks.findLast((b) => b.header?.time <= Number(time))?.height ?? 0);
   const darkIn = (low, high) => blocks.slice(Math.max(0, low - 1), high).some((b) => b.dark);
   const place = (f) => `${f.height}/${f.sequence ?? 0}`,
     seen = new Map(),
@@ -194,7 +195,7 @@ export function answers(j) {
             `${who()}: lacks ${settled.length}, committed up to ${q.sentAt - blocks[settled[0].height - 1].seenAt} ms before; ${JSON.stringify(answer.coverage)}`,
         );
       if (gaps.length) j.figure("pages with gaps");
-      if (q.final && gaps.some((g) => g.cause === "missed") && promise === 72)
+      if (q.final && gaps.some((g) => g.cause === "missed" && isOwedTime(g.to)) && promise === 72)
         j.fail(48, "fills are still missing from history at the end", `${who()}: ${JSON.stringify(gaps)}`);
       if (limit < got.length) j.fail(promise, "over the limit", who());
     };

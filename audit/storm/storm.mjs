@@ -109,6 +109,7 @@ const record = {
   notes: [],
   rereads: [],
   kept: new Set(),
+  outcomesReadAt: new Map(),
   commands: [],
   typists: accounts.typists.map((a) => a.address),
   bodies: new Map(),
@@ -348,7 +349,9 @@ async function audit(crowd) {
   );
   await sleep(1000);
   record.top = newest;
+  record.outcomesKeptMs = 1000 * Number((await fromAny("GetStatus", {}))?.keepOutcomesSeconds);
   for (let height = 1; height <= record.top; height++) {
+    record.outcomesReadAt.set(height, Date.now());
     for (const node of nodes) if (!record.blocks.has(height)) await read(node, "fills", height, height);
     for (const node of nodes)
       if (!record.kept.has(height) && (await read(node, "statements", height, height)).next > height) record.kept.add(height);

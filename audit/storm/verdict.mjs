@@ -94,6 +94,12 @@ function chain(j) {
   j.heightAt = (ms) => j.blocks.findLast((b) => b.seenAt <= ms)?.height ?? 0;
   j.figure("blocks", j.blocks.length);
 
+  // A devnet may prune within a run. It then owes at the end only its newest blocks, and the outcomes that its status claims.
+  const keepBlocks = Number(record.flags["keep-blocks"] ?? 0);
+  j.isOwedBlock = (height) => !keepBlocks || height > record.top - keepBlocks;
+  j.isOwedOutcomes = (block) =>
+    !keepBlocks || block.seenAt > record.outcomesReadAt.get(block.height) - record.outcomesKeptMs + 1000;
+
   // faulty(node, from, to) says whether the node was down, paused or cut off at any time in the span.
   j.spells = [];
   const validators = record.nodes.flatMap((x, v) => (x.observer ? [] : [v]));
@@ -200,7 +206,7 @@ function replay(j) {
     if (!body) j.figure("blocks whose body no node has");
     if (header.statements.count)
       check(28, !lost, "outcomes that no node has", () => `${at}: ${header.statements.count} statements`);
-    if (header.statements.count && !lost && record.kept)
+    if (header.statements.count && !lost && record.kept && j.isOwedOutcomes(block))
       check(
         71,
         record.kept.has(height),
@@ -742,7 +748,7 @@ function receipts(j) {
       .flatMap((q) => (q.answer?.transfers ?? []).map((t) => `${t.id}:${micros(t.amount)}`)),
   );
   for (const a of j.actions.values()) {
-    if (!a.done.length || !MONEY.includes(a.kind)) continue;
+    if (!a.done.length || !MONEY.includes(a.kind) || !j.isOwedBlock(a.done[0])) continue;
     check(
       38,
       listed.has(`${a.id}:${a.amount}`),
