@@ -132,3 +132,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 106 | [One block that no peer has hides all older ones from a replaced disk](bug-106-lost-block-hides-older.md) | fixed |
 | 107 | [A clock that stepped back during a commit halted its validator](bug-107-clock-steps-back-in-a-commit.md) | fixed |
 | 109 | [A validator with no book could not pull a batch that it had parked](bug-109-parked-batch-cannot-be-pulled.md) | fixed |
+| 110 | [Outcomes went with their blocks, sooner than a node said](bug-110-outcomes-pruned-with-blocks.md) | fixed |
+| 111 | [Where all prune, replacing disks erased payments that were to be kept](bug-111-history-outlasts-blocks.md) | fixed |

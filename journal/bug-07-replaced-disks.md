@@ -28,7 +28,7 @@ Replaying the skipped blocks would also have made the notes. It was rejected, be
 ## What a replaced disk does not get back
 
 - Blocks that every peer has pruned, and so the part of its history index that came from them. With `keep_blocks` on every node, history older than that
-  has only the copies in each node's index. The guide says that someone should keep all blocks.
+  has only the copies in each node's index. Since [bug 111](bug-111-history-outlasts-blocks.md), a validator must keep the blocks behind its history.
 - An account's past values, which are each node's own samples. The answer names the time that was missed.
 - Terms and finished orders, if less than a third of the power still has them, or if the node is an observer. The list then has a gap.
 

@@ -39,7 +39,7 @@ A hash in the header that resists forgery would need no anchor. It was set aside
   Trading is stopped meanwhile. That size was not run. With 250,000 orders and 9,600 messages a second, on four real validators that shared four cores, the longest gap between cuts
   was 11 s (`workloads/audit/one-book-left.toml` at a scale of 0.08). With a few orders, trading resumed in 4 to 7 s from a copy, and in 14 s by a reset after a false one.
 - A fetched book is written to disk twice, and each offer comes with signatures. The time that this adds was not measured.
-- Outside a devnet, a validator's `keep_blocks` is at least 16,384, since a copy is checked against the blocks since its anchor.
+- Outside a devnet, a validator's `keep_blocks` is at least 16,384, since a copy is checked against the blocks since its anchor. [Bug 111](bug-111-history-outlasts-blocks.md) has since raised that.
 - Liars can still delay a reset: by 2 or 10 minutes in all, and by two tries each. A try lasts 5 s, and as long as a true copy would take at 1 MB/s. By arithmetic, 19 liars get about 4 minutes
   with a small book, and at the design peak over a day, if they spend 100 GB of true data on each validator. Some delay cannot be avoided: until its last byte, a liar's copy is the same as that of an honest holder
   on a slow link, and to give up on that one loses every order. Only fetching from all at once would shorten it, which was not built. All of this needs every honest book to be lost, or all but f.

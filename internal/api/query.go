@@ -44,6 +44,7 @@ func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatu
 	current := x.isCurrent(ctx)
 	s := x.node.Status()
 	state, _ := x.node.Ledger()
+	outcomesServedFor := x.archive.OutcomesServedFor(x.genesis.Rules.BlockInterval.Duration())
 	return connect.NewResponse(&pb.GetStatusResponse{
 		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator), Observer: s.Observer,
 		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
@@ -51,7 +52,7 @@ func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatu
 		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,
 		ServedBytes: servedBytes.Load(),
 		Peers:       uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, SentBytes: s.SentBytes, IdFloor: uint64(state.Floor()),
-		KeepOutcomesSeconds: uint64(x.archive.KeepOutcomes() / time.Second), Milestones: milestones(),
+		KeepOutcomesSeconds: uint64(outcomesServedFor / time.Second), Milestones: milestones(),
 		LedgerRecords: uint64(state.Records()), Gossip: s.Gossip,
 	}), nil
 }

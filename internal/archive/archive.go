@@ -140,6 +140,14 @@ func (a *Archive) Close() error { return a.close() }
 // KeepOutcomes is how long outcomes and depth changes are kept.
 func (a *Archive) KeepOutcomes() time.Duration { return a.keepOutcomes }
 
+// OutcomesServedFor is how long outcomes can be had if blocks come at that interval. They are served only with their blocks.
+func (a *Archive) OutcomesServedFor(blockInterval time.Duration) time.Duration {
+	if a.keepBlocks == 0 {
+		return a.keepOutcomes
+	}
+	return min(a.keepOutcomes, time.Duration(a.keepBlocks)*blockInterval)
+}
+
 // A key's first byte says what it holds.
 const (
 	// In the ledger's store.

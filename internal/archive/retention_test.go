@@ -79,3 +79,12 @@ func TestWhatMayHaveGoneIsSoughtAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestOutcomesAreNotSaidToOutlastTheirBlocks(t *testing.T) {
+	for keep, want := range map[uint64]time.Duration{0: time.Hour, 64: 16 * time.Second, 100_000: time.Hour} {
+		c := newChain(t, Options{FS: vfs.NewMem(), KeepBlocks: keep, KeepOutcomes: time.Hour})
+		if got := c.OutcomesServedFor(250 * time.Millisecond); got != want {
+			t.Errorf("with %d blocks kept, outcomes are said to last %v; want %v", keep, got, want)
+		}
+	}
+}

@@ -12,7 +12,6 @@ package config
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +42,7 @@ type Config struct {
 	LogFormat      string     `toml:"log_format" comment:"text or json."`
 	ProposeTimeout Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
 	KeepOutcomes   Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
-	KeepBlocks     uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills and withdrawals. 0 keeps all."`
+	KeepBlocks     uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
 	StateSyncAfter uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
 	Listen         Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	API            API        `toml:"api"`
@@ -176,15 +175,31 @@ const DevnetPrefix = "devnet"
 // more than archive.MaxUnsaved, the blocks that a restart may have to replay.
 const minKeepBlocks = 64
 
-// validatorKeepBlocks is the least for a validator that guards real money. If too few books are left, the last is
-// checked against all the blocks since its anchor (see package recovery), and it is reset if those are gone.
-const validatorKeepBlocks = 16384
-
-func (c *Config) fewestKeptBlocks(g *genesis.Genesis) uint64 {
-	if c.IsObserver() || strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
-		return minKeepBlocks
+// checkKeepBlocks requires a node that guards real money to keep the blocks behind all else that it keeps.
+//
+// An outcome is served only with its block. A validator that loses its disk makes its history again from its peers'
+// blocks, so history that outlasted them would vanish as disks were replaced. A day of history, which is the least,
+// also covers the blocks since an anchor, against which the last book is checked (see package recovery).
+func (c *Config) checkKeepBlocks(g *genesis.Genesis) error {
+	if c.KeepBlocks == 0 {
+		return nil
 	}
-	return validatorKeepBlocks
+	if err := within("keep_blocks", c.KeepBlocks, minKeepBlocks, math.MaxInt32); err != nil {
+		return err
+	}
+	if strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+		return nil
+	}
+	setting, span := "keep_outcomes", c.KeepOutcomes.Duration
+	if !c.IsObserver() && c.History.Keep.Duration > span {
+		setting, span = "history.keep", c.History.Keep.Duration
+	}
+	// Liars need not keep their empty blocks to the pace, and have up to a third of the turns.
+	needed := uint64(span/g.Rules.BlockInterval.Duration()) * 3 / 2
+	if c.KeepBlocks < needed {
+		return fmt.Errorf("keep_blocks is %d; it must be 0, or at least %d to cover the %v of %s", c.KeepBlocks, needed, span, setting)
+	}
+	return nil
 }
 
 // Validate reports all that is wrong with c on the network of g.
@@ -192,7 +207,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 	problems := []error{
 		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
-		within("keep_blocks", cmp.Or(c.KeepBlocks, validatorKeepBlocks), c.fewestKeptBlocks(g), math.MaxInt32),
+		c.checkKeepBlocks(g),
 		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
 		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
 		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),

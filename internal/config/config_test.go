@@ -119,10 +119,40 @@ func TestAValidatorKeepsTheBlocksThatTheLastBookIsCheckedAgainst(t *testing.T) {
 		chainID string
 		keep    uint64
 		valid   bool
-	}{{"main", 0, true}, {"main", 16384, true}, {"main", 1000, false}, {DevnetPrefix + "-1", 64, true}} {
+	}{{"main", 0, true}, {"main", 518_400, true}, {"main", 1000, false}, {DevnetPrefix + "-1", 64, true}} {
+		configs[0].History.Keep.Duration = 24 * time.Hour
 		g.ChainID, configs[0].KeepBlocks = c.chainID, c.keep
 		if err := configs[0].Validate(g); (err == nil) != c.valid {
 			t.Errorf("keep_blocks = %d on %s: %v", c.keep, c.chainID, err)
+		}
+	}
+}
+
+// An outcome is proved by its block, and a lost index is made again from blocks. So neither outlives its block.
+func TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory(t *testing.T) {
+	const day = 24 * time.Hour
+	g, configs := network()
+	g.Validators = make(genesis.Validators, len(configs))
+	validator, observer := configs[0], DefaultObserver([]string{"a:1"})
+	for name, c := range map[string]struct {
+		node              Config
+		blocks            uint64
+		outcomes, history time.Duration
+		valid             bool
+	}{
+		"control: all blocks are kept":                  {validator, 0, 30 * day, 300 * day, true},
+		"control: a validator keeps enough":             {validator, 518_400, day, day, true},
+		"control: an observer's history can be had":     {observer, 21_600, time.Hour, 30 * day, true},
+		"an observer's outcomes outlast its blocks":     {observer, 64, time.Hour, day, false},
+		"a validator's outcomes outlast its blocks":     {validator, 518_400, 2 * day, day, false},
+		"a validator's history outlasts its blocks":     {validator, 518_400, time.Hour, 30 * day, false},
+		"liars' empty blocks would use up a day's room": {validator, 345_600, time.Hour, day, false},
+	} {
+		c.node.KeepBlocks = c.blocks
+		c.node.KeepOutcomes.Duration = c.outcomes
+		c.node.History.Keep.Duration = c.history
+		if err := c.node.Validate(g); (err == nil) != c.valid {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
