@@ -61,3 +61,7 @@ The rules for giving up a book were attacked by reading only, with liars that ad
 
 The rule that a proposer needs f+2 signatures after a failed round at first applied at once. With just f+1 books, any failed round then cost an empty block, and in about one
 of ten of the adversary's seeds with liars a restart took over 10 s. It now applies once the height has been open for 5 s after such a block, and the nine seeds that had failed pass.
+
+Liars that claimed a block and never answered could take every pull of every book, once an answer took about 100 ms among 60. A second holder with no book was then never asked in the time before books are given up.
+The peers that make no claim now share the pulls (`TestLiarsThatClaimABlockCannotTakeEveryPull`, a model of the choice of peer, which failed and passes).
+Locks, restarts and the bounds on saved cuts were read for a lasting halt, and none was found.

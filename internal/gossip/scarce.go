@@ -120,10 +120,13 @@ func (r *round) bestSupplier(gap lane.Gap) (supplier unit.Validator, ok bool) {
 			supplier, fastest = id, &p.supply
 		}
 	}
+	// Liars that claim the block and stay silent may take longer than paceLife to try, and then some are always untried.
+	// So once a peer has proved slow, the untried get only every other pull.
+	looksElsewhere := fastest != nil && len(unclaiming) > 0 && rand.IntN(2) == 0
 	switch {
 	case fastest != nil && fastest.pace >= goodPace:
 		return supplier, true
-	case len(untried) > 0:
+	case len(untried) > 0 && !looksElsewhere:
 		return untried[rand.IntN(len(untried))], true
 	case fastest != nil && fastest.pace > 0 && rand.IntN(2) == 0:
 		return supplier, true
