@@ -18,8 +18,8 @@ import (
 type partTally struct {
 	mu       sync.Mutex
 	parts    [4]map[int64]int
-	repaired map[int64]bool // the heights at which the watched validator asked for help
-	watched  p2p.ID
+	sketched [4]map[int64]bool // the heights of which each was sent a sketch
+	repaired map[int64]bool    // the heights at which any validator asked for help
 }
 
 // A partCounter is one validator's reactor, which reports to a partTally.
@@ -35,18 +35,27 @@ func (r partCounter) Receive(e p2p.Envelope) {
 	case *cmtcons.BlockPart:
 		r.tally.parts[r.self][m.Height]++
 	case *cmtcons.NewRoundStep:
-		if e.Src.ID() == r.tally.watched {
-			r.tally.repaired[m.Height] = true
-		}
+		r.tally.repaired[m.Height] = true
+	}
+	if e.ChannelID == SketchChannel {
+		r.tally.sketched[r.self][unpack[sketch](e).Proposal.Height] = true
 	}
 	r.tally.mu.Unlock()
 	r.Reactor.Receive(e)
 }
 
-func (p *partTally) at(height int64, validator int) (parts int, repaired bool) {
+func (p *partTally) at(height int64, validator int) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.parts[validator][height], p.repaired[height]
+	return p.parts[validator][height]
+}
+
+// wasHeldUp reports whether a block needed repair, although the validator had made it or been sent its sketch.
+func (p *partTally) wasHeldUp(d Decided, validator int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	height := int64(d.Height)
+	return p.repaired[height] && (d.Proposer == validator || p.sketched[validator][height])
 }
 
 // One validator of four is down, so every vote is needed. All can recall at first, and then one no longer can.
@@ -54,13 +63,16 @@ func TestPartsGoOnlyToThoseWhoCannotCompleteASketch(t *testing.T) {
 	const blockParts = 3
 	tx := make([]byte, (blockParts-1)*types.BlockPartSizeBytes)
 	w := sketchedNetwork(t, tx)
-	heard := &partTally{repaired: map[int64]bool{}, watched: w.configs[0].peerID(1)}
+	heard := &partTally{repaired: map[int64]bool{}}
 	var forgetful atomic.Bool
 	for i := range w.configs {
 		heard.parts[i] = map[int64]int{}
+		heard.sketched[i] = map[int64]bool{}
 		w.configs[i].Absent = func(v int) bool { return v == 3 }
 		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor { return partCounter{r, heard, i} }
-		w.configs[i].sketchPatience = time.Minute // So a sketch is missed for want of its transaction, and never by a busy machine.
+		if i != 0 { // The forgetful one asks for parts when its patience ends, so it keeps the usual.
+			w.configs[i].sketchPatience = time.Minute // A busy machine must not make the others miss a sketch.
+		}
 		w.configs[i].Recall = func(context.Context, [32]byte) []byte {
 			if i == 0 && forgetful.Load() {
 				return nil
@@ -78,17 +90,16 @@ func TestPartsGoOnlyToThoseWhoCannotCompleteASketch(t *testing.T) {
 	var counted, toForgetful, toOther int
 	for height := int64(from) + 1; counted < more; height++ {
 		if height > int64(from)+4*more {
-			t.Fatalf("a validator that could recall them needed help with all but %d of %d blocks", counted, 4*more)
+			t.Fatalf("all but %d of %d blocks needed repair", counted, 4*more)
 		}
 		w.reach(int(height)+1, 0, 1, 2)
-		parts, repaired := heard.at(height, 1)
-		if repaired {
+		decided, _ := w.apps[1].block(int(height))
+		if heard.wasHeldUp(decided, 1) {
 			continue
 		}
 		counted++
-		toOther += parts
-		parts, _ = heard.at(height, 0)
-		toForgetful += parts
+		toForgetful += heard.at(height, 0)
+		toOther += heard.at(height, 1)
 	}
 
 	// Each proposes a third of the blocks or more.
