@@ -141,7 +141,7 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 			r.checkTWAPEnds(b.height, w.order, hadRoom, reopening)
 		} else if w.hasTrigger() {
 			waitsForQuotes := reopening && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
-			mayWait := waitsForQuotes || r.money.staleMayHoldBack(w.account.address, w.order)
+			mayWait := waitsForQuotes || r.staleMayHoldBack(b, w.account.address, w.order)
 			r.checkTrigger(b.height, w.order, hadRoom && !mayWait, reopening)
 		}
 		if w.reduceOnly && w.ended == 0 && r.orders.book != nil {

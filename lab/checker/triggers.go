@@ -94,9 +94,24 @@ func (r *replay) markDeadExits() {
 }
 
 // staleMayHoldBack reports whether o is an exit of a cross pool whose stale positions may keep it from trading at a loss.
-func (l *accounts) staleMayHoldBack(address unit.Address, o *order) bool {
-	a := l.account(address)
-	return o.reduceOnly && !a.settings[o.market].isolated && l.staleValue(a) > 0
+func (r *replay) staleMayHoldBack(b *contents, address unit.Address, o *order) bool {
+	if !o.reduceOnly || r.orders.book == nil || int(o.market) >= len(r.money.markets) {
+		return false
+	}
+	a, m := r.money.account(address), &r.money.markets[o.market]
+	atRisk := r.money.staleValue(a)
+	if a.settings[o.market].isolated || atRisk == 0 {
+		return false
+	}
+	best := r.orders.book.best(o.market, o.side.Opposite())
+	hadQuoteAtIndex := best != nil && best.rested < b.height && o.side.Accepts(m.index, best.price)
+	if hadQuoteAtIndex && o.timeInForce != envelope.FOK {
+		return false
+	}
+	traded := slices.ContainsFunc(b.fills, func(f block.Fill) bool { return f.Maker.Account == address || f.Taker.Account == address })
+	s := r.money.standing(a)
+	canBearAnyLoss := s.equity-s.initial >= atRisk+unit.Micros(abs(a.held(o.market)))*m.lot
+	return traded || !canBearAnyLoss // Unless it traded, it stood in its turn as it does now.
 }
 
 // mayWaitForQuotes reports whether o is of a kind that stays armed if a reopening book cannot fill it.

@@ -4,8 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -26,6 +28,46 @@ func TestAStopThatFiresOneBlockLateIsCaught(t *testing.T) {
 		found := must(r.judge()).Findings[Triggers]
 		if caught := strings.Contains(strings.Join(found.Evidence, "\n"), "still armed"); caught != isLate {
 			t.Errorf("with a trigger of %d, the checker finds %+v", trigger, found)
+		}
+	}
+}
+
+// Cy is long in both markets, and market 0 goes stale. Her stop in market 1 has a distant trigger, so giving it
+// a near one in the record stands for a matcher that holds it back.
+func TestAStalePositionExcusesAnArmedStopOnlyIfItsLossCannotBeBorne(t *testing.T) {
+	for name, c := range map[string]struct {
+		dollars unit.Micros
+		bid     unit.Ticks
+		excused bool
+	}{
+		"it would lose what the stale position needs": {5_000, 99_000, true},
+		"it could sell at the index":                  {5_000, 100_000, false},
+		"its pool is rich":                            {50_000, 99_000, false},
+	} {
+		s := blankStory(t, func(g *genesis.Genesis) {
+			g.Markets = testkit.Genesis(validators, 2).Markets
+			holding := func(size unit.Lots) []genesis.Position {
+				return []genesis.Position{{Market: 0, Size: size}, {Market: 1, Size: size}}
+			}
+			g.Accounts = []genesis.Account{
+				{Address: testkit.Address("cy"), Collateral: c.dollars * unit.USD, Positions: holding(1000)},
+				{Address: testkit.Address("ben"), Collateral: 100_000 * unit.USD, Positions: holding(-1000)},
+			}
+		})
+		s.place("ben", "bid", envelope.Order{Market: 1, Side: unit.Buy, Size: 10, Price: c.bid})
+		s.commit(100_000)
+		s.commit(0) // No validator has a price for market 0.
+		s.place("cy", "stop", envelope.Order{
+			Market: 1, Side: unit.Sell, Size: 10, Price: 98_000, TimeInForce: envelope.IOC, ReduceOnly: true,
+			Trigger: envelope.Stop, TriggerPrice: 50_000,
+		})
+		s.commit(0)
+		s.commit(0)
+		r := s.tell()
+		r.sentAs("stop").Actions[0].Order.TriggerPrice = 100_000
+		found := must(r.judge()).Findings[Triggers]
+		if caught := strings.Contains(strings.Join(found.Evidence, "\n"), "still armed"); caught == c.excused {
+			t.Errorf("%s: the checker finds %+v", name, found)
 		}
 	}
 }
