@@ -194,7 +194,8 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 
 	var lost, misfires int
 	for attempt := 1; attempt <= attempts; attempt++ {
-		before := []int32{lives[0].Load(), lives[1].Load()}
+		before := lives[0].Load() + lives[1].Load()
+		jumps := func() int { return int(lives[0].Load() + lives[1].Load() - before) }
 		small := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2, Expiry: 100_000})
 		submit("maker", hoardedQuotes/envelope.MaxActions, slices.Repeat([]envelope.Action{small}, envelope.MaxActions)...)
 		settle()
@@ -208,7 +209,7 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 			h := liarsTap.hoarded.Load()
 			return h != 0 && int64(status(slow, nil).Height) == h
 		})
-		if !decided { // A late proposal spoilt the round, so the liar has no commit to hoard. That attempt does not count.
+		if !decided { // A late proposal spoilt the round, so the liar has no commit to hoard. It tries again, and is not charged the attempt.
 			misfires++
 			if misfires > maxMisfires {
 				t.Fatal("the test could not be set up: the liar's precommit decided no block")
@@ -217,6 +218,7 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 			liarsTap.release.Store(true)
 			link.held.Store(false)
 			settle()
+			lost += jumps()
 			attempt--
 			continue
 		}
@@ -230,7 +232,7 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 		}
 		waiting.Wait()
 		time.Sleep(300 * time.Millisecond)
-		jumped := int(lives[0].Load() - before[0] + lives[1].Load() - before[1])
+		jumped := jumps()
 		lost += jumped
 		b := await(t, "the block", apis[slow].GetBlock, &pb.GetBlockRequest{Height: uint64(liarsTap.hoarded.Load())}, nil)
 		t.Logf("attempt %d: %d of the 2 threw away their books at block %d, of %d fills", attempt, jumped, liarsTap.hoarded.Load(), len(b.Fills))

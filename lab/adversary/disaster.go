@@ -68,6 +68,7 @@ func (w *world) runDisaster() {
 		return
 	}
 
+	deadline := time.Now().Add(rebuildWithin)
 	w.faultsToCome.Wait()
 	struckAt := time.Now()
 	rebuilt := func() bool {
@@ -75,7 +76,7 @@ func (w *world) runDisaster() {
 		unwell := w.those(func(m *machine) bool { return !m.isBack() || !m.hasCurrentBook() })
 		return len(unwell) == 0 && top.fills > 0 && top.at.After(struckAt.Add(paceWindow))
 	}
-	if !poll(rebuildWithin, rebuilt) {
+	if !poll(time.Until(deadline), rebuilt) {
 		w.fail("%v after a disaster, not every validator is back and trading", rebuildWithin)
 	}
 	w.judge.compareBooks()
