@@ -388,3 +388,32 @@ Somebody who wrote none of these changes read each against what it replaced.
 | The two tests of bug 92 (f4b5ebc, a8ecf1c, 1d3db73) | They stand. The first lost only its mark, and fails without the fix. It would pass if no book were ever shown, which the second forbids. That one fails with the first limit of 2 s. It has only 1.8 s of real time to spare, so it has moved unchanged to the slow tests |
 | The two tests of bug 90 (1d3db73) | They were added, and replaced nothing. The first holds its question for an hour, so it cannot pass by luck |
 | The storm's P58 and P64 | Both gaps above are closed. A replacement that fills at once counts as placed, and `partialFunding` needs a restart, a fresh payment, a lost disk or a jump. The old rules miss the two new negative controls |
+
+## A fourth look
+
+Somebody who wrote none of them read every change since c6d6364 to an existing test, checker, workload or build file, but for the thief and the audit's `fairDrop`.
+The tests that lost a mark of an expected failure assert what they did. No workload file changed. [The list of promises](../audit/promises.md) only grew.
+
+| Weaker, and now restored | What had been lost | What was done |
+|---|---|---|
+| `TestPartsGoOnlyToThoseWhoCannotCompleteASketch` | A minute of patience also kept the forgetful validator from asking for parts, and the repair that followed was then excused. An engine that never asks passed 3 runs of 3; the old test failed it in 2 of 3 | That validator has its usual patience again. Parts that come by repair count for nobody, and a block with no sketch is not excused. That engine now fails 3 of 3. The true one passed 24 runs, six at a time on two cores |
+| The lab's `triggers` | Any stale position excused any exit of its pool from firing, for as long as it was stale | It does not if the exit had a quote at the index, or its pool could bear any loss. A doctored record shows each case |
+| The adversary's disasters | Their 60 s began up to 5 s later | They begin as before. Only the judging waits for the last crash. Ten disasters pass |
+| `TestValidatorsOneBlockBehindKeepTheirBooks` | A book that was thrown away in an attempt that misfired was not counted | It is counted |
+| `reproduce.mjs` | Two changes met, and `SPARE=1` lost the book all the same | It keeps the book |
+
+| These stand | Why |
+|---|---|
+| `TestLiarsThatDripABlocksBatchesDoNotResetTheBook`, with a second holder that passes nothing on | With its fix undone, trading stops for 41 s and it fails. On two cores the true code took 8 to 11 s of its 15 |
+| `TestTheBookSurvivesACrashOfItsOnlyHonestWitness`, likewise | If batches are not saved, the books never come back and it times out |
+| `TestASecondPowerCutDuringTheReplayLosesNothing` | Three of four are still cut off partway, and each must recover from its own disk |
+| The early cancel's 20 s, the amounts raised by a dollar, the depth without dead orders, and the models of all these | The rules changed. Each case keeps its point, but the script `backing` now shows its retest on the initial margin, not the least one |
+| The TypeScript tests of `pastFills`, which name an account | Only that path reads a list now, and a new test covers the other |
+| The adversary's lost cancels, its 14 seeds, its pace of 75% and its power cuts | A cancel is promised only while a validator that took it stays up (P51). CI still has six seeds of lies. The rest is stricter |
+| The storm with `--keep-blocks` | Its excuses apply only with that new flag |
+| The lab's liars, which first tell the lies that nobody has told | They lie in as many turns as before, or more |
+| Not declared: the ledger's model skips a day in a quarter of its worlds, the web's margin cases take a closed account for a refusal, and the adversary collects garbage at 4 GiB | They remove no check |
+| `TestStrangersCannotKeepAPeerOut` and the socket's slow commit, which moved to the slow tests | Their text is the same, but they **no longer run under the race detector** |
+
+The documents had come to promise less than P10, P30, P46 and P54 with no word of it in the README. Its known issues now say so.
+The lab's `trading` still asks for f+1 validators with gossip, which is more than the system now gives.
