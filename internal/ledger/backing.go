@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -26,6 +27,16 @@ func (t *Trader) SurelyBacks(market unit.Market, side unit.Side, lots unit.Lots,
 		}
 	}
 	return t.CouldFill(market, side, lots, cost)
+}
+
+// CouldMake reports whether t could now fill that many lots as a maker at that price, by every rule that looks at its account.
+func (t *Trader) CouldMake(market unit.Market, side unit.Side, price unit.Ticks, lots unit.Lots) bool {
+	s := t.stake(market)
+	if !s.pricesAllow(side.Signed(lots)) {
+		return false
+	}
+	_, code := s.tryAsOrder(side, lots, price, s.market.spec.MakerFee)
+	return code == refusal.None
 }
 
 // BandEdge is the worst price at which that side may trade.

@@ -17,6 +17,7 @@ import (
 type shieldCase struct {
 	sale        envelope.Order
 	first, rest int
+	pooled      bool // the thief keeps all its money and bids in one account instead
 }
 
 const shieldedEquity, shieldedLots = 120_000, 1_000_000
@@ -27,7 +28,11 @@ func shieldCases() map[string]shieldCase {
 	stop.Trigger, stop.TriggerPrice = envelope.Stop, 100_000
 	slice.Size = 2 * shieldedLots
 	slice.SetSchedule(envelope.Schedule{Slices: 2, Seconds: 1, Slippage: 10_000})
-	return map[string]shieldCase{"stop": {stop, 13_312, 3_072}, "slice": {slice, 2_048, 2_048}, "ordinary order": {order, 1_024, 1_024}}
+	return map[string]shieldCase{
+		"stop":           {sale: stop, first: 13_312, rest: 3_072},
+		"slice":          {sale: slice, first: 2_048, rest: 2_048},
+		"ordinary order": {sale: order, first: 1_024, rest: 1_024},
+	}
 }
 
 // holdsBack reports whether a thief with so many dollars, and bids like that, keeps any of the sale out of its block.
@@ -36,9 +41,13 @@ func (c shieldCase) holdsBack(t testing.TB, victim, dollars int64, bid envelope.
 	g.Markets[0] = genesis.NewMarket("M0", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
 	addAccount(g, "victim", victim, shieldedLots)
 	addAccount(g, "short", 1_000_000, 100-shieldedLots)
-	front := 5 * int64(c.first)
-	addAccount(g, "front", front, 0)
-	addAccount(g, "thief", dollars-front, -100)
+	front := "thief"
+	if !c.pooled {
+		front = "front"
+		addAccount(g, front, 5*int64(c.first), 0)
+		dollars -= 5 * int64(c.first)
+	}
+	addAccount(g, "thief", dollars, -100)
 	v := newVenue(t, g)
 	envelopes := []*envelope.Envelope{v.sign("maker", testkit.Place(envelope.Order{Price: 99_950, Size: shieldedLots, Expiry: 1000}))}
 	place := func(name string, bid envelope.Order, count int) {
@@ -47,7 +56,7 @@ func (c shieldCase) holdsBack(t testing.TB, victim, dollars int64, bid envelope.
 			envelopes = append(envelopes, v.sign(name, slices.Repeat([]envelope.Action{testkit.Place(bid)}, envelope.MaxActions)...))
 		}
 	}
-	place("front", envelope.Order{Size: 2}, c.first)
+	place(front, envelope.Order{Size: 2}, c.first)
 	place("thief", bid, c.rest)
 	sale := v.sign("victim", testkit.Place(c.sale))
 	v.commitPastTheGate(append(envelopes, sale)...)
@@ -69,6 +78,18 @@ func TestAShieldTakesMoreMoneyThanItsVictimHas(t *testing.T) {
 	}
 	if c := shieldCases()["ordinary order"]; !c.holdsBack(t, shieldedEquity, 3*shieldedEquity, envelope.Order{Size: 2}) {
 		t.Error("well backed bids have lost their priority")
+	}
+}
+
+// The orders of an account that is richer than the taker are no crumbs, so that is the cheapest shield.
+func TestAShieldInOneAccountTakesAsMuchMoneyAsItsVictimHas(t *testing.T) {
+	c := shieldCases()["ordinary order"]
+	c.pooled = true
+	if c.holdsBack(t, shieldedEquity, shieldedEquity*99/100, envelope.Order{Size: 2}) {
+		t.Error("a thief that is poorer than the victim holds it back")
+	}
+	if !c.holdsBack(t, shieldedEquity, shieldedEquity*101/100, envelope.Order{Size: 2}) {
+		t.Error("a richer trader's bids have lost their priority")
 	}
 }
 
@@ -101,9 +122,12 @@ func BenchmarkThePriceOfAShield(b *testing.B) {
 	for name, c := range shieldCases() {
 		for _, victim := range []int64{shieldedEquity, 10_000_000} {
 			b.Run(fmt.Sprint(name, " of ", victim), func(b *testing.B) {
+				pooled := c
+				pooled.pooled = true
 				low, high := 5*int64(c.first+c.rest), int64(2_000_000)
 				for high-low > high/100 {
-					if middle := (low + high) / 2; c.holdsBack(b, victim, middle, envelope.Order{Size: 2}) {
+					middle, bid := (low+high)/2, envelope.Order{Size: 2}
+					if c.holdsBack(b, victim, middle, bid) || pooled.holdsBack(b, victim, middle, bid) {
 						high = middle
 					} else {
 						low = middle

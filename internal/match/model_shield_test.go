@@ -76,7 +76,7 @@ func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
 	}
 	fitting := firstRoom / 2 / (2 + ledger.RequestCost(taker.x.Request))
 	size := m.tradable(maker)
-	if size > 0 && !owner.CouldFill(maker.Market, maker.Side, size, m.draft.MakerCost(maker.Market, maker.Side, maker.Price, size)) {
+	if size > 0 && !owner.CouldMake(maker.Market, maker.Side, maker.Price, min(size, taker.Size-taker.filled)) {
 		size = 0
 	}
 	if m.isOver(maker) {
@@ -85,6 +85,7 @@ func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
 	weight := countOf(maker.x.Account, m.whenTakerBegan)
 	isThin := owner.Equity()*unit.Micros(fitting) < m.draft.Trader(taker.x.Account).Equity()*unit.Micros(weight)
 	isThin = isThin && owner.Equity() < 50*m.genesis.Rules.EquityPerOrder*unit.Micros(weight)
+	isThin = isThin && owner.Equity() <= m.draft.Trader(taker.x.Account).Equity()
 	ownWeight := countOf(maker.x.Account, []*modelOrder{maker})
 	value, _ := m.genesis.Markets[maker.Market].Notional(maker.Price, size)
 	isSmall := size*unit.Lots(fitting) < (taker.Size-taker.filled)*unit.Lots(ownWeight)

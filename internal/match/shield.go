@@ -21,6 +21,7 @@ import (
 //
 // Nothing tells a shield from honest orders, and a rich trader can use half its room on a friend's orders at will.
 // So a crumb must also be small and thinly backed by a fixed measure, or that trader could empty the book for nothing.
+// And its owner must be no richer than the taker, so that it takes as much money to drop an order as to shield one.
 
 // An order is no crumb if it is worth so many times the least order, or if its owner
 // has so many times the equity that its open orders need. By default those are $1,000 and $250 each.
@@ -86,24 +87,27 @@ func (k *arrival) isCrumb(h book.Handle) bool {
 	equity, orders := owner.funds.Equity(), int64(owner.Weight())
 	isThinForTaker := wide.Product(equity, fitting).Less(wide.Product(k.trader.funds.Equity(), orders))
 	isThin := wide.Of(equity).Less(wide.Product(rules.EquityPerOrder, crumbEquityFactor*orders))
-	if !isThinForTaker || !isThin {
+	isRicher := equity > k.trader.funds.Equity()
+	if isRicher || !isThinForTaker || !isThin {
 		return false
 	}
-	size, weight := r.realSize(owner, h), 1+int64(o.Bulk)
+	size, weight := k.realSize(owner, h), 1+int64(o.Bulk)
 	value := wide.Product(size, margin.LotValue(&r.genesis.Markets[o.Market], o.Price))
 	isSmallForTaker := wide.Product(size, fitting).Less(wide.Product(k.left, weight))
 	return isSmallForTaker && value.Less(wide.Product(rules.MinOrderValue, crumbValueFactor*weight))
 }
 
-// realSize is what a resting order could fill now. A shield could otherwise be of large orders that fail when they are met.
-func (r *run) realSize(owner *trader, h book.Handle) unit.Lots {
+// realSize is what a resting order offers, or 0 if it would fail when the taker met it.
+// A shield could otherwise be of large orders that never fill.
+func (k *arrival) realSize(owner *trader, h book.Handle) unit.Lots {
+	r := k.run
 	o, _ := r.book.Order(h)
 	terms := tagged(o.Tag)
 	size := r.tradable(owner, &envelope.Order{Market: o.Market, Side: terms.Side, ReduceOnly: terms.ReduceOnly}, o.Left)
 	if _, isOver := r.endOf(owner, h); isOver || size == 0 {
 		return 0
 	}
-	if !owner.funds.CouldFill(o.Market, terms.Side, size, r.draft.MakerCost(o.Market, terms.Side, o.Price, size)) {
+	if !owner.funds.CouldMake(o.Market, terms.Side, o.Price, min(size, k.left)) {
 		return 0
 	}
 	return size

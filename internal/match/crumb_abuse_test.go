@@ -1,0 +1,75 @@
+package match_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// placeMany signs as many full envelopes as it takes to place an order so many times.
+func (v *venue) placeMany(name string, o envelope.Order, count int) (envelopes []*envelope.Envelope) {
+	for range count / envelope.MaxActions {
+		envelopes = append(envelopes, v.sign(name, slices.Repeat([]envelope.Action{testkit.Place(o)}, envelope.MaxActions)...))
+	}
+	return envelopes
+}
+
+// A maker has $400,000 behind 2,048 bids of $500. A thief with $110,000 puts bids of its own in front of them and behind them,
+// and sells down to the last. Its own bids use half its room and cost nothing, since an account does not trade with itself.
+func TestAPoorerTakerCannotDropARicherMakersQuotes(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	addAccount(g, "maker", 400_000, 0)
+	addAccount(g, "thief", 110_000, 0)
+	v := newVenue(t, g)
+	v.commit(v.placeMany("maker", envelope.Order{Price: 99_990, Size: 50, Expiry: 1000}, 2048)...)
+
+	envelopes := v.placeMany("thief", envelope.Order{Price: 100_000, Size: 1, Expiry: 1000}, 1024)
+	behind := v.sign("thief", testkit.Place(envelope.Order{Price: 99_980, Size: 200, Expiry: 1000}))
+	sale := v.sign("thief", testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 99_980, Size: 30_000, Expiry: 1000}))
+	r := v.commit(append(envelopes, behind, sale)...)
+
+	dropped := 0
+	for _, s := range r.Statements {
+		for _, o := range s.Outcomes {
+			if s.Account == testkit.Address("maker") && o.Status == block.Dropped && o.Reason == refusal.BlockFull {
+				dropped++
+			}
+		}
+	}
+	if got := v.outcome(r, sale); dropped > 0 || got != "filled" {
+		t.Errorf("the sale is %q after %d fills, and %d of the maker's bids were dropped", got, len(r.Fills), dropped)
+	}
+}
+
+// A thief with $11,000 has a position in M0, which is stale, so its bids above the index of M1 are refused when they are met.
+// Each is for over $1,000. They must not keep a trader with $120,000 from the real bid behind them.
+func TestOrdersThatAStalePositionKeepsFromFillingAreNoShield(t *testing.T) {
+	g := testkit.Genesis(4, 2, "maker")
+	hold := func(name string, dollars unit.Micros, positions ...genesis.Position) {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(name), Collateral: dollars * unit.USD, Positions: positions})
+	}
+	hold("victim", 120_000, genesis.Position{Market: 1, Size: 100_000})
+	hold("thief", 11_000, genesis.Position{Size: 2_000}, genesis.Position{Market: 1, Size: -101})
+	hold("short", 1_000_000, genesis.Position{Size: -2_000}, genesis.Position{Market: 1, Size: 101 - 100_000})
+	v := newVenue(t, g)
+	v.commit(v.sign("maker", testkit.Place(envelope.Order{Market: 1, Price: 99_950, Size: 100_000, Expiry: 1000})))
+
+	v.index = 0 // no validator has a price for M0
+	shield := v.placeMany("thief", envelope.Order{Market: 1, ReduceOnly: true, Price: 100_001, Size: 101, Expiry: 1000}, 2048)
+	sale := v.sign("victim", testkit.Place(envelope.Order{
+		Market: 1, Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 96_000, Size: 100_000, Expiry: 1000,
+	}))
+	r := v.commit(append(shield, sale)...)
+	if !r.Index.Prices[0].Stale {
+		t.Fatal("M0 is not stale")
+	}
+	if got := v.outcome(r, sale); got != "filled" {
+		t.Errorf("the sale is %q after %d fills", got, len(r.Fills))
+	}
+}
