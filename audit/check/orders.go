@@ -221,16 +221,30 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	return o.rested == 0 || r.Reason == blockFull && c.mayBeCrumb(o, all) // a block's limits take no other order off the book
 }
 
-// mayBeCrumb reports whether an order is worth under $1,000, and the block has filled as many others on its
-// side as a slice must meet before it drops any: half of 96.
+// mayBeCrumb reports whether an order is worth under $1,000, its owner has under $250 for each order, and the block
+// has filled as many others at its price or better as a slice must meet before it drops any: half of 96.
 func (c *checker) mayBeCrumb(o *action, all []report) bool {
 	ahead := 0
+	ownersOrders := map[*action]bool{} // all that may have been open during the block
 	for _, other := range all {
-		if other.action != o && other.Kind == wire.Place && other.Sell == o.Sell && other.Status == wire.Filled {
+		if other.Kind != wire.Place {
+			continue
+		}
+		if other.account == o.account {
+			ownersOrders[other.action] = true
+		}
+		if other.action != o && other.Sell == o.Sell && other.accepts(o.Price) && other.TimeInForce < wire.IOC && other.Status == wire.Filled {
 			ahead++
 		}
 	}
-	return ahead >= 48 && o.shown()*c.market.Value(o.Price) < 1000*wire.Million
+	for _, other := range c.book {
+		if other.account == o.account {
+			ownersOrders[other] = true
+		}
+	}
+	lot := c.market.Value(o.Price)
+	isThin := c.accounts[o.account].equity(lot) < 250*wire.Million*int64(len(ownersOrders))
+	return ahead >= 48 && isThin && o.shown()*lot < 1000*wire.Million
 }
 
 // isolatedPoolMayLack reports whether an account may have had an isolated pool that was too poor for o.

@@ -5,6 +5,7 @@ package thief
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -95,32 +96,51 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 }
 
 // usedItsOwnShare reports whether the block is full, and an account's other stops have had the trades that its equity is sure of.
+// Only accounts with triggers share that room, and only a trigger's trades use it.
 func (r *referee) usedItsOwnShare(account unit.Address, result *match.Result) bool {
 	taken := map[unit.Address]int{}
-	for _, f := range result.Fills {
-		taken[f.Taker.Account]++
+	for _, m := range result.Body.Matches {
+		if m.Kind != block.Trade {
+			continue
+		}
+		if taker := &result.Body.Orders[m.Taker]; taker.Action.Order.HasTriggerPrice() {
+			taken[taker.Account]++
+		}
+	}
+	if len(result.Fills) < fillsThatSurelyFit || taken[account] == 0 {
+		return false
 	}
 	var stakes float64
 	for taker := range taken {
 		stakes += float64(r.views[taker].Equity)
 	}
-	share := fillsThatSurelyFit / 2 * float64(r.views[account].Equity) / stakes
-	return len(result.Fills) >= fillsThatSurelyFit && float64(taken[account]) >= max(share, 1)
+	return float64(taken[account]) >= fillsThatSurelyFit/2*float64(r.views[account].Equity)/stakes
 }
 
-// isHeldByStalePosition reports whether a stop's pool could not bear both the loss of its stale positions and a fill at the
-// stop's limit. Such a stop may wait rather than trade at a loss.
+// isHeldByStalePosition reports whether a stop is an exit of a cross pool that could not bear both the loss of its
+// stale positions and a fill at the stop's limit. Such a stop may wait, unless it had a quote at the index or better.
 func (r *referee) isHeldByStalePosition(s stop, result *match.Result) bool {
+	o, index := &s.Order, result.State.Price(s.Order.Market)
 	view, _ := result.State.View(s.account)
+	isCross := slices.ContainsFunc(openPositions(view), func(p ledger.PositionView) bool { return p.Market == o.Market && !p.Isolated })
+	best, isQuoted := r.quoteFor(s, result)
+	if !o.ReduceOnly || !isCross || isQuoted && o.Side.Accepts(index, best) {
+		return false
+	}
 	atRisk := r.staleValue(view, result.State)
-	o := &s.Order
-	worstLoss := r.value(o.Market, o.Price-result.State.Price(o.Market), o.Side.Signed(o.Size))
+	worstLoss := r.value(o.Market, o.Price-index, o.Side.Signed(o.Size))
 	return atRisk > 0 && view.CrossEquity-view.InitialMargin-max(worstLoss, 0) < atRisk
 }
 
-// hadQuoteFor reports whether the block left an order within a stop's limit and near the index that was
-// there for the stop to take. One that a trigger put there may have come after the stop's turn.
+// hadQuoteFor reports whether a stop had a quote near the index.
 func (r *referee) hadQuoteFor(s stop, result *match.Result) bool {
+	best, isQuoted := r.quoteFor(s, result)
+	return isQuoted && r.isNearIndex(&s.Order, best, result.State.Price(s.Order.Market))
+}
+
+// quoteFor is the best price that the block left, if that is within a stop's limit and was
+// there for the stop to take. An order that a trigger put there may have come after the stop's turn.
+func (r *referee) quoteFor(s stop, result *match.Result) (best unit.Ticks, isQuoted bool) {
 	o := &s.Order
 	bids, asks := r.matcher.Depth(o.Market, 1)
 	quotes := bids
@@ -128,11 +148,10 @@ func (r *referee) hadQuoteFor(s stop, result *match.Result) bool {
 		quotes = asks
 	}
 	if len(quotes) == 0 {
-		return false
+		return 0, false
 	}
-	best := quotes[0].Price
-	index := result.State.Price(o.Market)
-	return r.isNearIndex(o, best, index) && o.Side.Accepts(o.Price, best) && !triggerRestedAt(result, o.Market, best)
+	best = quotes[0].Price
+	return best, o.Side.Accepts(o.Price, best) && !triggerRestedAt(result, o.Market, best)
 }
 
 // isNearIndex reports whether a reopening book may let a stop or a slice trade at a price.

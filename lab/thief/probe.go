@@ -86,6 +86,16 @@ func (r *referee) shownTo(taker envelope.Order, account unit.Address) []match.Op
 // fillsBeforeCrumbs is half of the orders that one placement may meet. After those it may drop small ones.
 const fillsBeforeCrumbs = 1024
 
+// isCrumb reports whether an order is within the fixed bounds on those that a taker may drop, and its owner no richer than the prober.
+func (r *referee) isCrumb(owner unit.Address, o match.OpenOrder) bool {
+	view, _ := r.state.View(owner)
+	equity := view.Equity
+	isSmall := r.value(o.Order.Market, o.Order.Price, o.Order.Size-o.Filled) < 1000*unit.USD
+	isThin := equity < 250*unit.USD*unit.Micros(len(r.matcher.OpenOrders(owner)))
+	prober, _ := r.state.View(r.prober.address)
+	return isSmall && isThin && equity <= prober.Equity
+}
+
 // excusedLots sums what a taker could not get from the orders that it met in a trial, for the
 // reasons for which docs/trading.md lets the depth overstate, and for no others.
 func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots unit.Lots) {
@@ -94,7 +104,7 @@ func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots u
 		shown := r.shownTo(taker, maker.account)
 		for _, o := range shown {
 			outcome, _ := lastOutcome(trial, maker.account, o.ID)
-			wasCrumb := outcome.Reason == refusal.BlockFull && len(trial.Fills) >= fillsBeforeCrumbs
+			wasCrumb := outcome.Reason == refusal.BlockFull && len(trial.Fills) >= fillsBeforeCrumbs && r.isCrumb(maker.account, o)
 			if outcome.Status.Ends() && (wasCrumb || r.isExcused(maker, shown, outcome)) {
 				lots += o.Order.Size - outcome.Filled
 			}
