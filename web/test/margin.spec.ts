@@ -17,7 +17,7 @@ type Case = Figures<
   "Market" | "StepValue" | "InitialMargin" | "MaintenanceMargin" | "MinMargin" | "Fee" | "Index" | "Price" | "Change",
   number
 > &
-  Figures<"LongVolatility" | "ShortVolatility", number> &
+  Figures<"LongVolatility" | "ShortVolatility" | "DustBelow", number> &
   Figures<"Before" | "After", AccountView> & { Allowed: boolean; Tiers: [number, number, number][] | null };
 
 const positionIn = (account: AccountView, market: number) => account.Positions?.find((p) => p.Market === market);
@@ -56,6 +56,7 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
       initialMargin: BigInt(c.InitialMargin),
       maintenanceMargin: BigInt(c.MaintenanceMargin),
       minMargin: BigInt(c.MinMargin),
+      dustBelow: BigInt(c.DustBelow),
       volatility: { long: BigInt(c.LongVolatility), short: BigInt(c.ShortVolatility) },
       tiers: (c.Tiers ?? []).map(([above, initial, maintenance]) => ({
         above: BigInt(above),
@@ -87,6 +88,7 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
     const want = [BigInt(p?.Size ?? 0), micros(p?.InitialMargin), BigInt(p?.LiquidationPrice ?? 0), fee];
     assert.deepEqual([got.size, got.initialMargin, got.liquidationPrice, got.fee], want, line);
   }
+  expect(met).toContain("cross closes refused"); // for the last dollar
   expect(met).toContain("after a leap allowed");
   expect(met).toContain("after a leap refused");
   for (const pool of ["cross", "isolated"]) {

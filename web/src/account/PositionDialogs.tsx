@@ -189,10 +189,10 @@ function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder
 }
 
 function Margin({ market, position }: Props) {
-  const { client } = useSession();
+  const { client, genesis } = useSession();
   const [way, setWay] = useState<"add" | "remove">("add");
   const [text, setText] = useState("");
-  const terms = termsOf({ market, state: useExchange().data?.markets[market.index] });
+  const terms = termsOf({ rules: genesis.rules, market, state: useExchange().data?.markets[market.index] });
   const stake = stakeOf(market, useOwnAccount().data!, market.parsePrice(position.indexPrice));
 
   const most = withdrawable(way === "add" ? stake.cross : health(terms, stake.position, stake.index));

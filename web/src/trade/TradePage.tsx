@@ -80,6 +80,7 @@ function BookAlone({ market }: { market: Market }) {
 
 /** The book, and the form whose estimates rest on it. */
 function Desk({ market, quote }: { market: Market; quote?: Quote }) {
+  const { rules } = useSession().genesis;
   const phone = usePhone();
   const account = useOwnAccount();
   const index = useProvedIndex(market);
@@ -95,7 +96,7 @@ function Desk({ market, quote }: { market: Market; quote?: Quote }) {
       <section className="panel side" aria-label="Your orders and account">
         <OrderForm
           market={market}
-          setting={stake && depth.data && { market, state: quote?.state, stake, index: index!, indexIsOld, depth: depth.data }}
+          setting={stake && depth.data && { rules, market, state: quote?.state, stake, index: index!, indexIsOld, depth: depth.data }}
           ref={form}
         />
         {!phone && <Activity />}

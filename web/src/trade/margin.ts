@@ -17,6 +17,8 @@ export interface Terms {
   /** A position's least maintenance margin, and half its least initial margin. */
   minMargin: bigint;
   volatility: Volatility;
+  /** The last of an account's money, which no price that is worse than the index may take. */
+  dustBelow: bigint;
 }
 
 /** The least initial margin of one lot on each side: what it would lose if the index went back to where it has lately been. */
@@ -171,9 +173,12 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
     allowed = pool.equity >= 0n && (pool.equity >= pool.initial || noWeaker || isCheap);
   }
 
+  const lossByPrice = paid - change * index * terms.stepValue;
+  const givesAwayItsLast = lossByPrice > 0n && stake.equity - lossByPrice < terms.dustBelow;
+
   const own = health(terms, after, index);
   return {
-    allowed,
+    allowed: allowed && !givesAwayItsLast,
     value: abs(paid),
     fee,
     size: after.size,

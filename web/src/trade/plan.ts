@@ -1,7 +1,7 @@
 // From what is typed in the order form to an order, and what it is likely to do.
 
 import { type api, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
-import type { Side, Ticks, TimeInForce } from "@halyard-exchange/client";
+import type { Rules, Side, Ticks, TimeInForce } from "@halyard-exchange/client";
 import { against, type Depth, sweep } from "./depth";
 import { abs, atIndex, lastWhere, MILLION, type Preview, preview, type Stake, type Terms } from "./margin";
 
@@ -11,6 +11,7 @@ const MAX_ORDER_LOTS = 500_000_000_000n;
 
 /** All that an estimate rests on. It is one validator's word, and a block old. */
 export interface Setting {
+  rules: Rules;
   market: Market;
   /** Its latest state, if that is known. */
   state?: api.Market;
@@ -43,10 +44,11 @@ export const maxLeverage = (market: Market) => Number(MILLION / market.initialMa
 
 const micros = (text: string | undefined) => parseMicros(text || "0");
 
-export const termsOf = ({ market, state }: Pick<Setting, "market" | "state">): Terms => ({
+export const termsOf = ({ rules, market, state }: Pick<Setting, "rules" | "market" | "state">): Terms => ({
   ...market,
   stepValue: market.notional(1n, 1n),
   volatility: { long: micros(state?.longVolatilityMargin), short: micros(state?.shortVolatilityMargin) },
+  dustBelow: rules.minDeposit / 10n,
 });
 
 export function stakeOf(market: Market, account: api.GetAccountResponse | undefined, index: Ticks): Stake {

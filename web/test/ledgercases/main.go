@@ -26,6 +26,7 @@ type fillCase struct {
 	InitialMargin     int64
 	MaintenanceMargin int64
 	MinMargin         int64
+	DustBelow         int64
 	LongVolatility    int64
 	ShortVolatility   int64
 	Tiers             [][3]int64 // above, initial and maintenance
@@ -46,17 +47,35 @@ type chain struct {
 }
 
 func main() {
-	out := json.NewEncoder(os.Stdout)
+	cases := lastDollarCases()
 	for seed := range uint64(accounts) {
 		c := newChain(seed)
 		for range fillsEach {
 			m := unit.Market(c.IntN(len(c.prices)))
 			c.drift(m)
-			if err := out.Encode(c.fill(m)); err != nil {
-				log.Fatal(err)
-			}
+			cases = append(cases, c.randomFill(m))
 		}
 	}
+	out := json.NewEncoder(os.Stdout)
+	for _, f := range cases {
+		if err := out.Encode(f); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+// lastDollarCases has ana close $100 on $10, at prices that leave her just a dollar, and a tick less.
+func lastDollarCases() (cases []fillCase) {
+	for _, price := range []unit.Ticks{91_000, 90_999} {
+		c := &chain{g: testkit.Genesis(1, 1, "ana", "ben"), prices: []unit.Ticks{100_000}}
+		ana, ben := &c.g.Accounts[0], &c.g.Accounts[1]
+		ana.Collateral = 10 * unit.USD
+		ana.Positions = []genesis.Position{{Size: 10}}
+		ben.Positions = []genesis.Position{{Size: -10}}
+		c.state = ledger.New(c.g)
+		cases = append(cases, c.fill(0, unit.Sell, 10, price))
+	}
+	return cases
 }
 
 func newChain(seed uint64) *chain {
@@ -107,25 +126,32 @@ func (c *chain) drift(m unit.Market) {
 	})
 }
 
-func (c *chain) fill(m unit.Market) fillCase {
-	spec, side := &c.g.Markets[m], unit.Side(c.IntN(2))
+func (c *chain) randomFill(m unit.Market) fillCase {
+	side, price := unit.Side(c.IntN(2)), c.near(c.prices[m])
+	size := unit.Lots((10*unit.USD + unit.Micros(c.Int64N(20_000*unit.Million))) / c.g.Markets[m].StepValue() / unit.Micros(price))
+	ana, _ := c.state.View(testkit.Address("ana"))
+	for _, p := range ana.Positions {
+		if p.Market == m && p.Size != 0 && c.IntN(5) == 0 {
+			size = max(p.Size, -p.Size) // closes it, or doubles it
+		}
+	}
+	return c.fill(m, side, size, price)
+}
+
+func (c *chain) fill(m unit.Market, side unit.Side, size unit.Lots, price unit.Ticks) fillCase {
+	spec := &c.g.Markets[m]
 	f := fillCase{
-		Market: m, StepValue: int64(spec.StepValue()), Index: c.prices[m], Price: c.near(c.prices[m]),
+		Market: m, StepValue: int64(spec.StepValue()), Index: c.prices[m], Price: price,
 		InitialMargin: int64(spec.InitialMargin), MaintenanceMargin: int64(spec.MaintenanceMargin), Fee: int64(spec.TakerFee),
 	}
 	f.MinMargin = int64(spec.MinMargin)
+	f.DustBelow = int64(c.g.Rules.DustBelow())
 	f.LongVolatility = int64(c.state.Market(m).LongVolatility)
 	f.ShortVolatility = int64(c.state.Market(m).ShortVolatility)
 	for _, t := range spec.Tiers {
 		f.Tiers = append(f.Tiers, [3]int64{int64(t.Above), int64(t.InitialMargin), int64(t.MaintenanceMargin)})
 	}
 	f.Before, _ = c.state.View(testkit.Address("ana"))
-	size := unit.Lots((10*unit.USD + unit.Micros(c.Int64N(20_000*unit.Million))) / spec.StepValue() / unit.Micros(f.Price))
-	for _, p := range f.Before.Positions {
-		if p.Market == m && p.Size != 0 && c.IntN(5) == 0 {
-			size = max(p.Size, -p.Size) // closes it, or doubles it
-		}
-	}
 	f.Change = side.Signed(size)
 	c.block(unit.Second, nil, func(d *ledger.Draft, id unit.ID) {
 		order := envelope.Order{Market: m, Side: side.Opposite(), Price: f.Price, Size: size, Expiry: c.height}
