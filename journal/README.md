@@ -134,4 +134,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 109 | [A validator with no book could not pull a batch that it had parked](bug-109-parked-batch-cannot-be-pulled.md) | fixed |
 | 110 | [Outcomes went with their blocks, sooner than a node said](bug-110-outcomes-pruned-with-blocks.md) | fixed |
 | 111 | [Where all prune, replacing disks erased payments that were to be kept](bug-111-history-outlasts-blocks.md) | fixed |
+| 112 | [A poorer taker dropped a richer maker's quotes](bug-112-poorer-taker-drops-quotes.md) | fixed |
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | open |

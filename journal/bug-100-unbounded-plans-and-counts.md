@@ -30,3 +30,7 @@ A million pools, which take $1 million or more to hold, would so delay one block
 ## Tests
 
 `TestAPlansWorkGrowsInProportionToItsPools`, `TestTheForestAgreesWithWalkingEachPath`, `TestABlockLooksOnlyAtTheDeadOrdersThatItSweeps`, `TestABlockSweepsOnlyAPartOfALargeAccount` and `TestAnAccountCanBeSweptInParts`.
+
+## Attempts to break the fix
+
+The count that waits with a sweep was read for a way to be too low, or to differ in a restored book, and none was found. It is saved and undone with the sweep. The tree of payments was not attacked.

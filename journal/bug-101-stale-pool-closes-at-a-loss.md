@@ -14,7 +14,7 @@ The fix of [bug 64](bug-64-wrong-index-cashed.md) exempted every fill that reduc
 ## Fix
 
 Such a fill is exempt only at the index or better. At a worse price the pool's equity must still cover the whole value of its stale positions. A liquidation's limit goes by the equity beyond that value.
-An exit that this rule stops stays armed, so a stale market cannot end a stop in another.
+A reduce-only trigger that this rule stops stays armed, so a stale market cannot end an exit in another. Any other stop is dropped with `stale_prices`.
 
 ## Cost
 
@@ -25,3 +25,8 @@ If it falls due meanwhile, it is liquidated at the index or deleveraged, and pay
 
 `TestAStalePoolCannotLoseItsOtherPositionsMarginToAFriend` and `TestAStopThatAStalePositionHoldsBackStaysArmed`. The models, `lab/checker` and the thief have the rule.
 With the exemption put back, the thief finds the bug in 7 of 48 games.
+
+## Attempts to break the fix
+
+The orders that this rule refuses made a cheap shield, which is mended and told in [bug 63](bug-63-stop-kept-from-the-book.md). By reading, no other way out of a stale pool was found: by a liquidation,
+by an isolated position or by deleveraging. The checkers excused more waiting stops than the rule does, and [were tightened](changed-tests.md#the-excuses-for-crumbs-and-stale-pools).

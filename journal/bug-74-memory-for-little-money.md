@@ -35,3 +35,8 @@ A trader who lost everything has no account a day later, and its next deposit op
 
 `TestADollarOfEquityHoldsLittleOfTheBooksMemory`, `TestAnAccountThatIsKeptForEverCostsAtLeastADollar`, `TestALiquidationDoesNotPassAnAccountsLastDollarToAFriend` and `TestAnAccountThatAGapLeavesEmptyIsClosedWithinADay`.
 The ledger's model has both rules. `lab/checker` and the thief have the first, and without it the thief finds the bug in 2 of 48 games.
+
+## Attempts to break the fix
+
+By reading: the daily closing takes the same path as a withdrawal of everything, so a reopened account refuses old orders, actions and requests in the same way, and a block closes a bounded number.
+A liquidation that the last dollar holds at the index still ends in deleveraging. The order form's preview allowed a close that the rule refuses, and now has the rule: `margin.spec.ts` has a case on each side of it.

@@ -28,3 +28,8 @@ A dead order's outcome still comes later, so a client that follows outcomes alon
 
 `TestOrdersThatHaveEndedAreNotShownWhileTheyWaitToBeRemoved`, with an undo, a restore and a checkpoint that is being written, and `TestADeadOrderIsNeitherOpenNorUnknown`.
 `TestDeferredWorkIsDoneAndDeadOrdersNeverFill` now holds the depth and its changes against the open orders after every block, and the matcher's model shows no expired order.
+
+## Attempts to break the fix
+
+The marks were read for a drift after an undo, a stacked block or a restore, and none was found. A checkpoint leaves out how far expiries have been marked, which is safe only while no unmarked order expires before that.
+`TestLeftOverExpiriesDoNotMakeARestoredBookDrift` now leaves expiries, sweeps and reviews over together, in a book that is restored after every block beside one that never is.
