@@ -96,7 +96,9 @@ function Desk({ market, quote }: { market: Market; quote?: Quote }) {
       <section className="panel side" aria-label="Your orders and account">
         <OrderForm
           market={market}
-          setting={stake && depth.data && { rules, market, state: quote?.state, stake, index: index!, indexIsOld, depth: depth.data }}
+          setting={
+            stake && depth.data && { rules, market, state: quote?.state, stake, index: index!, indexIsOld, depth: depth.data }
+          }
           ref={form}
         />
         {!phone && <Activity />}
