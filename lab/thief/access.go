@@ -110,11 +110,15 @@ func (r *referee) usedItsOwnShare(account unit.Address, result *match.Result) bo
 	if len(result.Fills) < fillsThatSurelyFit || taken[account] == 0 {
 		return false
 	}
+	stakeOf := func(taker unit.Address) float64 {
+		view, _ := result.State.View(taker) // Shares go by this block's prices, which a crash has moved.
+		return float64(view.Equity)
+	}
 	var stakes float64
 	for taker := range taken {
-		stakes += float64(r.views[taker].Equity)
+		stakes += stakeOf(taker)
 	}
-	return float64(taken[account]) >= fillsThatSurelyFit/2*float64(r.views[account].Equity)/stakes
+	return float64(taken[account]) >= fillsThatSurelyFit/2*stakeOf(account)/stakes
 }
 
 // isHeldByStalePosition reports whether a stop is an exit of a cross pool that could not bear both the loss of its
