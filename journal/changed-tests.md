@@ -425,9 +425,9 @@ Somebody who wrote none of these changes read each against [the rules](../docs/t
 | Excuse | What else it let through | Now |
 |---|---|---|
 | The thief: a stop of a pool with a stale position may wait (aee038c) | A stop that is not reduce-only, one of an isolated position, and one that had a quote at the index or better | All three are breaches. It still takes the worst price within the stop's limit, and the initial margin, for the pool's need |
-| `lab/checker`: the same (aee038c) | Any cross exit, however small the stale position and however rich the pool | The pool must be unable to bear its stale positions and a close at the band's edge, or have traded in that block. A new test has both sides. It still does not look at the quotes |
+| `lab/checker`: the same (aee038c) | Any cross exit, however small the stale position and however rich the pool | [The fourth look](#a-fourth-look) found the same, and mended it |
 | The thief: a probe may lose crumbs after 1,024 fills (aee038c) | Any order at all that got `block_full`, so also large false depth | The order must be under $1,000, and its owner have under $250 for each order and no more than the prober |
 | The thief: a stop may wait once its account has had its share (fb4cf15) | The account's ordinary orders counted as its stops' share, and rich ordinary takers made that share smaller | Only triggers' trades and their owners count. It also valued them at the last block's prices, which was wrong: in seed 1799165000039 a crash took a third of an account's equity, and so of its share. It now uses this block's |
 | The audit: a crumb may be dropped behind 48 filled orders (3b6df99) | An order of a well backed account, and one behind 48 takers or 48 worse orders | The 48 must be orders that may rest, at its price or better, and its owner must have under $250 for each order. A new test has each case |
 
-The last is stricter than the rules, by which orders that are evicted also use a taker's room. No workload of the audit has such a shield.
+The last is stricter than the rules, by which orders that are evicted also use a taker's room.
