@@ -25,3 +25,6 @@ None beyond the notes of such a block, which are part of what the ledger's root 
 ## Attempts to break the fix
 
 By reading, a market becomes stale in one place only, so the notes and the payment go by the same flag, and both APIs list funding from the notes. No payment that was not made could be found in a list.
+
+A test then found another case: funding that falls due while a settlement takes several blocks is not paid either, and was listed at the last rate.
+Those notes now have a premium of 0 too, which changes the ledger's root after such a block (`TestFundingThatASettlementPassesOverIsNotNotedAsPaid`).

@@ -225,3 +225,32 @@ func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
 		t.Errorf("Ana has %v, and the winners gave back %v", ana, givenBack)
 	}
 }
+
+// Funding that falls due during a settlement is not paid. The notes must not give it the premium of the payment before.
+func TestFundingThatASettlementPassesOverIsNotNotedAsPaid(t *testing.T) {
+	const winners = block.MaxMatches + 1
+	g := testkit.Genesis(1, 1)
+	g.Accounts = append(g.Accounts, holding("whale", winners*2*unit.USD, -winners))
+	for i := range winners {
+		winner := holding("", 2*unit.USD, 1)
+		winner.Address = numbered(i)
+		g.Accounts = append(g.Accounts, winner)
+	}
+	c := newChain(t, g)
+	fundingAfter := func(wait unit.Time, index unit.Ticks) []ledger.FundingPaid {
+		parent := c.state
+		c.open(wait, []unit.Ticks{index}, block.Impact{Bid: start + start/200})
+		return c.commit(c.seal()).Notes(parent).Funding
+	}
+	fundingAfter(0, start)
+	if paid := fundingAfter(g.Rules.FundingInterval, start)[0]; paid.Premium == 0 || paid.PerLot == 0 {
+		t.Fatalf("the control's payment is %+v", paid)
+	}
+	fundingAfter(0, 2*start)
+	if !c.state.Funds().Settling {
+		t.Fatal("the settlement took only one block")
+	}
+	if paid := fundingAfter(g.Rules.FundingInterval, 2*start)[0]; paid.Premium != 0 || paid.PerLot != 0 {
+		t.Errorf("nobody paid, but the notes say %+v", paid)
+	}
+}

@@ -73,7 +73,8 @@ func (r *Result) Notes(parent *State) *Notes {
 	for i := range r.State.markets {
 		m := &r.State.markets[i]
 		paid := FundingPaid{Price: m.index}
-		if !m.stale { // a stale market pays nothing, and its last premium is that of an earlier payment
+		// A stale market pays nothing, and nor does any during a settlement. Its last premium is then that of an earlier payment.
+		if !m.stale && !parent.unsettled {
 			paid.Premium = m.funding.last
 			paid.PerLot = m.funding.total.Sub(parent.markets[i].funding.total).Micros()
 		}
