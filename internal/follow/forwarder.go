@@ -156,7 +156,7 @@ func (f *Forwarder) choose(p *parcel, standings []standing) (best *upstream) {
 		if slices.Contains(p.avoid, u) {
 			continue
 		}
-		score := uint64(standings[i])<<62 | maphash.Comparable(f.seed, pair{p.Account, i})>>2
+		score := uint64(standings[i])<<61 | maphash.Comparable(f.seed, pair{p.Account, i})>>3
 		if best == nil || score > bestScore {
 			best = u
 			bestScore = score

@@ -71,7 +71,7 @@ func TestAnUpstreamThatIsSlowWithOrdersIsShunnedIfAnotherIsNot(t *testing.T) {
 					}()
 				}
 				time.Sleep(8*time.Second + time.Millisecond/2) // between two calls' ends
-				if got := ups.all[0].standing() <= shunned; got != c.wantShunned {
+				if got := ups.all[0].standing() <= slow; got != c.wantShunned {
 					t.Errorf("after 8 s, the first upstream's being shunned is %v", got)
 				}
 				if ups.all[1].standing() != good {

@@ -36,7 +36,7 @@ const (
 	// The observer goes back to a better upstream for its blocks, but not within returnAfter of leaving it.
 	returnAfter = 10 * time.Second
 	// A call about orders is late by all that it takes beyond its round trip and ordersSlack. An upstream is forgiven
-	// one part in lateShare of the time that passes, and is shunned for loserShunned once it owes maxLateness.
+	// one part in lateShare of the time that passes, and is slow for loserShunned once it owes maxLateness.
 	ordersSlack = 250 * time.Millisecond
 	lateShare   = 10
 	maxLateness = 2 * time.Second
@@ -60,6 +60,7 @@ type upstream struct {
 	mu           sync.Mutex
 	trouble      error // why it is taken to be down; nil while it is up
 	shunnedUntil time.Time
+	slowUntil    time.Time
 	left         time.Time // when it was last left as the source of blocks
 	lateUntil    time.Time // when it will have been forgiven for its late answers about orders
 
@@ -151,18 +152,24 @@ func (u *upstream) addLateness(late time.Duration) time.Duration {
 	return owed
 }
 
-// noteOrdersTook shuns an upstream that keeps answering late, or not at all, since cancels wait behind its answers.
-// Honest ones are all late in an overload, so that is done only while another is prompt.
+// noteOrdersTook passes over an upstream that keeps answering late, or not at all, since cancels wait behind its answers.
+// Honest ones are all late in an overload, so that is done only while another is prompt. That other may be a liar
+// which does no work, so a slow upstream still ranks above one that has lied or lost orders.
 func (ups *Upstreams) noteOrdersTook(u *upstream, took time.Duration) {
 	// Its own round trip is no measure, since a liar chooses that.
 	late := took - ordersSlack - min(ups.nearest(), ordersSlack)
-	if u.addLateness(late) < maxLateness || u.standing() == shunned {
+	if u.addLateness(late) < maxLateness {
 		return
 	}
-	isPrompt := func(other *upstream) bool { return other.standing() > shunned && other.addLateness(0) < maxLateness/4 }
-	if slices.ContainsFunc(ups.all, isPrompt) {
+	isPrompt := func(other *upstream) bool { return other.standing() > slow && other.addLateness(0) < maxLateness/4 }
+	if !slices.ContainsFunc(ups.all, isPrompt) {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Now().After(u.slowUntil) {
 		ups.logger.Warn("an upstream is slow to answer about orders", "upstream", u.HostPort)
-		u.shun(loserShunned)
+		u.slowUntil = time.Now().Add(loserShunned)
 	}
 }
 
@@ -172,7 +179,8 @@ type standing int
 const (
 	down standing = iota
 	shunned
-	far // it is a spare, in another region
+	slow // to answer about orders
+	far  // it is a spare, in another region
 	good
 )
 
@@ -184,6 +192,8 @@ func (u *upstream) standing() standing {
 		return down
 	case time.Now().Before(u.shunnedUntil):
 		return shunned
+	case time.Now().Before(u.slowUntil):
+		return slow
 	case time.Duration(u.roundTrip.Load()) > u.nearest()+nearMargin:
 		return far
 	}
@@ -374,8 +384,11 @@ type UpstreamState struct {
 func (ups *Upstreams) States() (states []UpstreamState) {
 	for _, u := range ups.all {
 		state := UpstreamState{Address: u.HostPort, Source: u == ups.source.Load()}
-		if u.standing() == shunned {
-			state.Trouble = "it has lately lied, or lost or delayed orders"
+		switch u.standing() {
+		case shunned:
+			state.Trouble = "it has lately lied, or lost orders"
+		case slow:
+			state.Trouble = "it has lately been slow to answer about orders"
 		}
 		u.mu.Lock()
 		if u.trouble != nil {
