@@ -16,7 +16,7 @@ import (
 )
 
 // ErrNoOutcome ends a ticket whose fate cannot be proved: a cancel that no
-// block took in time or whose ID another action took, a deposit that no block took, or an action whose first
+// block took in time or whose ID another action took, a deposit that may yet be credited, or an action whose first
 // outcome may be in a block that the Client has not seen the outcomes of. The action may have taken effect.
 // Once Wait gives it, an order can no longer fill, and its fills are still to be had. First may give it while the order rests.
 var ErrNoOutcome = errors.New("no_outcome")
@@ -415,6 +415,9 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	if cameTooLate && t.doubtful && len(t.copies) > 0 { // another of its copies may be what closed the order
 		k.finish(t, Result{}, t.unseen())
 	}
+	if t.Action.Kind == envelope.Deposit && mayYetBeCredited(o.Outcome) {
+		k.finish(t, Result{}, t.depositInDoubt(fmt.Sprintf("block %d refused action %d (%v)", o.Height, t.ID, o.Reason)))
+	}
 	t.taken = true
 	t.filled = o.Filled
 	t.answer(nil)
@@ -472,6 +475,18 @@ func (t *Ticket) unseen() error {
 	return fmt.Errorf("%w: action %d may have had an outcome in a block whose outcomes the client could not see", ErrNoOutcome, t.ID)
 }
 
+// mayYetBeCredited reports whether a block has refused a deposit for a reason that can pass.
+func mayYetBeCredited(o block.Outcome) bool {
+	return o.Status == block.Refused && o.Reason != refusal.Replayed && o.Reason != refusal.BadDeposit
+}
+
+// depositInDoubt is the error of a deposit that has not been credited.
+// Its attestations never expire, and whoever has seen them can send them.
+func (t *Ticket) depositInDoubt(why string) error {
+	const text = "%w: %s, but anyone who saw it can have deposit %d credited; send it again under that number, and no other"
+	return fmt.Errorf(text, ErrNoOutcome, why, t.Action.Account.Number)
+}
+
 func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome) {
 	switch {
 	case t.doubtful:
@@ -480,9 +495,8 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 		k.finish(t, Result{}, fmt.Errorf("%w: no block took cancel %d in time; send another", ErrNoOutcome, t.ID))
 	case t.mayHaveActedInSilence():
 		k.finish(t, Result{}, fmt.Errorf("%w: an old copy of cancel %d may have acted without an outcome", ErrNoOutcome, t.ID))
-	case t.Action.Kind == envelope.Deposit: // its attestations never expire, and whoever has seen them can send them
-		k.finish(t, Result{}, fmt.Errorf("%w: no block took action %d, but anyone who saw it can have deposit %d credited; send it again under that number, and no other",
-			ErrNoOutcome, t.ID, t.Action.Account.Number))
+	case t.Action.Kind == envelope.Deposit:
+		k.finish(t, Result{}, t.depositInDoubt(fmt.Sprint("no block took action ", t.ID)))
 	default:
 		inferred := Outcome{Cursor{Height: height}, t.account, outcome}
 		k.finish(t, Result{Outcome: inferred, Inferred: true, MayHaveFilledMore: t.taken}, nil)

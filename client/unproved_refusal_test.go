@@ -31,6 +31,24 @@ func TestSilenceDoesNotRefuseADeposit(t *testing.T) {
 	}
 }
 
+// A block refuses a deposit for a reason that can pass, as when its account does not exist yet.
+// Every validator has then seen its attestations, and anyone can send them again later.
+func TestABlockRefusesADepositOnlyIfItCanNeverBeCredited(t *testing.T) {
+	for reason, isFinal := range map[refusal.Code]bool{
+		refusal.Replayed: true, refusal.BadDeposit: true,
+		refusal.BadAmount: false, refusal.KeyNotAllowed: false, refusal.RateLimited: false,
+	} {
+		k := newTracker(testkit.Genesis(1, 1).Rules)
+		e := testkit.Sign(testkit.Key("ana"), someID, Deposit(7, unit.Address{1}, unit.USD))
+		ticket := k.issue(e)[0]
+		refused := block.Outcome{ID: someID, Envelope: e.Fingerprint, Status: block.Refused, Reason: reason}
+		k.apply(&Outcomes{Block: Block{Height: 1}, Outcomes: []Outcome{{Outcome: refused}}})
+		if r, err := ticket.Wait(deadline(t)); errors.Is(err, ErrNoOutcome) == isFinal {
+			t.Errorf("after a block's %v, the deposit ends as %v, with the error %v", reason, r.Status, err)
+		}
+	}
+}
+
 // The cancel ends its order in a block whose outcomes are lost. So it is signed again, and that copy comes too late.
 func TestACancelIsNotRefusedBecauseItsOwnCopyCameFirst(t *testing.T) {
 	for _, lost := range []bool{false, true} {

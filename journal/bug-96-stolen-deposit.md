@@ -22,3 +22,8 @@ A deposit with false attestations is never reported as refused unless a block sa
 ## Tests
 
 `TestSilenceDoesNotRefuseADeposit` in `client`, `client/typescript/test/unproved-refusal.test.ts`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
+
+## Attempts to break the fix
+
+A block's own refusal was still final, though `bad_amount` passes once the account exists, and `key_not_allowed` once the key is freed. A custodian who returned the money could see it credited later.
+Both clients now end such a ticket with `no_outcome`, and quote the block. Only `replayed` and `bad_deposit` refuse a deposit (`TestABlockRefusesADepositOnlyIfItCanNeverBeCredited`).

@@ -235,6 +235,10 @@ export class Tracker {
       const cameTooLate = entry.action.kind === "cancel" && result.reason === "order_closed";
       // Another of its copies may be what closed the order.
       if (cameTooLate && entry.doubtful && entry.copies.length > 0) this.#fail(entry, unseen(entry));
+      if (entry.action.kind === "deposit" && mayYetBeCredited(result)) {
+        const why = `block ${result.height} refused action ${entry.id} (${result.reason})`;
+        this.#fail(entry, depositInDoubt(entry.action.number, why));
+      }
       entry.taken = true;
       entry.filled = result.filled;
       entry.receipt.give();
@@ -295,9 +299,7 @@ export class Tracker {
       // A cancel of many orders still acts when it is too old to have an outcome.
       this.#fail(entry, new HalyardError("no_outcome", `an old copy of cancel ${id} may have acted without an outcome`));
     } else if (action.kind === "deposit") {
-      // Its attestations never expire, and whoever has seen them can send them.
-      const doubt = `no block took action ${id}, but anyone who saw it can have deposit ${action.number} credited`;
-      this.#fail(entry, new HalyardError("no_outcome", `${doubt}; send it again under that number, and no other`));
+      this.#fail(entry, depositInDoubt(action.number, `no block took action ${id}`));
     } else {
       const clientId = action.kind === "place" ? (action.clientId?.toLowerCase() ?? "") : "";
       const { account } = envelope;
@@ -326,4 +328,15 @@ export class Tracker {
     const others = this.#cancels.get(entry.action.order);
     if (others?.delete(entry) && others.size === 0) this.#cancels.delete(entry.action.order);
   }
+}
+
+/** Whether a block has refused a deposit for a reason that can pass. */
+function mayYetBeCredited({ status, reason }: Result): boolean {
+  return status === "refused" && reason !== "replayed" && reason !== "bad_deposit";
+}
+
+/** The error of a deposit that has not been credited. Its attestations never expire, and whoever has seen them can send them. */
+function depositInDoubt(number: number, why: string): HalyardError {
+  const doubt = `${why}, but anyone who saw it can have deposit ${number} credited`;
+  return new HalyardError("no_outcome", `${doubt}; send it again under that number, and no other`);
 }

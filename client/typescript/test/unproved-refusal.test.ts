@@ -23,6 +23,18 @@ test("silence does not refuse a deposit, which a liar can send as its own", asyn
   await assert.rejects(entry!.final.promise, { code: "no_outcome" });
 });
 
+test("a block refuses a deposit only if it can never be credited", async () => {
+  for (const reason of ["replayed", "bad_deposit", "bad_amount", "key_not_allowed", "rate_limited"]) {
+    const tracker = new Tracker(rules);
+    const envelope = envelopeOf(id, { kind: "deposit", number: 7, to: "", amount: 1n, attestations: [] });
+    const [entry] = tracker.issue(envelope);
+    const refused = { id, envelope: fingerprintOf(envelope.bytes), status: "refused", reason, filled: 0n };
+    tracker.apply(blockOf(1, id, false, refused as Outcome));
+    if (reason === "replayed" || reason === "bad_deposit") assert.equal((await entry!.final.promise).reason, reason);
+    else await assert.rejects(entry!.final.promise, { code: "no_outcome" });
+  }
+});
+
 test("a cancel is not refused because its own copy ended the order in a lost block", async () => {
   const tracker = new Tracker(rules);
   const cancel: Action = { kind: "cancel", order: 5 };
