@@ -23,3 +23,8 @@ A script must know one more status.
 ## Tests
 
 `TestACommandThatHasChangedSomethingDoesNotExitWithOne`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
+
+## Attempts to break the fix
+
+The commands that trade were read for a status of 1 after a change, and none was found. The screen called a replacement of a stop dropped, and did not say that the old stop may have ended.
+It now says so (`web/test/dropped-stop.spec.ts`, which gives it made-up outcomes).

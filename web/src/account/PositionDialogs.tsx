@@ -174,7 +174,7 @@ function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder
     if (prices[kind].trim() === old?.triggerPrice && closesAll(market, position, existing)) continue;
     const exit = readExit(market, side, kind, prices[kind], market.parsePrice(position.indexPrice));
     if (exit && old) {
-      // A replacement is never parted from its cancel, so the position is guarded throughout.
+      // A replacement is never parted from its cancel, so the position is guarded throughout, unless a block drops it.
       const terms = { market: market.index, side, size: WHOLE_POSITION, reduceOnly: true, replaces: Number(old.id) };
       steps.push({ what: nameOfExit(market, exit), action: { kind: "place", ...exit, ...terms } });
     } else if (exit) {

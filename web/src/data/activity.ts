@@ -18,6 +18,7 @@ import { Store } from "./store";
 const MAX_ENTRIES = 30;
 /** The reasons for which an exit ends in the ordinary course of a trade. */
 const NO_LONGER_NEEDED = ["position_closed", "sibling_filled", "entry_unfilled"];
+const OLD_ORDER_IN_DOUBT = "The order that it was to replace may have been cancelled all the same, so check your open orders.";
 
 interface Progress {
   stage: string;
@@ -76,10 +77,13 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
   const { action } = ticket;
   const market = action.kind === "place" ? client.genesis.markets[action.market] : undefined;
   let word: string | undefined; // of the validators that turned it away
+  let wasPlaced = false;
   const unknown = (why: string, tone: Progress["tone"]) =>
     show({ stage: "Unknown", tone, detail: `${why} Action ${ticket.id} may have happened, or may yet, so do not repeat it.` });
   const settle = (result: Result) => {
     const progress = describe(result, client.genesis.rules, market);
+    wasPlaced ||= result.status !== "dropped";
+    if (!wasPlaced && mayHaveCancelled(action, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
     // Once time has borne a refusal out, its reason says more than that no block took the action.
     const wasNeverTaken = result.inferred && !result.mayHaveFilledMore;
     show(word && wasNeverTaken ? { ...progress, stage: "Refused", tone: "bad", detail: `No block took it. ${word}` } : progress);
@@ -98,6 +102,11 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
   const first = ticket.first.then(settle, (error) => unknown(problemOf(error).text, "bad"));
   void first.then(() => ticket.final).then(settle, () => {});
   return first;
+}
+
+/** A block runs a replacement's cancel first, and that stands even if the new order is then dropped. */
+function mayHaveCancelled(action: Action, { reason }: Result): boolean {
+  return action.kind === "place" && Boolean(action.replaces) && reason !== "order_closed";
 }
 
 function describe(
