@@ -28,3 +28,6 @@ One address's streams catch up on one core. A block of several pages is filtered
 ## Attempts to break the fix
 
 The loops of streams and sessions were read for a block or page that is held without a charge, and for a read of an old block outside its turn. None was found. No load was run.
+
+A test then showed that streams of outcomes and of depth decoded each old block before their turn, as they waited for its outcomes. So one address could still use every core.
+They now read an old block first, in their turn, and wait only if its outcomes are missing (`TestStreamsOfOutcomesAndDepthDecodeNoOldBlockOutOfTurn`).

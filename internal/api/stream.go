@@ -136,14 +136,7 @@ func follow[P any](
 		return err
 	}
 	for isFirst := true; ; {
-		if err := await(ctx, at.height); err != nil {
-			return err
-		}
-		var page *P
-		var err error
-		if !x.inTurn(ctx, at.height, s.filter, func() { page, err = firstPage(pagesAt, at) }) {
-			return ctx.Err()
-		}
+		page, err := awaitPage(ctx, x, s.filter, at, await, pagesAt)
 		if err != nil {
 			return err
 		}
@@ -153,6 +146,30 @@ func follow[P any](
 		}
 		at, isFirst = next, next.height != at.height
 	}
+}
+
+// awaitPage makes the page at a cursor, in its turn, once the archive has what it needs.
+// To wait for a block's outcomes is to read the block, out of turn. So for an old one it waits only if it must.
+func awaitPage[P any](
+	ctx context.Context, x *exchange, f filter, at cursor,
+	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
+) (*P, error) {
+	read := func() (page *P, err error) {
+		if !x.inTurn(ctx, at.height, f, func() { page, err = firstPage(pagesAt, at) }) {
+			return nil, ctx.Err()
+		}
+		return page, err
+	}
+	if x.isOld(at.height) {
+		page, err := read()
+		if !errors.Is(err, archive.ErrNotYet) {
+			return page, err
+		}
+	}
+	if err := await(ctx, at.height); err != nil {
+		return nil, err
+	}
+	return read()
 }
 
 // firstPage keeps nothing of the block, which takes far more memory than a page, and a send may wait long.
@@ -194,10 +211,13 @@ const (
 	fewAccounts = 64
 )
 
+// isOld reports whether a block must be read from the disk.
+func (x *exchange) isOld(height unit.Height) bool { return height+recentHeights <= x.archive.Height() }
+
 // inTurn runs a stream's or a session's read of a height, in its turn if it is costly. It reports false if ctx ends first.
 func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func()) bool {
 	switch {
-	case height+recentHeights <= x.archive.Height():
+	case x.isOld(height):
 		return x.replays.run(ctx, read)
 	case len(f.accounts) == 0 || len(f.accounts) > fewAccounts:
 		return x.renders.run(ctx, read)
