@@ -26,3 +26,9 @@ Clients move between observers more often during a halt.
 ## Tests
 
 `TestAnObserverThatIsBehindDoesNotForwardAStreamsCancelsOneAtATime` in `internal/api`.
+
+## Attempts to break the fix
+
+Hyperliquid's socket had the same fault: an observer read no further until its upstreams had answered for a cancel, or had run out of time.
+A request with a cancel is now put in line, and its verdict is awaited apart (`TestACancelDoesNotWaitForAnUpstreamsVerdictOnTheOneBefore`).
+An order still holds the socket until an upstream has it, so that requests keep their order. In a halt orders are refused at once, as soon as the observer knows of it.

@@ -29,4 +29,9 @@ The snapshot of a subscription that an action has overtaken is of the moment of 
 ## Attempts to break the fix
 
 The first fix let only 32 queries of up to 512 bytes wait. With no new block, a cancel reached the gossip after 2.5 s behind 33 questions or one long one, and after 7.5 s behind 100. It also waited behind each subscription.
-The present fix answers that attack, and has been attacked only by its author. A client that sends over 100 messages a second, actions apart, is still read more slowly, as the limits say.
+The present fix answers that attack. A client that sends over 100 messages a second, actions apart, is still read more slowly, as the limits say.
+
+A bot that renewed `orderUpdates` and then traded could miss that order's update: to leave the topic and join it again skipped the block that the feed was at work on.
+The socket now stays in the topic (`TestASubscriptionThatIsRenewedHearsOfAnOrderThatOvertookIt`). At an observer the reader also waited for upstreams, which is fixed with [bug 103](bug-103-cancels-behind-a-halted-observer.md).
+
+Forty random runs of subscriptions, trades and lost quorums, under the race detector, then lost, repeated and reordered nothing.

@@ -38,4 +38,6 @@ The first version of the fix allowed 2 s, and so showed no book at all while eve
 A network that is slower still, or a book that stays over 4 s behind, leaves a socket without states until the socket is closed at 10 s.
 
 The rule was read again for a wait between the making of a state and its sending. The feed's events wait for nothing that it has not already awaited, and an observer's lease ends 4 s after a block's votes whatever its source does.
-A snapshot that is composed for the same socket can hold its writer up for 2 s or more, which adds to the 4 s as a slow reader does. That was not tested.
+
+A snapshot for the same socket did hold its writer up for as long as the history trailed, with the prices behind it (`TestPricesDoNotWaitBehindASnapshot`).
+A snapshot is now made before its acknowledgement, while only its own topic's events are held. So it is made once and not twice, counts as unread bytes, and refuses only its subscription if it fails.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -18,10 +17,12 @@ type haltedObserver struct {
 	lots atomic.Int64
 }
 
-func (o *haltedObserver) Forward(_ context.Context, envelopes []*envelope.Envelope) []error {
+func (o *haltedObserver) Forward(envelopes []*envelope.Envelope) func() []error {
 	o.lots.Add(1)
-	time.Sleep(300 * time.Millisecond)
-	return make([]error, len(envelopes))
+	return func() []error {
+		time.Sleep(300 * time.Millisecond)
+		return make([]error, len(envelopes))
+	}
 }
 
 // Until its stream ends, the client takes it that its cancels are being served, and those behind them wait.

@@ -51,7 +51,7 @@ func (p *Port) Query(ctx context.Context, read func() error) error {
 // recovering it from the signature. That is the costly step, and the first, so
 // open, which takes it, runs only on the credit of ctx's connection and on a
 // bounded share of the cores. The envelope that open returns must be verified.
-func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error)) error {
+func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error)) gate.Ruling {
 	return p.exchange.gate.AdmitRecovered(ctx, open)
 }
 

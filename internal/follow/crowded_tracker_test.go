@@ -82,7 +82,7 @@ func TestACancelThatTheTrackerHasNoRoomForIsNotCalledReceived(t *testing.T) {
 	defer stop()
 	go f.sendTo(ctx, ups.all[0])
 
-	verdict := f.Forward(ctx, []*envelope.Envelope{parcelOf(1, cancelAll).Envelope})[0]
+	verdict := f.Forward([]*envelope.Envelope{parcelOf(1, cancelAll).Envelope})()[0]
 	if refusal.CodeOf(verdict) != refusal.UnknownOutcome {
 		t.Errorf("the verdict is %v", verdict)
 	}

@@ -98,8 +98,8 @@ func NewForwarder(ups *Upstreams) *Forwarder {
 	return f
 }
 
-// Forward is that of gate.Forwarder. It takes a few seconds at the most.
-func (f *Forwarder) Forward(_ context.Context, envelopes []*envelope.Envelope) []error {
+// Forward is that of gate.Forwarder. The verdicts take a few seconds at the most.
+func (f *Forwarder) Forward(envelopes []*envelope.Envelope) (await func() []error) {
 	var done sync.WaitGroup
 	done.Add(len(envelopes))
 	parcels := make([]*parcel, len(envelopes))
@@ -107,12 +107,14 @@ func (f *Forwarder) Forward(_ context.Context, envelopes []*envelope.Envelope) [
 		parcels[i] = &parcel{Envelope: e, done: &done}
 	}
 	f.route(parcels)
-	done.Wait()
-	verdicts := make([]error, len(parcels))
-	for i, p := range parcels {
-		verdicts[i] = p.verdict
+	return func() []error {
+		done.Wait()
+		verdicts := make([]error, len(parcels))
+		for i, p := range parcels {
+			verdicts[i] = p.verdict
+		}
+		return verdicts
 	}
-	return verdicts
 }
 
 // route queues each parcel for its account's upstream, or else refuses it.

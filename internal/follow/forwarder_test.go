@@ -50,7 +50,7 @@ func forwardThrough(t *testing.T, first, second http.HandlerFunc) error {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	go f.Run(ctx)
-	return f.Forward(ctx, []*envelope.Envelope{parcelOf(1, placement).Envelope})[0]
+	return f.Forward([]*envelope.Envelope{parcelOf(1, placement).Envelope})()[0]
 }
 
 // A trader who is refused may sign the same order again, and would then trade twice.

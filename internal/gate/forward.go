@@ -23,16 +23,17 @@ func InDoubtAfter(refused error) error {
 // A Forwarder is a Node that has no lane of its own, and so passes envelopes to a node that does.
 // Its Publish only says whether it is willing to.
 type Forwarder interface {
-	// Forward sends verified envelopes on. For each it returns nil if an upstream says that it has it,
-	// ErrInDoubt if it may have reached one, and otherwise why it was sent to none.
-	Forward(context.Context, []*envelope.Envelope) []error
+	// Forward puts verified envelopes in line to be sent on, those with a cancel ahead of the others, and does not wait.
+	// For each, await returns nil if an upstream says that it has it, ErrInDoubt if it may have reached one,
+	// and otherwise why it was sent to none.
+	Forward([]*envelope.Envelope) (await func() []error)
 }
 
-// forward replaces the verdicts of the candidates that passed this gate by those of the Forwarder.
-// It does nothing on a validator.
-func (g *Gate) forward(ctx context.Context, candidates []candidate) {
+// forward gives the Forwarder the candidates that passed this gate, and await replaces their verdicts by its own.
+// Both do nothing on a validator.
+func (g *Gate) forward(candidates []candidate) (await func()) {
 	if g.forwarder == nil {
-		return
+		return func() {}
 	}
 	var passed []candidate
 	var envelopes []*envelope.Envelope
@@ -51,19 +52,21 @@ func (g *Gate) forward(ctx context.Context, candidates []candidate) {
 		}
 	}
 	if len(passed) == 0 {
-		return
+		return func() {}
 	}
-	verdicts := g.forwarder.Forward(ctx, envelopes)
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, c := range passed {
-		if verdict := verdicts[places[c.key()]]; verdict != nil {
-			*c.verdict = verdict
-		}
-		// An envelope is remembered only once a lane has all of it, so that any other can be sent again.
-		if !c.refused() {
-			g.recent.add(c.fingerprint)
+	awaitVerdicts := g.forwarder.Forward(envelopes)
+	return func() {
+		verdicts := awaitVerdicts()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		for _, c := range passed {
+			if verdict := verdicts[places[c.key()]]; verdict != nil {
+				*c.verdict = verdict
+			}
+			// An envelope is remembered only once a lane has all of it, so that any other can be sent again.
+			if !c.refused() {
+				g.recent.add(c.fingerprint)
+			}
 		}
 	}
 }

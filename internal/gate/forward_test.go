@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"context"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -19,12 +18,13 @@ type observer struct {
 func (o *observer) CatchingUp() bool { return o.behind }
 func (o *observer) KeepsUp() bool    { return o.keepsUp }
 
-func (o *observer) Forward(_ context.Context, envelopes []*envelope.Envelope) (verdicts []error) {
+func (o *observer) Forward(envelopes []*envelope.Envelope) func() []error {
+	var verdicts []error
 	for range envelopes {
 		o.forwarded++
 		verdicts = append(verdicts, o.verdict)
 	}
-	return verdicts
+	return func() []error { return verdicts }
 }
 
 func TestAnObserverPassesVerdictsBackAndRemembersOnlyWhatALaneTook(t *testing.T) {

@@ -218,7 +218,8 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	for _, c := range staked {
 		from.settle(c)
 	}
-	g.forward(ctx, staked)
+	awaitUpstreams := g.forward(staked)
+	awaitUpstreams()
 	return verdicts
 }
 

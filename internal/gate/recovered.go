@@ -34,35 +34,55 @@ func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envel
 	return open()
 }
 
+// A Ruling is the gate's verdict on an envelope, which at an observer an upstream has yet to confirm.
+type Ruling struct {
+	Own error // the verdict of this node alone
+	// Await returns the final verdict. At an observer that can take seconds. It must be called exactly once.
+	Await func() error
+}
+
 // AdmitRecovered is Admit with the signature first. No cheap check can come
 // before it, so a replay or any other refusal loses its credit as a forgery does.
-func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelope, error)) (err error) {
-	defer func() { countVerdicts(err) }()
+func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelope, error)) Ruling {
 	v := g.view()
-	from := callerOf(ctx)
-	doubted := !from.stake()
-	if doubted && !g.doubt.AllowN(time.Now(), recoveryDoubt) {
-		return errDoubted
-	}
-	e, err := g.recoveries.run(ctx, open)
-	if err != nil && !v.current {
-		return ErrCatchingUp // An old ledger may not know the signer.
-	}
+	var verdict error
+	c, err := g.recoverCandidate(ctx, v, open, &verdict)
 	if err != nil {
-		return err
+		countVerdicts(err)
+		return Ruling{Own: err, Await: func() error { return err }}
 	}
 	now := unit.TimeOf(time.Now())
-	c, err := v.narrow(newCandidate(e, v.state, now, &err))
-	if err != nil {
-		return err
-	}
-	c.doubted = doubted
 	passed := g.siftLocked([]candidate{c}, g.checkNew)
 	passed = sift(passed, func(c candidate) error { return v.check(c, now) })
 	g.siftLocked(passed, func(c candidate) error { return g.publish(c, v) })
-	if TookCancels(err) {
-		from.settle(c)
+	if TookCancels(verdict) {
+		callerOf(ctx).settle(c)
 	}
-	g.forward(ctx, []candidate{c})
-	return v.qualify(err)
+	awaitUpstream := g.forward([]candidate{c})
+	return Ruling{Own: v.qualify(verdict), Await: func() error {
+		awaitUpstream()
+		final := v.qualify(verdict)
+		countVerdicts(final)
+		return final
+	}}
+}
+
+// recoverCandidate opens an envelope on its caller's credit, and leaves of it what the node can take.
+func (g *Gate) recoverCandidate(
+	ctx context.Context, v view, open func() (*envelope.Envelope, error), verdict *error,
+) (candidate, error) {
+	doubted := !callerOf(ctx).stake()
+	if doubted && !g.doubt.AllowN(time.Now(), recoveryDoubt) {
+		return candidate{}, errDoubted
+	}
+	e, err := g.recoveries.run(ctx, open)
+	if err != nil && !v.current {
+		return candidate{}, ErrCatchingUp // An old ledger may not know the signer.
+	}
+	if err != nil {
+		return candidate{}, err
+	}
+	c, err := v.narrow(newCandidate(e, v.state, unit.TimeOf(time.Now()), verdict))
+	c.doubted = doubted
+	return c, err
 }

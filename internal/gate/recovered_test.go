@@ -21,7 +21,7 @@ func TestOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
 				return nil, errBadSignature
 			}
 			return e, nil
-		}))
+		}).Await())
 	}
 	forger, replayer, honest := connection(t), connection(t), connection(t)
 	equal(t, "on its first credit", send(forger, nil), refusal.BadSignature)

@@ -70,18 +70,20 @@ func (k *socket) finishChange(c *change, refused error) (next *change) {
 	k.changes[0] = nil
 	k.changes = k.changes[1:]
 
-	_, joinedAhead := k.held[c.topic]
-	wantsTopic := func(later *change) bool { return later.subscribes() && later.topic == c.topic }
-	if joinedAhead && !slices.ContainsFunc(k.changes, wantsTopic) {
+	_, isHeld := k.held[c.topic]
+	unsubscribes := refused == nil && !c.subscribes()
+	switch {
+	case !isHeld && !unsubscribes: // the socket stays in the topic, or out of it
+	case k.owesEventsToLaterChange(c.topic):
+		if !isHeld {
+			k.held[c.topic] = nil
+		}
+	default:
 		k.feed.part(k, c.topic)
 	}
-	switch {
-	case refused != nil:
+	if refused != nil {
 		k.refuseChange(c, refused)
-	case !c.subscribes():
-		if !joinedAhead {
-			k.feed.part(k, c.topic)
-		}
+	} else if unsubscribes {
 		k.send(c.acknowledgement())
 	}
 	if len(k.changes) == 0 {
@@ -89,6 +91,17 @@ func (k *socket) finishChange(c *change, refused error) (next *change) {
 	}
 	k.joinAhead() // a later change may subscribe to the topic that was just left
 	return k.changes[0]
+}
+
+// owesEventsToLaterChange reports whether the socket must stay in a topic for a subscription that an action has overtaken.
+// To leave and join again would skip the blocks that the feed has yet to deliver. A new snapshot would make up
+// for those, but not for events that are held. The caller holds the feed's lock.
+func (k *socket) owesEventsToLaterChange(t topic) bool {
+	_, joined := k.topics[t]
+	_, isHeld := k.held[t]
+	hasOnlyEvents := channels[t.kind].events != nil && channels[t.kind].backlog == nil
+	isOwed := func(later *change) bool { return later.overtaken && later.subscribes() && later.topic == t }
+	return joined && (isHeld || hasOnlyEvents) && slices.ContainsFunc(k.changes, isOwed)
 }
 
 func (c *change) acknowledgement() []byte {

@@ -63,8 +63,15 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 	if r.Type == eip712.ApproveBuilderFee {
 		return func() (*success, error) { return builderApproval(), nil }, errNotSent
 	}
-	e, t, err := s.admit(ctx, r, noRoom)
+	e, t, ruling := s.admit(ctx, r, noRoom)
+	// A cancel goes to the front of an observer's line, so nothing that follows can pass it, and nothing need wait.
+	// Any other request must have reached an upstream before the next is taken.
+	isCancelOnItsWay := e != nil && e.HasCancel() && (gate.TookCancels(ruling.Own) || inDoubt(ruling.Own))
+	if !isCancelOnItsWay {
+		ruling = ruled(ruling.Await())
+	}
 	return func() (*success, error) {
+		err := ruling.Await()
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		switch {
@@ -79,18 +86,24 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 			return s.acknowledge(e)
 		}
 		return s.await(ctx, t)
-	}, err
+	}, ruling.Own
+}
+
+// ruled is a verdict that is already final.
+func ruled(verdict error) gate.Ruling {
+	return gate.Ruling{Own: verdict, Await: func() error { return verdict }}
 }
 
 // admit returns the envelope, if it got that far, even with an error. A cancel that
 // may not wait for its block is passed on all the same, and has no ticket.
-func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error) (e *envelope.Envelope, t *ticket, err error) {
+func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error) (e *envelope.Envelope, t *ticket, _ gate.Ruling) {
 	if r.Type == eip712.SetReferrer {
-		return nil, nil, hyperliquid.Unsupported(r.Type)
+		return nil, nil, ruled(hyperliquid.Unsupported(r.Type))
 	}
 	// ccxt's cancelAllOrdersAfter(0) means "disarm", and signs this. It must not cancel everything.
 	if r.Type == eip712.ScheduleCancel && r.Time != 0 && r.Time <= r.Nonce {
-		return nil, nil, refuse(refusal.BadRequest, "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time.")
+		const tooEarly = "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time."
+		return nil, nil, ruled(refuse(refusal.BadRequest, tooEarly))
 	}
 	// A validator that could not give the answer takes no order. It still passes on a cancel, even that of a modification.
 	cannotAnswer := noRoom
@@ -100,9 +113,9 @@ func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error
 	if r.Type.Cancels() || r.Type.Modifies() {
 		ctx = gate.ForCancels(ctx)
 	} else if cannotAnswer != nil {
-		return nil, nil, cannotAnswer
+		return nil, nil, ruled(cannotAnswer)
 	}
-	err = s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
+	ruling := s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
 		state, _ := s.Node.Ledger()
 		e, err = r.Envelope(s.genesis, state.AccountOf)
 		if err != nil {
@@ -120,10 +133,13 @@ func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error
 		}
 		return e.WithoutPlacements(), nil
 	})
-	if err != nil && !inDoubt(err) && t != nil {
-		s.answers.withdraw(t)
-	}
-	return e, t, err
+	return e, t, gate.Ruling{Own: ruling.Own, Await: func() error {
+		err := ruling.Await()
+		if err != nil && !inDoubt(err) && t != nil {
+			s.answers.withdraw(t)
+		}
+		return err
+	}}
 }
 
 // inDoubt reports whether the gate cannot say if a request will reach a block.

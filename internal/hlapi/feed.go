@@ -70,12 +70,27 @@ func newFeed(s *Server) *feed {
 }
 
 // subscribe sends the acknowledgement, then a snapshot, then all that follows it.
+// Only this topic's messages wait for the snapshot, so the socket's prices do not grow old behind it.
 func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	t := asked.topic
 	c := channels[t.kind]
 	state, err := f.prepare(ctx, t)
 	if err != nil {
 		return err
+	}
+	upTo, isRepeat, err := f.joinAndHold(k, asked)
+	if err != nil {
+		return err
+	}
+	if isRepeat {
+		k.send(asked.acknowledgement())
+		return nil
+	}
+	if c.backlog != nil {
+		state, err = f.backlog(ctx, t, upTo)
+		if err != nil {
+			return err
+		}
 	}
 	first := []letter{{text: asked.acknowledgement()}}
 	if state != nil {
@@ -84,32 +99,33 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	defer signal(k.outbox.ready)
-	if asked.noRoom != nil {
-		return asked.noRoom
-	}
-	_, joined := k.topics[t]
-	_, joinedAhead := k.held[t]
-	if joined && !joinedAhead {
-		k.queue(first[0])
-		return nil
-	}
-	if !joined {
-		if err := f.join(k, t); err != nil {
-			return err
-		}
-	}
-	if upTo := f.audiences[t].members[k]; c.backlog != nil {
-		first = append(first, letter{compose: func() ([]byte, error) { return f.backlog(ctx, t, upTo) }})
-	}
-	first = append(first, k.takeHeld(t)...)
-	for _, l := range first {
+	for _, l := range append(first, k.takeHeld(t)...) {
 		k.queue(l)
 	}
+	signal(k.outbox.ready)
 	return nil
 }
 
-// prepare refuses a subscription that this validator cannot serve whole. It returns the topic's state, if it has one.
+// joinAndHold has the topic's messages held for the socket, unless it is already sent them.
+// It returns the height after which they begin.
+func (f *feed) joinAndHold(k *socket, asked *change) (after unit.Height, isRepeat bool, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if asked.noRoom != nil {
+		return 0, false, asked.noRoom
+	}
+	t := asked.topic
+	if _, joined := k.topics[t]; !joined {
+		if err := f.join(k, t); err != nil {
+			return 0, false, err
+		}
+		k.held[t] = nil
+	}
+	_, isHeld := k.held[t]
+	return f.audiences[t].members[k], !isHeld, nil
+}
+
+// prepare refuses a subscription if this validator is behind. It returns the topic's state, if it has one.
 func (f *feed) prepare(ctx context.Context, t topic) (state any, err error) {
 	c, confirm := channels[t.kind], f.Port.ConfirmCurrent
 	if c.state != nil {
@@ -122,35 +138,28 @@ func (f *feed) prepare(ctx context.Context, t topic) (state any, err error) {
 	if err = cmp.Or(err, f.checkBook()); err != nil {
 		return nil, err
 	}
-	switch {
-	case c.state != nil:
-		err = f.Port.Query(ctx, func() (err error) {
-			state, err = c.state(f.Server, p, t)
-			return err
-		})
-	case c.backlog != nil:
-		// The snapshot is tried now, since to fail after the acknowledgement would end the socket's other subscriptions too.
-		_, err = f.backlog(ctx, t, min(p.height, f.Archive.BookHeight()))
+	if c.state == nil {
+		return nil, nil
 	}
+	err = f.Port.Query(ctx, func() (err error) {
+		state, err = c.state(f.Server, p, t)
+		return err
+	})
 	return state, err
 }
 
 // backlog is the snapshot of a channel of events: the latest up to a height.
-func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (text []byte, err error) {
+func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (snapshot any, err error) {
 	patience, cancel := context.WithTimeout(ctx, f.times.trail)
 	defer cancel()
 	if f.History.Await(patience, upTo) != nil {
 		return nil, errNoHistory
 	}
-	err = f.Port.Query(ctx, func() error {
-		c := channels[t.kind]
-		data, err := c.backlog(f.Server, ctx, t, upTo)
-		if err == nil && data != nil {
-			text = message(c.name, data)
-		}
+	err = f.Port.Query(ctx, func() (err error) {
+		snapshot, err = channels[t.kind].backlog(f.Server, ctx, t, upTo)
 		return err
 	})
-	return text, err
+	return snapshot, err
 }
 
 func (f *feed) join(k *socket, t topic) error {

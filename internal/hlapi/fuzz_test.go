@@ -64,7 +64,7 @@ func FuzzSocket(f *testing.F) {
 			t.Error("no answer")
 		}
 		for _, l := range letters {
-			if l.compose == nil && !json.Valid(l.text) {
+			if !json.Valid(l.text) {
 				t.Errorf("not JSON: %s", l.text)
 			}
 		}

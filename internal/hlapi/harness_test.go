@@ -147,9 +147,12 @@ type validator struct {
 }
 
 // serve starts a validator whose timeouts never pass, unless tune says so.
-func (c *chain) serve(tune ...func(*Server)) *validator {
+func (c *chain) serve(tune ...func(*Server)) *validator { return c.serveAs(c, tune...) }
+
+// serveAs is serve with another node behind the port.
+func (c *chain) serveAs(node api.Node, tune ...func(*Server)) *validator {
 	logger := slog.New(slog.NewTextHandler(failOnLog{c.t}, nil))
-	port := api.Handler(c, c.Archive, logger)
+	port := api.Handler(node, c.Archive, logger)
 	s := New(Config{Node: c, Port: port, Archive: c.Archive, History: c.History(), Logger: logger})
 	s.times = timeouts{answer: patience, suspect: patience, trail: patience, silence: 10 * patience, stall: patience, idle: patience}
 	for _, tune := range tune {

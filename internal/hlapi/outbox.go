@@ -18,12 +18,8 @@ const (
 	letterBytes = 64
 )
 
-// A letter is a message, which may be shared with other sockets. One that is
-// costly to make holds its place in line, and is composed when its turn comes.
-type letter struct {
-	text    []byte
-	compose func() ([]byte, error)
-}
+// A letter is a message, which may be shared with other sockets.
+type letter struct{ text []byte }
 
 func (l letter) weight() int64 { return int64(len(l.text)) + letterBytes }
 

@@ -164,15 +164,12 @@ func (k *socket) write(ctx context.Context) error {
 	}
 }
 
-func (k *socket) writeAll(ctx context.Context, letters []letter) (err error) {
+func (k *socket) writeAll(ctx context.Context, letters []letter) error {
 	for _, l := range letters {
-		if l.compose != nil {
-			l.text, err = l.compose()
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		if err = cmp.Or(err, ctx.Err()); err == nil && l.text != nil {
-			err = k.conn.Write(context.Background(), websocket.MessageText, l.text) // the cork has the deadline
-		}
-		if err != nil {
+		if err := k.conn.Write(context.Background(), websocket.MessageText, l.text); err != nil { // the cork has the deadline
 			return err
 		}
 	}

@@ -210,8 +210,8 @@ func (o *observer) KeepsUp() bool { return o.upstreams.LevelWith(o.voter.Head.Lo
 func (o *observer) Admits(*envelope.Envelope) error  { return nil }
 func (o *observer) Publish(*envelope.Envelope) error { return nil }
 
-func (o *observer) Forward(ctx context.Context, envelopes []*envelope.Envelope) []error {
-	return o.forwarder.Forward(ctx, envelopes)
+func (o *observer) Forward(envelopes []*envelope.Envelope) (await func() []error) {
+	return o.forwarder.Forward(envelopes)
 }
 
 func (o *observer) Txs(height unit.Height) ([][]byte, error) { return o.archivedTxs(height) }

@@ -1,0 +1,116 @@
+package hlapi
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A hook runs a function once, the next time that it is passed.
+type hook struct{ next atomic.Pointer[func()] }
+
+func (h *hook) set(run func()) { h.next.Store(&run) }
+
+func (h *hook) pass() {
+	if run := h.next.Swap(nil); run != nil {
+		(*run)()
+	}
+}
+
+// A hookedNode lets a test act in the middle of a subscription, or of the feed's work on a block.
+type hookedNode struct {
+	*chain
+	onBookLag, onDepth hook
+}
+
+func (n *hookedNode) BookLag() time.Duration {
+	n.onBookLag.pass()
+	return n.chain.BookLag()
+}
+
+func (n *hookedNode) Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
+	n.onDepth.pass()
+	return n.chain.Depth(m, levels)
+}
+
+// A bot renews its subscription and then trades. The feed is at work on that trade's block when the renewal is answered.
+func TestASubscriptionThatIsRenewedHearsOfAnOrderThatOvertookIt(t *testing.T) {
+	node := &hookedNode{chain: newChain(t)}
+	v := node.serve(func(s *Server) { s.Node = node })
+	bystander := v.dial().subscribe(`{"type":"bbo","coin":"M0"}`)
+	socket := v.dial().subscribe(`{"type":"orderUpdates","user":"%v"}`, ana.Address())
+	v.rest(ben, sell(1, 1001))
+	for bystander.next().at("data.bbo.1.px") != "1001.0" {
+	}
+
+	regainQuorum := v.loseQuorum()
+	socket.say(subscribeFormat, "subscribe", "notification", ana.Address())
+	socket.say(subscribeFormat, "unsubscribe", "orderUpdates", ana.Address())
+	socket.say(subscribeFormat, "subscribe", "orderUpdates", ana.Address())
+	order := v.sign(ana, buy(1, 990))
+	socket.say(postFormat, 1, "action", order.json)
+	eventually(t, "the order is gossiped", func() bool { return v.Gossiped() == 1 })
+	feedIsAtWork, feedMayGoOn := make(chan struct{}), make(chan struct{})
+	node.onDepth.set(func() {
+		close(feedIsAtWork)
+		select {
+		case <-feedMayGoOn:
+		case <-t.Context().Done():
+		}
+	})
+	v.commit()
+	socket.next().has("channel", "post")
+	<-feedIsAtWork
+
+	regainQuorum()
+	for range 3 {
+		socket.next().has("channel", "subscriptionResponse")
+	}
+	close(feedMayGoOn)
+	v.rest(ana, buy(1, 900)) // so that there is a next message in any case
+	socket.next().has("channel", "orderUpdates", "data.0.order.oid", order.ID(0))
+}
+
+// A block comes while a subscription is being confirmed, and the history stops short of it. The prices that the
+// socket follows must not wait for that subscription's snapshot, since they would be old when they left.
+func TestPricesDoNotWaitBehindASnapshot(t *testing.T) {
+	node := &hookedNode{chain: newChain(t)}
+	v := node.serve(func(s *Server) { s.Node = node })
+	v.rest(ben, sell(1, 1002))
+	socket := v.dial().subscribe(`{"type":"bbo","coin":"M0"}`)
+	hearsAsk := func(price string) {
+		for socket.next().at("data.bbo.1.px") != price {
+		}
+	}
+	isConfirming, mayGoOn := make(chan struct{}), make(chan struct{})
+	node.onBookLag.set(func() {
+		close(isConfirming)
+		select {
+		case <-mayGoOn:
+		case <-t.Context().Done():
+		}
+	})
+	socket.say(subscribeFormat, "subscribe", "userFills", ana.Address())
+	<-isConfirming
+	v.stopHistory()
+	v.Commit(v.sign(ben, sell(1, 1001)).Envelope)
+	hearsAsk("1001.0")
+	close(mayGoOn)
+	eventually(t, "the socket has joined both topics", func() bool {
+		v.server.feed.mu.Lock()
+		defer v.server.feed.mu.Unlock()
+		return v.server.feed.subscriptions == 2
+	})
+
+	taker := v.sign(ana, buy(1, 1001))
+	v.Commit(taker.Envelope)
+	hearsAsk("1002.0")
+
+	v.run(v.History().Run)
+	socket.next().has("channel", "subscriptionResponse")
+	socket.next().has("data.isSnapshot", true, "data.fills", "[]")
+	socket.next().has("channel", "userFills", "data.fills.0.oid", taker.ID(0))
+}
