@@ -24,3 +24,7 @@ A list of everyone's fills now checks the commit of every block in its range, ev
 ## Tests
 
 `TestALiarCannotHideAFillFromAListOfEveryones` and `client/typescript/test/hidden-fills.test.ts` failed, and pass.
+
+## Attempts to break the fix
+
+Both clients' loops were read for an end without an error before the last height, and none was found. No new test was run.

@@ -22,3 +22,7 @@ None beyond those two answers.
 ## Tests
 
 `client/unproved_refusal_test.go`, `client/typescript/test/unproved-refusal.test.ts`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
+
+## Attempts to break the fix
+
+Both trackers were read against cancels with and without copies, lost blocks and IDs that others had used. No further false refusal was found. No new test was run.

@@ -26,3 +26,5 @@ None for an honest observer, which fetches one ledger at a time.
 
 By reading, a downstream has one live download, and may begin another only every 5 s, so the 10 s of a stalled write leave it about three old ledgers. Its streams of blocks and its large answers are bounded too.
 A downstream that reads one ledger very slowly holds that one for as long as it likes.
+
+Its test was also run with a downstream that reads nothing, and with one that reads 30 KiB a second. After eight requests each held one old ledger.

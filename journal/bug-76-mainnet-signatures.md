@@ -28,3 +28,6 @@ Every stock client needs one more setting. A genesis that already lists the main
 
 By reading, the domain is checked against the genesis where every validator translates a request, and not only at the API, for trading actions and for payments alike.
 Only the flag adds the mainnet's names, in a genesis and in a devnet. No way round was found.
+
+A payment signed for mainnet was posted as it was, under other spellings, and relabelled as the testnet's. None was made.
+Wrapped as a lying validator would wrap them, that payment and an order failed the check of signatures that gossip and voters make.

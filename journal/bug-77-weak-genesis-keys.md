@@ -28,3 +28,5 @@ One optional field in the genesis, and another message to sign where it is set.
 ## Attempts to break the fix
 
 By reading, the command, the faucet, the lab and the ledger all name the network by `AttestedChain`. A key that differs from another only by a point of small order is accepted, but its holder could as well have made a second key.
+
+All 14 encodings of the points of small order were tried as a validator's key, a node's key and a custodian's. Anyone can sign for each, and the genesis refused each, but for a node's key of zeros, which means none.
