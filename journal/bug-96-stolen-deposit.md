@@ -29,4 +29,4 @@ A block's own refusal was still final, though `bad_amount` passes once the accou
 Both clients now end such a ticket with `no_outcome`, and quote the block. Only `replayed` and `bad_deposit` refuse a deposit (`TestABlockRefusesADepositOnlyIfItCanNeverBeCredited`).
 
 The seeded liar also once had the command print `error: replayed` for a deposit that was never sent, which tells a custodian that it was credited. That was the liar's answer to the request for a block with which a client starts.
-The Go client now gives such an answer as `unreachable` (`TestALiarsRefusalOfABlockIsNotGivenAsThatOfAnAction`).
+Both clients now give such an answer as `unreachable` (`TestALiarsRefusalOfABlockIsNotGivenAsThatOfAnAction`, `client/typescript/test/false-start.test.ts`).

@@ -219,7 +219,9 @@ export class Sender {
       ({ height }) => void this.#settle(height + 1),
       (error) => {
         this.#tracking = undefined;
-        throw error;
+        if (!blamesRequest(error)) throw error;
+        // Only a liar blames this request, and a sender would take its code for a verdict on the action.
+        throw new HalyardError("unreachable", `no validator gave its newest block; one said ${error.message}`);
       },
     ));
   }
