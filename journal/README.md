@@ -136,3 +136,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 111 | [Where all prune, replacing disks erased payments that were to be kept](bug-111-history-outlasts-blocks.md) | fixed |
 | 112 | [A poorer taker dropped a richer maker's quotes](bug-112-poorer-taker-drops-quotes.md) | fixed |
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | open |
+| 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | open |
+| 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | open |
