@@ -431,3 +431,6 @@ Somebody who wrote none of these changes read each against [the rules](../docs/t
 | The audit: a crumb may be dropped behind 48 filled orders (3b6df99) | An order of a well backed account, and one behind 48 takers or 48 worse orders | The 48 must be orders that may rest, at its price or better, and its owner must have under $250 for each order. A new test has each case |
 
 The last is stricter than the rules, by which orders that are evicted also use a taker's room.
+
+Another reader found the thief's move to this block's prices (8d77430) right, since in that seed the matcher's stake was $310,637 and the referee now takes $310,631 where it took $477,692,
+but **looser in one case**: it reads equity after the block, so an account that loses much to its own fills or to a liquidation in that block is excused after fewer trades than before.
