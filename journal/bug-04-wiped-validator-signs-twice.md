@@ -39,3 +39,5 @@ A second attempt broke the adoption of a lock. What the peers had shown was kept
 lost the lock and the votes, and so did a restart followed by the loss of the peer's disk. A lock that was shown just after a go-ahead was ignored.
 The learnt lock is now written into the record, and after a go-ahead the votes too, in the same write that ends the doubt. That is one more optional field, and a few more syncs after a lost record.
 `TestALockThatWasLearntFromAPeerIsKept` failed in four cases, as did `TestAVoteThatWasHandedBackOutlivesAGoAheadAndARestart` and `TestARestartNeedsNoSecondGoAhead`. All pass.
+
+The learnt lock was then read for crashes between the guard's and the record's changes, for a go-ahead followed by a restart, and for a remote signer's record that comes late. Nothing was found.

@@ -22,6 +22,10 @@ of whom two are honest, and those gave it earlier, so each of them has saved the
 
 Once a height has stayed open for 5 s after such a block, a proposer needs f+2 signatures, and offers an empty block without them. So the chain goes on even if no more than f+1 can get the batches.
 
+If the second holder must be a laggard, cuts stop at what it holds (`witness/laggards.go`, `gossip/laggards.go`). That begins when such a block has failed, adverts show that a laggard may be needed, and an empty
+block has committed. Each cut then ends at the time of arrival up to which 2f+2 advertise every lane, or all that are heard from if those are fewer. Liars can put that time off, so it is at most 4 s ago, and twice that for each
+empty block in a row. It ends after 5 s of prompt blocks that are fresh or that f+2 who do not lag have signed, or when enough keep up.
+
 The second holder may not advertise the block, so books that get nothing from those who do ask every other peer in turn (`gossip/scarce.go`).
 
 **The ten minutes are gone.** While f+1 books wait for a block, they wait for as long as any validator is silent.
@@ -36,6 +40,9 @@ commit the block, and only W has its batches. Now let 19 of W be liars that have
 the block commits again. The liars then withhold the batches, and the two honest members of W lose their disks. No honest validator has a copy.
 To survive k disks, f+1+k must hold the batches before the commit, and each further one would be a laggard for whom the block waits.
 
+**No order can trade while only f+1 of those who vote can get it at all,** as with f down and a third wholly cut off from gossip among 4, 7 or 10. Those f+1 may be f liars and one honest validator,
+whose disk would then hold the only copy. Blocks go on, but read nothing.
+
 **No part of the book can be kept once a block's batches are gone.** Take any order that rested before the block, and that the block did not fill wholly. Its cancel may have been in those batches, and its owner may hold a proof of that.
 The block has only hashes of the cut and of the outcomes, and a digest of the book. They can confirm a guess of all that the batches did, but not of one order's fate. So the order can be kept only at the risk of
 filling it after its committed cancel. Applying the block's fills does not help, as it says nothing of cancels. Only a block that listed them would, and the brief keeps cancels out of the ledger.
@@ -45,7 +52,8 @@ filling it after its committed cancel. Applying the block's fills does not help,
 - No format changes. A validator that is no witness waits for 21 prevotes of 60 instead of 20, and for 3 of 4 instead of 2. It now waits for those under a certificate too, unless that has f+2 signers.
   That is one crossing of the network. A proposer that has borrowed its cut waits for one more signature.
 - If only f+1 witness a block, it waits 100 ms and a fetch longer. If no other validator can get its batches, it does not commit. Among four, that takes one validator down and another cut off from gossip, which used to trade.
-  In general, f down and a third lagging leave f+2 only if the number of validators is a multiple of three, as 60 and 150 are. With any other, trading then goes at the laggards' pace.
+  In general, f down and a third lagging leave f+2 only if the number of validators is a multiple of three, as 60 and 150 are. With any other, trading then goes at the laggards' pace:
+  orders and cancels commit later by the lag, and each change to that pace costs a failed round and an empty block. A lag near the life of a price report, 10 s by default, would leave no index to trade by.
 - Latency at the peak was not measured.
 - If both holders stay away, trading stays stopped until the key of each is started on some machine. That takes f liars and two more faults.
 - A validator with about a third of the power or more may be the only honest member of a quorum. Its disk is then not covered.
@@ -65,3 +73,10 @@ of ten of the adversary's seeds with liars a restart took over 10 s. It now appl
 Liars that claimed a block and never answered could take every pull of every book, once an answer took about 100 ms among 60. A second holder with no book was then never asked in the time before books are given up.
 The peers that make no claim now share the pulls (`TestLiarsThatClaimABlockCannotTakeEveryPull`, a model of the choice of peer, which failed and passes).
 Locks, restarts and the bounds on saved cuts were read for a lasting halt, and none was found.
+
+The laggards' pace was at first only claimed. Every proposer took a fresh cut, which no laggard could save within the round. `lies/lying-and-lagging.toml` on 10 validators, where three liars do not vote and three others lag by 3 s,
+had no fill for 30 s and no block for 13 s. Cuts now wait for the laggards, and that run breaks no promise. It filled 7.2 orders a second of an ideal 10.8 in those 30 s, after a median of 4.5 s. The change of pace took about 10 s, with 6.2 s between two blocks, and as before its liars find no chance for `withhold_result`.
+Two earlier rules for ending the wait failed: liars ended it by signing only their own blocks, and it never ended if laggards were the first to sign old cuts. So a proposer that waits for laggards gathers signatures for at least 300 ms.
+Liars that sign for 5 s and then stop can bring on the failed round again. By our reading, where 2f+2 do not keep up without them, liars that have once begun the wait can also prolong it: they
+advertise nothing, and commit an old cut with few signatures every 5 s. Orders then commit 4 s late. A rule by which each proposer judged only its own round prevents that, but filled far fewer orders in its one run, and was dropped.
+The tests are `TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace` and `TestACutCanStopAtWhatEnoughValidatorsHold`.

@@ -57,3 +57,8 @@ From the third turn of a row, honest proposers get no longer for there being val
 - `make adversary SEEDS=7 ARGS=-row=60` runs 60 whole validators on a simulated clock, each 100 ms from every other. The 19 liars never vote, and their turns come in the first lap.
   Before the fix it failed at 15 s, when they split the votes. The longest wait for a block that reads an honest lane is now 12.7 to 13.7 s, by their tactic. It is too slow for CI.
 - `TestALiarCannotSpoilACutByAForkThatNobodyHasSeen` shows what is left, and is expected to fail.
+
+## Attempts to break the fix
+
+The rules for a row were tried against honest networks of 4 to 60 whose blocks need 20 s, with any number of books trailing that leaves f+1. In that model the deadline gets there within f+7 turns
+(`TestARowDoesNotKeepASlowHonestNetworkFromItsTime`). No stall for good was found.

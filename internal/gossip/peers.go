@@ -156,7 +156,12 @@ func (g *Gossip) quorumHeard() unit.Time {
 }
 
 // reachedByQuorum is the greatest value that the figures of a quorum all reach.
-func reachedByQuorum[T cmp.Ordered](validators genesis.Validators, figureOf func(validator int) T) (reached T) {
+func reachedByQuorum[T cmp.Ordered](validators genesis.Validators, figureOf func(validator int) T) T {
+	return reachedBy(validators.Quorum(), validators, figureOf)
+}
+
+// reachedBy is the greatest value that the figures of that much power all reach.
+func reachedBy[T cmp.Ordered](power int64, validators genesis.Validators, figureOf func(validator int) T) (reached T) {
 	type entry struct {
 		figure T
 		power  int64
@@ -166,7 +171,7 @@ func reachedByQuorum[T cmp.Ordered](validators genesis.Validators, figureOf func
 		entries[v] = entry{figureOf(v), validators[v].Power}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.figure, a.figure) })
-	missing := validators.Quorum()
+	missing := power
 	for _, e := range entries {
 		missing -= e.power
 		if missing <= 0 {

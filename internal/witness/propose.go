@@ -93,6 +93,7 @@ type early struct {
 	done chan struct{}
 	// These are set before done is closed.
 	txs   [][]byte
+	err   error
 	ended time.Time
 }
 
@@ -122,7 +123,7 @@ func (s *Service) Prepare(expected voter.Head) {
 		if s.isCalm() { // Otherwise the round may need all the time that there is.
 			s.awaitCutTime(ctx, expected)
 		}
-		e.txs, _ = s.round(ctx, expected) // on failure, Propose tries again and says why
+		e.txs, e.err = s.round(ctx, expected)
 		e.ended = time.Now()
 	}()
 }
@@ -147,13 +148,20 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	s.proposing.Lock()
 	defer s.proposing.Unlock()
 	defer s.abandon()
-	head := s.Head.Load()
+	txs, err := s.blockAfter(ctx, s.Head.Load())
+	s.noteProposal(txs)
+	return txs, err
+}
+
+func (s *Service) blockAfter(ctx context.Context, head voter.Head) ([][]byte, error) {
 	ctx, cancel := s.withOvertime(ctx, head.Height+1)
 	defer cancel()
 	if e := s.early; e != nil && e.slot == slotAfter(head) {
 		defer context.AfterFunc(ctx, e.stop)()
-		if <-e.done; e.txs != nil && time.Since(e.ended) < earlyShelfLife {
-			return e.txs, nil
+		<-e.done
+		isFinal := e.txs != nil || errors.Is(e.err, errFewSigned) // After any other failure there is another round.
+		if isFinal && time.Since(e.ended) < earlyShelfLife {
+			return e.txs, e.err
 		}
 	}
 	s.abandon()
@@ -186,6 +194,9 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		s.lastRequest = s.requestTime(head, unit.TimeOf(began))
 		alone := attempt == 0 && source == s.Self && s.isCalm()
 		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a, alone)
+		if errors.Is(err, errFewSigned) {
+			return nil, err // Another cut would have no more witnesses, and the empty block must be in time.
+		}
 		switch {
 		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
 		case err == nil:
@@ -261,7 +272,7 @@ func (s *Service) loanLooksFalse(head voter.Head, q *request) bool {
 	return bookIsReady && !s.Lanes.Behind()
 }
 
-func (s *Service) isCalm() bool { return s.Calm != nil && s.Calm() }
+func (s *Service) isCalm() bool { return s.Calm != nil && s.Calm() && !s.WaitsForLaggards() }
 
 // fallbackMayDoBetter reports whether a stalled cut is worth giving up. It is if a
 // witness has refused it, and so has sent what it lacked. It is also if it names
@@ -339,7 +350,10 @@ func (s *Service) gather(
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var saved chan bool // nil until there is a block whose batches may be on one honest disk only
+	var signingOver <-chan time.Time // nil until there is a block that could do with more signatures
+	saved := make(chan bool, 1)
+	// Laggards can sign an old cut, and may be the first to. Only the later signatures would show that they are not needed.
+	wantsAll := s.WaitsForLaggards() && s.Lanes.NeedsLaggard(head.State.Cut())
 	for {
 		select {
 		case a := <-answers.queue:
@@ -357,6 +371,12 @@ func (s *Service) gather(
 			case *result:
 				t.keep(m)
 			}
+		case <-signingOver:
+			txs := t.txs()
+			if s.headerToSave(txs) != nil && s.needsMoreSigners(head, q.Cut) {
+				return nil, errFewSigned
+			}
+			go func() { saved <- s.awaitSaved(ctx, &head, txs) }()
 		case isSaved := <-saved:
 			if isSaved {
 				milestone.Certified.Passed(t.request)
@@ -381,13 +401,16 @@ func (s *Service) gather(
 			askNext()
 		}
 		txs := t.txs()
-		if txs != nil && s.headerToSave(txs) == nil {
+		if txs != nil && !wantsAll && s.headerToSave(txs) == nil {
 			milestone.Certified.Passed(t.request)
 			return txs, nil
 		}
-		if txs != nil && saved == nil && s.mayLeaveSavingToVoters(q.Height) {
-			saved = make(chan bool, 1)
-			go func() { saved <- s.awaitSaved(ctx, &head, txs) }()
+		if txs != nil && signingOver == nil {
+			var wait time.Duration
+			if wantsAll || s.needsMoreSigners(head, q.Cut) {
+				wait = signingTimeLeft(time.Since(began))
+			}
+			signingOver = time.After(wait)
 		}
 		if t.lost(time.Since(began) < refusalWait) {
 			return nil, errors.New("the witnesses refused it")

@@ -35,6 +35,7 @@ type saving struct {
 // AwaitSaved reports whether this validator needs no other's prevote to know that a block's batches are safe, or comes
 // to need none before ctx ends. It fetches and saves them if it must. It returns false only when ctx has ended.
 func (s *Service) AwaitSaved(ctx context.Context, txs [][]byte) bool {
+	s.noteProposal(txs)
 	return s.awaitSaved(ctx, nil, txs)
 }
 
@@ -42,10 +43,6 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 	header := s.headerToSave(txs)
 	if header == nil {
 		return true
-	}
-	isOpen := parent == nil && header.Height == s.Head.Load().Height+1 // A liar's header may name any height.
-	if first := s.firstVotedOn.Load(); isOpen && (first == nil || first.height != header.Height) {
-		s.firstVotedOn.Store(&sighting{header.Height, time.Now()})
 	}
 	patient, stopWaiting := context.WithTimeout(ctx, wordWait)
 	defer stopWaiting()
@@ -70,6 +67,21 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 func (s *Service) mayLeaveSavingToVoters(height unit.Height) bool {
 	first := s.firstVotedOn.Load()
 	return first == nil || first.height != height || time.Since(first.at) < longStall
+}
+
+// noteProposal is told of every block that is offered for the open height, this validator's own included.
+func (s *Service) noteProposal(txs [][]byte) {
+	header := s.headerToSave(txs)
+	isOpen := header != nil && header.Height == s.Head.Load().Height+1 // A liar's header may name any height.
+	if isOpen && !s.hasVotedOn(header.Height) {
+		s.firstVotedOn.Store(&sighting{header.Height, time.Now()})
+	}
+}
+
+// hasVotedOn reports whether that height has had a proposal that fewer than f+2 had signed.
+func (s *Service) hasVotedOn(height unit.Height) bool {
+	first := s.firstVotedOn.Load()
+	return first != nil && first.height == height
 }
 
 // A sighting is when a proposal of some height was seen.

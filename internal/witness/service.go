@@ -10,7 +10,7 @@
 //   - Otherwise it first gathers f+1 equal signatures, the block's certificate. That takes a
 //     round trip, but it can try another cut if one fails, and nobody's vote waits for a match.
 //
-// A block also needs its batches on two honest disks; see saved.go.
+// A block also needs its batches on two honest disks; see saved.go and laggards.go.
 //
 // The proposer is simply one of its own witnesses. So one whose book trails
 // runs the same round: it borrows a cut, and fetches the block from a witness.
@@ -56,6 +56,10 @@ type Lanes interface {
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
+	OnlyHeld(from block.Cut, credits lane.Credits, longest time.Duration) lane.Credits
+	IsHeld(from, cut block.Cut) bool
+	NeedsLaggard(from block.Cut) bool
+	Lags(v unit.Validator, from block.Cut) bool
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	GiveWay() (resume func())
 	Behind() bool
@@ -107,6 +111,8 @@ type Service struct {
 
 	savings      chan saving
 	firstVotedOn atomic.Pointer[sighting] // of the newest height's first proposal whose certificate did not show its batches to be safe
+
+	laggardNeeded atomic.Pointer[time.Time] // when a block last needed one, or nil; see laggards.go
 
 	signing       sync.Mutex                // held to change signedHeaders
 	signedHeaders *watch.Value[[]unit.Hash] // newest first
@@ -238,6 +244,9 @@ func (s *Service) fallback(head voter.Head) block.Cut {
 // have already, or liars could spoil one honest cut after another with batches that they give to its proposer alone.
 func (s *Service) credits(head voter.Head) lane.Credits {
 	credits := head.State.Budget().Credits()
+	if s.WaitsForLaggards() {
+		credits = s.Lanes.OnlyHeld(head.State.Cut(), credits, lagLimit(head))
+	}
 	if s.Standing.IsInARow() {
 		return s.Lanes.OnlySpread(head.State.Cut(), credits)
 	}
