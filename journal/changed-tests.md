@@ -413,6 +413,7 @@ The tests that lost a mark of an expected failure assert what they did. No workl
 | The storm with `--keep-blocks` | Its excuses apply only with that new flag |
 | The lab's liars, which first tell the lies that nobody has told | They lie in as many turns as before, or more |
 | Not declared: the ledger's model skips a day in a quarter of its worlds, the web's margin cases take a closed account for a refusal, and the adversary collects garbage at 4 GiB | They remove no check |
+| Later changes, up to 59458f9: a new least `keep_blocks`, the standing `slow`, the new form of `Forward`, and more cases of crumbs and of the last dollar | They follow new rules and signatures, and keep their assertions |
 | `TestStrangersCannotKeepAPeerOut` and the socket's slow commit, which moved to the slow tests | Their text is the same, but they **no longer run under the race detector** |
 
 The documents had come to promise less than P10, P30, P46 and P54 with no word of it in the README. Its known issues now say so.
