@@ -161,7 +161,12 @@ func attachExits(r *round) {
 
 	// The fall stops this position out, whose stop has been replaced by a tighter one.
 	r.at(6).send(place(r.market(wild, unit.Buy, 60)))
-	exits := positionExits(r.at(6.7).exits(wild, unit.Sell, envelope.WholePosition, 2)...)
+	whole := r.at(6.7).exits(wild, unit.Sell, envelope.WholePosition, 2)
+	// A replacement that shares a block with the old stop is no exit of the position. This one fills first whatever becomes of that.
+	part := whole[0]
+	part.Size, part.TriggerPrice = 20, r.through(wild, unit.Sell, 0.5)
+	r.send(positionExits(part)...)
+	exits := positionExits(whole...)
 	r.send(exits...)
 	tighter := r.at(7.3).exits(wild, unit.Sell, envelope.WholePosition, 1)[0]
 	r.send(replace(exits[0], tighter))
