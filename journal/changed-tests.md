@@ -435,3 +435,11 @@ The last is stricter than the rules, by which orders that are evicted also use a
 
 Another reader found the thief's move to this block's prices (8d77430) right, since in that seed the matcher's stake was $310,637 and the referee now takes $310,631 where it took $477,692,
 but **looser in one case**: it reads equity after the block, so an account that loses much to its own fills or to a liquidation in that block is excused after fewer trades than before.
+
+## The variety's exit of a position
+
+`TestTheCheckerCatches/none-variety` failed once with no violation, for want of `fills_of_a_positions_exits`: the script's only stop of a position was replaced 0.6 s after it was sent,
+and a replacement in the same block overtakes it and so [has no place in its bracket](../docs/trading.md#exits), which breaks neither P56 nor P58.
+Somebody who did not write the change (f92b198), which adds a stop for a third of that position, read it without running it and found that the script was at fault,
+and that every check, every random draw and the cases of the planted bugs in exits, triggers and replacements remain.
+The new stop alone can now meet that count, so a pass **no longer shows that a replacement filled in its predecessor's bracket**, though such a fill is still checked, and `internal/match`'s rule tests show that a replacement takes that place.
