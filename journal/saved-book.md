@@ -29,7 +29,54 @@ together with the cut between, and had synced the block's batches. It keeps them
 
 ## Cost
 
-Two runs of four validators that shared four cores with the load, on a machine that was busy with other work. All were killed at once, and started a second later.
+[Performance](../docs/performance.md#what-the-fixes-cost) has the cost of all the fixes together at the peak, with no fault.
+
+### All killed at the peak
+
+Four validators carry the full peak for 45 s. All are then killed at once, and started a second later, while the load goes on.
+They shared one otherwise idle machine of 32 cores with the load. These are the medians and ranges of three runs of each commit, taken in turn.
+
+```sh
+make build
+cat > /tmp/killed.toml <<'END'
+seed = 24
+network = { validators = 4 }
+phase = [{ duration_s = 15, measure = false }, { duration_s = 30 }, { duration_s = 60 }, { duration_s = 30 }]
+fault = [{ kind = "crash", at_s = 45, duration_s = 1, of_n = [0.0, 1.0] }]
+END
+bin/halyard-lab run /tmp/killed.toml --out /tmp/killed
+```
+
+| | c6d6364 | 6e9f281 |
+|---|---|---|
+| Orders resting after the last cut before the kill | 3,099,856 (3,099,147 to 3,099,946) | 3,099,124 (3,099,093 to 3,099,282) |
+| After the first new cut | 3,086,011 (3,085,073 to 3,097,565) | 3,087,937 (3,082,306 to 3,095,201) |
+| After the first block that may trade | 2,861,644 (2,834,804 to 2,874,515) | 2,906,646 (2,872,569 to 2,991,021) |
+| 90 s after the kill | 3,051,082 (3,043,328 to 3,056,939) | 3,063,389 (3,048,474 to 3,066,676) |
+| From the kill until a client holds the first new cut's block, s | 13.4 (12.6 to 14.2) | 12.9 (12.8 to 14.4) |
+| **From the kill until a client holds a new fill, s** | 21.0 (19.7 to 23.1) | **18.6 (17.5 to 21.1)** |
+| Resets of the book; the checker's violations | none; none | none; none |
+| Stale fills in the 60 s after the kill, by run | met, **0.76%**, met | **2.14%, 4.06%, 0.38%** |
+| In the 30 s after those, by run | met, met, met | **0.21%, 0.67%,** met |
+| Fill p99 in those last 30 s, ms | 1,210 (1,056 to 1,250) | 998 (875 to 1,229) |
+| Most memory of a validator, MiB | 3,397 (3,330 to 3,425) | 3,434 (3,391 to 3,450) |
+
+The first three counts are those of the headers, and they and the times were read from the clients' log with [package record](../lab/record). The lab's summary does not print them.
+The count falls because the first blocks are cancel-only: they take cancels and expire orders, while new orders are refused. That nothing was lost is the checker's
+finding. It holds each header's count to the outcomes that were served, and each fill to the order of the book.
+
+- Every validator read its own saved book. A checkpoint of 3 million orders took 3.9 to 5.1 s to read, and the four books then had about 20, 95, 170 and 225 blocks to replay.
+  All runs were killed at the same moment of the workload, so another moment may take longer.
+- **The target for stale fills, 0.1%, is missed in every run of 6e9f281,** and in one of c6d6364. The cause was not traced, and the records were not kept.
+  Three runs do not settle whether the newer code is worse. Nor is it known whether those cancels had reached a running validator, which would break P52 of [the promises](../audit/promises.md).
+  The lab's checker does not test that promise.
+- The load was not sustained in the minute of the kill, and was in the 30 s after it. The other three targets were met.
+- The lab's `trading` allows 15 s from the restart to a new cut, and the slowest run took 13.5 s.
+- The ranges of the two commits' times overlap, and the host was shared, so the difference between them is not shown to be a gain.
+
+### On starved cores
+
+Two earlier runs of four validators that shared four cores with the load, on a machine that was busy with other work. All were killed at once, and started a second later.
 
 | Orders resting | Messages a second | Writing a checkpoint | Its size | Reading it | Longest gap between cuts |
 |---|---|---|---|---|---|
@@ -40,7 +87,9 @@ No order or outcome was lost in either, and all books were equal at the end. **T
 The check was left as it is. A reset took about 4 s, and dropped every order. The second run was meant to hold 3 million orders, but with one core each the
 validators refused the rest of the preload.
 
-- **The peak itself was not run.** By arithmetic a checkpoint there takes about 3 s of one core in every 70 s, and about 3 of 60 validators are writing one at a time.
+### Other costs
+
+- By arithmetic a checkpoint at the peak takes about 3 s of one core in every 70 s, and about 3 of 60 validators are writing one at a time.
   While it is taken, a validator does not match one block ahead of the commit.
 - The disk holds one checkpoint and a period's batches: by arithmetic 0.3 and 0.5 GB at the peak. The checkpoints add about half to what is written.
 - Each block adds about 50 bytes for each validator to the ledger's write.
