@@ -416,8 +416,11 @@ The tests that lost a mark of an expected failure assert what they did. No workl
 | Later changes, up to 59458f9: a new least `keep_blocks`, the standing `slow`, the new form of `Forward`, and more cases of crumbs and of the last dollar | They follow new rules and signatures, and keep their assertions |
 | `TestStrangersCannotKeepAPeerOut` and the socket's slow commit, which moved to the slow tests | Their text is the same, but they **no longer run under the race detector** |
 
-The documents had come to promise less than P10, P30, P46 and P54 with no word of it in the README. Its known issues now say so.
+The documents had come to promise less than P10, P30, P46 and P54 with no word of it in the README. They are now bugs 116 to 119.
 The lab's `trading` still asks for f+1 validators with gossip, which is more than the system now gives.
+
+Another reader checked the changes for bugs 110 and 111 (54bd73f, 1b9fdd4). The config test is as strict: its refused row stands, and no block interval lets a validator keep fewer than 129,600 blocks, where 16,384 were allowed.
+The storm's excuses apply only with `--keep-blocks`, but are **wide there**. It asks for no payment of a pruned block, so only the config test now holds bug 111. And it judges P71 for no block if `GetStatus` gives no time, without saying so.
 
 ## The excuses for crumbs and stale pools
 

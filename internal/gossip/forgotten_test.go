@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -72,4 +73,34 @@ func TestABlankBookWaitsForNobodyWhoIsDown(t *testing.T) {
 	if d.forgotten(5, c, validators, unit.Second) || !d.forgotten(5, c, validators, unit.Second+blankDoubt) {
 		t.Errorf("not given up after exactly %v", blankDoubt.Duration())
 	}
+}
+
+// Promise P30: the book is reset only if over two thirds of the validators have lost it. Among 60, a block's batches
+// were saved by 19 liars, who now deny it, and by two honest validators. The other 39 have their books, and wait for it.
+func TestBooksAreNotGivenUpForLiarsAndTwoLostDisks(t *testing.T) {
+	await := func(t *testing.T, lostDisks int) {
+		const height, books, liars = 5, 39, 19
+		validators := testkit.Genesis(60, 1).Validators
+		var c census
+		for v := range books + liars + lostDisks { // A holder that has its disk is down, and sends no advert.
+			says := advert{oldest: height + 1}
+			if v < books {
+				says = advert{oldest: 1, book: height - 1}
+			}
+			c.count(&says, validators[v].Power, true, height)
+		}
+		var d doubt
+		for waited := unit.Time(0); waited <= 3600*unit.Second; waited += unit.Second {
+			if d.forgotten(height, c, validators, unit.Second+waited) {
+				t.Fatalf("%d sound books of 60 are given up after %v", books, waited.Duration())
+			}
+		}
+	}
+	t.Run("control: one disk is lost", func(t *testing.T) { await(t, 1) })
+	t.Run("both are lost", func(t *testing.T) {
+		if knownbug.Open(t, 117, "sound books of 60 are given up") {
+			return
+		}
+		await(t, 2)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -72,4 +73,39 @@ func TestOrdersThatAStalePositionKeepsFromFillingAreNoShield(t *testing.T) {
 	if got := v.outcome(r, sale); got != "filled" {
 		t.Errorf("the sale is %q after %d fills", got, len(r.Fills))
 	}
+}
+
+// Promise P10: a taker meets resting orders best price first. A maker has $100,000 behind 2,048 bids of $10 at the index.
+// A seller of $300,000 must fill those before it meets the large bid behind them, whoever is the richer.
+func TestATakerMeetsTinyOrdersBeforeAWorsePrice(t *testing.T) {
+	sell := func(t *testing.T, dollars int64) {
+		const tinyBids, best, worse = 2048, 100_000, 99_980
+		g := testkit.Genesis(4, 1)
+		addAccount(g, "maker", 100_000, 0)
+		addAccount(g, "behind", 1_000_000, 0)
+		addAccount(g, "seller", dollars, 0)
+		v := newVenue(t, g)
+		v.commit(v.placeMany("maker", envelope.Order{Price: best, Size: 1, Expiry: 1000}, tinyBids)...)
+		v.commit(v.sign("behind", testkit.Place(envelope.Order{Price: worse, Size: 30_000, Expiry: 1000})))
+
+		sale := envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: worse, Size: 30_000, Expiry: 1000}
+		r := v.commit(v.sign("seller", testkit.Place(sale)))
+		sold := map[unit.Ticks]unit.Lots{}
+		for _, fill := range r.Fills {
+			sold[fill.Price] += fill.Size
+		}
+		if sold[best] == 0 {
+			t.Fatal("nothing was sold at the best price")
+		}
+		if sold[worse] > 0 && sold[best] < tinyBids {
+			t.Errorf("the sale reached a worse price with %d of %d better bids unfilled", tinyBids-sold[best], tinyBids)
+		}
+	}
+	t.Run("control: the seller is poorer", func(t *testing.T) { sell(t, 90_000) })
+	t.Run("the seller is richer", func(t *testing.T) {
+		if knownbug.Open(t, 116, "the sale reached a worse price") {
+			return
+		}
+		sell(t, 1_000_000)
+	})
 }
