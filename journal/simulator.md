@@ -41,3 +41,9 @@ On a shared machine of 32 cores with a load average of 60 to 190, eight seeds at
   if that is current, and every other book however far it trails.
 
 The three bugs that it found in the validator are in [bugs.md](bugs.md).
+
+## A seed that did not repeat itself
+
+Seed 15 with `-eip712` gave another trace in 2 runs of 200, and so once failed CI. Both traces kept every promise.
+It was the only one of CI's seeds to reach the memory limit of 3 GiB, which started a collection, and the logs parted near the end of the run, where that came.
+The limit is now 12 GiB. That seed then has no collection, and gave one trace in 150 runs. So did each of the two seeds in which a validator itself asks for a collection.

@@ -138,8 +138,9 @@ func spawn(seed uint64) (r result, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, self, "-child", fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-eip712=", *wallets))
-	// Collections would reorder goroutines. The limit is only for a seed that runs away.
-	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=3GiB"}, dir
+	// A collection that the limit starts runs beside the simulation, and may reorder its goroutines. So the limit is only
+	// for a seed that runs away. Ten validators that all take a copy of the book reach 3 GiB, half of it untouched.
+	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=12GiB"}, dir
 	var complaint strings.Builder
 	if cmd.Stderr = &complaint; *verbose {
 		cmd.Stderr = os.Stderr
