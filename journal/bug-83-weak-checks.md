@@ -1,6 +1,6 @@
 # Bug 83: checks that are weaker than their promises
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -40,12 +40,20 @@ Six more were tightened later.
 A lost book no longer excuses lost outcomes, since [bug 91](bug-91-outcomes-lost-with-every-book.md). The storm's P58 and P64 were tightened too ([changed tests](changed-tests.md#a-third-look)).
 The thief's 20 s of cancel-only blocks after a halt are what P53 allows, and stay.
 
-### Still open
+The last two were these.
 
-- **A TWAP's slice excuses a self-trade** of its owner for two blocks after it was taken, in the lab. The audit has no such excuse.
-- **In real time, a single 10 s may have half of the usual pace.** Validators that share a machine vary too much for more. The turns of caught liars are also skipped for ten minutes:
-  10 s after the lies of `make faults`, 60 validators made 86 to 106% of their usual pace, and seven on a busy machine 72%.
-- **`priority` does not see the order of two accounts within a block.** P10 does not promise it, and no record can show it, since blocks do not hold the batches that it is drawn from. Only the tests of `internal/lane` and `internal/match` hold it.
+| Check | Now | What catches a planted bug |
+|---|---|---|
+| A TWAP's slice excused a self-trade of its owner for two blocks after it was taken, and a last slice could be two blocks late | A slice must be taken in its first block with room, unless the band has closed that side or a last slice waits for the book to reopen | `TestASliceOfTheBlockBeforeExcusesNoSelfTrade` |
+| `priority` did not see the order of two accounts within a block | Lots decide that order, so no one block is wrong. While liars backdate, the lab counts how often their newest taker goes before the honest validators' oldest. A count that a fair coin gives once in a million runs fails | `TestALiarThatIsFirstInBlockAfterBlockIsCaught`. On real validators `make planted BUG=stamps-decide` is caught, and without the bug the liar was first in 33 blocks of 61 |
+
+That check showed that the lab's backdating liar had been weak. It took its own false stamps for a backlog, and shed its clients' orders until they left. Its lane now goes by the true time.
+
+### What is measured with a tolerance
+
+A pace can only be measured. In the lab one 10 s may have half of the usual pace, since validators that share a machine vary so much with no fault at all. Each minute must still reach four fifths.
+The exact check is the adversary's, in simulated time. It wants three quarters, because the turns of caught liars are skipped for ten minutes, and each skip takes two votes.
+Ten seconds after the lies of `make faults`, 60 validators made 86 to 106% of their usual pace, and seven on a busy machine 72%.
 
 ## Cost
 
@@ -60,5 +68,3 @@ Each of these violations passed the checker as it was before.
 - In the audit's `TestACorruptRecordBreaksItsPromise`: two refusals of a cancel, two answers that are a second old, and a reset for disks that were lost long ago.
 
 The simulator catches the planted bug `cancel-only-for-35-s` by its new rule. The adversary's new rule has no planted bug of its own.
-
-Expected to fail, for the first open point: `TestASliceOfTheBlockBeforeExcusesNoSelfTrade`.

@@ -26,6 +26,7 @@ type replay struct {
 	orders *orders
 
 	cancelOnly cancelOnlyTime
+	lots       lots
 
 	// watched are the open orders that have a trigger or are reduce-only, each with its first outcome.
 	watched []report
@@ -70,6 +71,7 @@ func (c *checker) replay(ctx context.Context) error {
 	} else {
 		money.finish()
 	}
+	r.lots.check(c.Verdict, r.height)
 	return nil
 }
 
@@ -103,6 +105,7 @@ func (r *replay) apply(b *contents) {
 		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor, reopening)
 		r.checkTerms(b, reopening)
 		r.checkCancelOnly(&b.Header)
+		r.noteLots(b)
 		r.Fills += len(b.fills)
 	}
 	r.money.compare(b.height)

@@ -30,10 +30,8 @@ type terms struct {
 	dead                   bool      // its position has closed, in a block that had no room to end it
 	traded                 unit.Lots // as far as the model of the money has got
 
-	// Of a TWAP: how many slices were due in the last block that had room, and how many more such blocks have passed
-	// since the first that found as many.
+	// slicesGone is how many of a TWAP's slices some block was bound to take.
 	slicesGone uint16
-	sliceAge   int
 }
 
 // A bracket is one or two exits and, if they are attached to an order, that order.

@@ -49,6 +49,7 @@ type order struct {
 	terms *terms // nil if it is a plain order
 
 	owner        uint32
+	sentTo       unit.Validator // first
 	market       unit.Market
 	side         unit.Side
 	timeInForce  envelope.TimeInForce
@@ -163,7 +164,7 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 	switch a := &e.Actions[i]; a.Kind {
 	case envelope.Place:
 		o := &order{
-			id: e.ID(i), owner: t.number, index: uint8(i), count: uint8(len(e.Actions)),
+			id: e.ID(i), owner: t.number, sentTo: e.Validator, index: uint8(i), count: uint8(len(e.Actions)),
 			market: a.Order.Market, side: a.Order.Side, timeInForce: a.Order.TimeInForce, reduceOnly: a.Order.ReduceOnly,
 			price: a.Order.Price, size: a.Order.Size, expiry: a.Order.Expiry,
 		}

@@ -56,7 +56,7 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire, reopening bool
 
 // mayFireLate reports whether a block with room to spare may have had a cause to leave a due trigger armed.
 func (r *replay) mayFireLate(h unit.Height, o *order, reopening bool) bool {
-	t, m := o.terms, &r.money.markets[o.market]
+	t := o.terms
 	hasEntry := t.waited != 0 || t.bracket != nil && len(t.bracket.entries) > 0
 	if hasEntry && t.armed == h {
 		return true // Its entry may have ended after the block's triggers had fired.
@@ -64,8 +64,17 @@ func (r *replay) mayFireLate(h unit.Height, o *order, reopening bool) bool {
 	if reopening && (o.timeInForce == envelope.FOK || r.aTriggerCameToRest(o.market)) {
 		return true // The quotes that the block leaves may be unable to fill it whole, or may have come after its turn.
 	}
+	return r.waitsForBand(o)
+}
+
+// waitsForBand reports whether the side that o would meet is closed, until the band has cleared it.
+func (r *replay) waitsForBand(o *order) bool {
+	if int(o.market) >= len(r.money.markets) {
+		return false
+	}
+	m := &r.money.markets[o.market]
 	best := r.orders.book.best(o.market, o.side.Opposite())
-	return best != nil && abs(best.price-m.index) > m.reach(m.Band) // That side does not trade until the band has cleared it.
+	return best != nil && abs(best.price-m.index) > m.reach(m.Band)
 }
 
 func (r *replay) aTriggerCameToRest(market unit.Market) bool {

@@ -62,36 +62,21 @@ func (l *accounts) checkSlice(h unit.Height, sequence int, f *block.Fill, o *ord
 		"fill %d is of %v, which is over or has a stale index", sequence, o)
 }
 
-// checkTWAPEnds checks that a TWAP does not stay open once its last slice is due and the book has reopened.
+// checkTWAPEnds notes the slices that a block was bound to take, and checks that the last of them has ended the TWAP.
 func (r *replay) checkTWAPEnds(h unit.Height, o *order, blockHadRoom, reopening bool) {
-	if blockHadRoom {
-		o.noteSlices(r.orders.time)
-	}
 	lastIsDue := r.orders.time >= o.lastSliceTime()
-	if lastIsDue && reopening {
-		o.terms.sliceAge = 0 // it asks again in the next block
+	asksAgain := lastIsDue && reopening
+	if !blockHadRoom || asksAgain || r.waitsForBand(o) {
 		return
 	}
-	if lastIsDue && o.ended == 0 && blockHadRoom {
-		o.terms.overdue++
-		r.expect(Triggers, o.terms.overdue != maxTriggerDelay+1, h, "%v is still open, though its last slice is due", o)
+	o.terms.slicesGone = o.slicesDue(r.orders.time)
+	if lastIsDue {
+		r.expect(Triggers, o.ended != 0, h, "%v is still open, though its last slice is due", o)
 	}
 }
 
 // mayTakeSlice reports whether a TWAP can have a slice that no earlier block was bound to take.
-// A slice may be as late as a trigger.
-func (o *order) mayTakeSlice(now unit.Time) bool {
-	return o.slicesDue(now) > o.terms.slicesGone || o.terms.sliceAge < maxTriggerDelay
-}
-
-// noteSlices follows a block that had room for a TWAP's slice.
-func (o *order) noteSlices(now unit.Time) {
-	o.terms.sliceAge++
-	if due := o.slicesDue(now); due > o.terms.slicesGone {
-		o.terms.slicesGone = due
-		o.terms.sliceAge = 0
-	}
-}
+func (o *order) mayTakeSlice(now unit.Time) bool { return o.slicesDue(now) > o.terms.slicesGone }
 
 // checkLastSlice checks a TWAP that was dropped for want of liquidity. Its last slice must have taken
 // the most that one may, or else all that lay within its limit.

@@ -3,7 +3,6 @@ package checker
 import (
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -58,9 +57,6 @@ func TestOnlyASliceThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 
 // The TWAP took its slice in block 1, and the next is not due for a minute.
 func TestASliceOfTheBlockBeforeExcusesNoSelfTrade(t *testing.T) {
-	if knownbug.Open(t, 83, "the checker finds") {
-		return
-	}
 	s := blankStory(t)
 	s.place("ben", "twap", buyingTWAP(100, 10, 60))
 	s.commit(100_000)

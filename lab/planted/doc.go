@@ -11,7 +11,8 @@
 // A patch begins with a description, then "Breaks: PROMISE" and "Workload: NAME"
 // for a file in testdata. Each hunk begins with "--- FILE", and has lines marked
 // " ", "-" and "+" as in a diff. It has no line numbers and ignores indentation,
-// and must match in exactly one place.
+// and must match in exactly one place. Liars are a part of halyard-lab, so a bug that
+// would make their books differ adds "Liars: patched" to have that patched as well.
 //
 // "make planted" runs them all, and "make planted BUG=NAME" one.
 package planted

@@ -13,6 +13,7 @@ const root = "../.." // of the module
 
 type bug struct {
 	name, breaks, workload string
+	inLiars                bool // the lab's liars need the bug too
 	hunks                  []*hunk
 }
 
@@ -53,6 +54,8 @@ func readBug(path string) (bug, error) {
 			b.breaks = rest
 		case word == "Workload:":
 			b.workload = rest
+		case word == "Liars:":
+			b.inLiars = rest == "patched"
 		case h == nil || word == "":
 		case line[0] == '-':
 			h.old = append(h.old, line[1:])

@@ -34,6 +34,10 @@ func TestTheCheckerCatches(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
+			lab := lab
+			if b.inLiars {
+				lab = build(t, "halyard-lab", b)
+			}
 			output, err := exec.Command(lab, "run", "testdata/"+b.workload+".toml",
 				"--out", t.TempDir(), "--halyard", build(t, "halyard", b), "--patience", "1m").CombinedOutput()
 			broken := map[string]string{} // how many times
