@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -86,5 +87,35 @@ func TestABusyLaneKeepsItsCreditWhileItMayHaveABacklog(t *testing.T) {
 	}
 	if got := b.Lanes[0].Credit; got < saved {
 		t.Errorf("its credit fell from %d to %d", saved, got)
+	}
+}
+
+// A lane's placements get what its cancels leave of its rate.
+func TestLiarsThatCancelTheirOwnOrdersLeaveRoomForHonestPlacements(t *testing.T) {
+	loads := loadsOf(func(v int) *block.Load {
+		if v < faulty {
+			return &block.Load{Capacity: capacity, Demand: unit.MaxWork, CancelDemand: unit.MaxWork}
+		}
+		return &block.Load{Capacity: capacity, Demand: quietDemand}
+	})
+	lanes := slices.Clone(amongChurners(faulty).Lanes)
+	total := bounded(capacity, validators)
+	share(total, lanes, loads)
+	if honest, equal := lanes[faulty].Rate, total/validators; 2*honest < equal {
+		t.Errorf("an honest lane gets %d, which is under half of an equal share of %d, while each liar gets %d",
+			honest, equal, lanes[0].Rate)
+	}
+}
+
+// The control: the room that is kept for placements does not hold back a mass cancel.
+func TestAMassCancelGetsItsClaimThoughEveryLaneIsFlooded(t *testing.T) {
+	total := bounded(capacity, validators)
+	loads := loadsOf(func(int) *block.Load { return &block.Load{Capacity: capacity, Demand: unit.MaxWork} })
+	loads[0].CancelDemand = total / 4
+	lanes := make([]Lane, validators)
+	lanes[0].cancelRate = int64(total)
+	share(total, lanes, loads)
+	if lanes[0].Rate < loads[0].CancelDemand {
+		t.Errorf("its cancels need %d and it gets %d", loads[0].CancelDemand, lanes[0].Rate)
 	}
 }

@@ -18,7 +18,8 @@ const workPerCancel = 16
 //  2. Cancels come next. A lane's claim is believed only as far as its cancels have lately
 //     ended open orders, so a liar earns nothing by claiming more or by carrying junk.
 //     But a liar can place orders in order to cancel them. So no claim counts for more than
-//     a quarter of the total, and half of the room is shared max-min fairly. The other
+//     a quarter of the total, and all together for no more than half, which leaves room for
+//     others' placements. Half of the cancels' room is shared max-min fairly. The other
 //     half goes in proportion, because some honest lanes are far busier than others.
 //  3. The rest of the demand is met max-min fairly. A liar who claims too much gets no more
 //     than the busiest honest lane could.
@@ -50,9 +51,10 @@ func share(total unit.Work, lanes []Lane, loads []*block.Load) {
 	forCancels := func(l *Lane, load *block.Load) unit.Work {
 		return min(load.CancelDemand, workPerCancel*unit.Work(l.cancelRate), largestClaim)
 	}
-	grant(maxMinFair(left/2, unmet(forCancels)))
+	keptForDemand := max(left-total/2, 0)
+	grant(maxMinFair((left-keptForDemand)/2, unmet(forCancels)))
 	cancels := unmet(forCancels)
-	grant(inProportion(min(left, sum(cancels)), cancels))
+	grant(inProportion(min(left-keptForDemand, sum(cancels)), cancels))
 
 	grant(maxMinFair(left, unmet(func(_ *Lane, load *block.Load) unit.Work { return load.Demand })))
 
