@@ -17,7 +17,7 @@ All claims for cancels together get at most half of the budget (`share` in `inte
 
 A first version shared half of the budget by demand before any cancels. It was dropped, because a busy lane's cancels then used up the share that its placements need, and `TestLiarsEarnNoPriorityByClaimingCancels` failed.
 
-The other half cannot be kept from liars. A real mass cancel needs it, and looks the same. So with 19 such liars the honest lanes are sure of about 55% of the peak's placements, and not of all.
+The other half cannot be kept from liars. A real mass cancel needs it, and looks the same. So with 19 such liars the honest lanes are sure of about 55% of the peak, and not of all.
 
 ## Cost
 
