@@ -14,7 +14,7 @@ The fix of [bug 64](bug-64-wrong-index-cashed.md) exempted every fill that reduc
 ## Fix
 
 Such a fill is exempt only at the index or better. At a worse price the pool's equity must still cover the whole value of its stale positions. A liquidation's limit goes by the equity beyond that value.
-A reduce-only trigger that this rule stops stays armed, so a stale market cannot end an exit in another. Any other stop is dropped with `stale_prices`.
+A trigger that this rule stops stays armed, so a stale market cannot end a stop in another.
 
 ## Cost
 

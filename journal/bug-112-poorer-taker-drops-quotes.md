@@ -27,3 +27,7 @@ A trader who is at least as rich as its victim can still drop that victim's crum
 ## Tests
 
 `TestAPoorerTakerCannotDropARicherMakersQuotes` failed before, and `TestAShieldInOneAccountTakesAsMuchMoneyAsItsVictimHas` shows the new price. The matcher's model has the rule.
+
+## Attempts to break the fix
+
+The code was read for a way to look richer than a maker without having the money, and none was found. A placement can [no longer](bug-116-crumbs-are-dropped.md#fix) use its own orders to reach the point at which it drops crumbs.

@@ -1,6 +1,6 @@
 # Bug 116: a richer taker drops tiny orders instead of filling them
 
-**Status: open.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -11,19 +11,36 @@ and trades with a worse bid behind them. P10 says that a taker meets resting ord
 
 It is the cost of the fix of [bug 63](bug-63-stop-kept-from-the-book.md). A block has room for only so many fills, so a taker that has used half its room drops [crumbs](../docs/trading.md#crumbs).
 
-## What was tried
+A placement's room was at most its 2,048 steps, so it did that after 1,024 fills even in a block with room for ten times as many.
 
-- To fill every order in its turn was the old rule. A thief with $12,288 could then keep a stop for $1 million from the book until its owner was liquidated, which is worse.
-- To pass over crumbs and leave them on the book breaks P10 too, and was [set aside](bug-63-stop-kept-from-the-book.md#fix).
-- [Bug 112](bug-112-poorer-taker-drops-quotes.md) narrowed the rule, so that nobody loses an order to a poorer taker.
+## Fix
 
-[The guarantees](../docs/guarantees.md#what-an-attacker-can-still-do) argue that tiny orders must either hold back a large taker or be dropped. That is no proof that nothing can be done:
-a higher least value for an order, for example, would change the prices, and was not tried here.
+A placement now fills crumbs without using its steps, until it has used half of the block's unreserved room too (`match/shield.go`). So the case above keeps to the order of prices.
+In a quiet block nothing is dropped before 5,000 fills of native orders, and a trader can no longer bring a drop about by having a placement meet its own orders.
+
+## What is left, and why
+
+A taker that has used half of what the block has for it still drops crumbs. For a slice that is at most 2,048 steps. **No rule of matching can avoid every such drop without bringing back bug 63.**
+A block holds a bounded number of fills, and wash trades can take all but a taker's share. If more orders rest in front of a quote than that, the taker either does not reach the quote, or reaches it without having filled them all.
+The first lets $5 for each order hold back a trader of any size, and the second breaks P10. Only a rule that keeps such orders off the book escapes that.
+
+These were built and run. In each, a trader with $1 million sells $300,000 in a block that is full of wash trades, and 2,048 bids of $10 from one account stand in its way.
+
+| Rule | Money that holds the sale back | Why it was dropped |
+|---|---|---|
+| As it is now | $516,000 | |
+| The taker stops, and drops nothing | $5,800 | That is bug 63 |
+| The same, and an order needs $48 of equity where it needs $5 | $56,000 | Bug 63 still, for a richer victim. And it refuses at all times orders that are now dropped only in a full block: an account with $10 could place none, and not even a stop |
+
+To keep the present price, a small order would need $250 behind it. Every order that can be a crumb would then be refused when it is placed, which is worse for its owner than a rare drop.
+
+To pass over crumbs and leave them on the book breaks P10 too, and was [set aside](bug-63-stop-kept-from-the-book.md#fix).
 
 ## Cost
 
-None, since nothing has changed.
+One placement can now take half of the room for trades that it finds, as several placements always could. This is a rule of matching, so all validators must have it. No format changed. Speed was not measured.
 
 ## Tests
 
-`TestATakerMeetsTinyOrdersBeforeAWorsePrice` in `internal/match` is an expected failure. In its control the seller is poorer than the maker, and keeps to the order of prices.
+`TestATakerMeetsTinyOrdersBeforeAWorsePrice` failed before, and passes. So do the script `shields` and the matcher's model, which has the rule.
+`TestTinyOrdersInAFullBlock` plays one block twice. That the tiny orders are no shield passes, and that they are all met first is an expected failure.

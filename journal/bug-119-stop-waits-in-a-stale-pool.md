@@ -13,17 +13,40 @@ It fills once there is a bid at the index, or the other market is fresh. Meanwhi
 
 It is the cost of the fix of [bug 101](bug-101-stale-pool-closes-at-a-loss.md). A pool may trade at a price worse than the index only if its equity still covers the whole value of its stale positions.
 
+## Why no rule can have both
+
+Take that block, and suppose that the stop fills. The maker pays at most its limit (P7), so it gains $1,000 against the index and the pool loses as much. Now let the stale market turn out to have fallen by more than all the pool's money.
+The pool has $1,000 less to pay its counterparty with, and that must come from one of three:
+
+- **The counterparty.** That is bug 101, since the maker may be the pool's friend. The block is the same whether it is or not.
+- **The fund.** Then the pair takes the fund's money instead, and the counterparty's once the fund's limit is reached.
+- **The maker,** if its gain was held back. Then an honest maker pays more than it signed for, for a stranger's position that it could not see. If it was closing a short, an account with no position loses money (P15).
+
+So the stop must wait, or somebody who did nothing must bear the price. The wait falls on the one who chose to hold both positions in one pool, and an isolated position avoids it.
+
 ## What was tried
 
-- To let such a stop fill within the maintenance margin of the index was the old rule. A pool could then pass $23,902 of a stale market's winner to a friend, which is worse.
-- The fix of bug 101 keeps the stop armed, and lets it fill at the index or better.
+Each of these was built, for stops alone, and made this bug's test pass. Each was then run with a friend as the bidder, and dropped.
 
-Nothing has been shown to be impossible. To hold back the other side's gain until the stale market is fresh might allow the fill, and was not tried.
+| A stop may fill | The friend gains | The counterparty loses |
+|---|---|---|
+| within the maintenance margin of the index | $23,902 | $24,342 |
+| at a loss of no more than the maintenance margin that it frees, if the pool is then not due | $23,902 | $24,342 |
+| within 0.1% of the index | $900 | $1,350 |
+
+The last would also leave waiting every stop that meets a bid further off. To hold back the maker's gain was not built, for the reason above.
+
+## What was mended
+
+- A stop that was not reduce-only was dropped with `stale_prices`. It now stays armed, as an exit does. Only an entry that has already traded ends, so that its exits are armed.
+- The screen's order form knew nothing of the rule. It now warns of such an order, and leaves it out of the largest size that it offers.
 
 ## Cost
 
-None, since nothing has changed.
+A stop that would open a position may now fire later, when the other market is fresh, if the index is then still past its price. This is a rule of matching, so all validators must have it.
 
 ## Tests
 
 `TestAStopFiresThoughAnotherMarketIsStale` in `internal/match` is an expected failure. In its control both markets are fresh, and the same stop fills.
+`TestAStalePoolCannotLoseItsMarginToAFriendByAStop` has the same bid and stop, and passes; each rule above fails it.
+`TestAPlainStopThatAStalePositionHoldsBackStaysArmed` failed before. `web/test/margin.spec.ts` holds the form's rule against the ledger's.

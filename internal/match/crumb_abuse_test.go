@@ -102,10 +102,58 @@ func TestATakerMeetsTinyOrdersBeforeAWorsePrice(t *testing.T) {
 		}
 	}
 	t.Run("control: the seller is poorer", func(t *testing.T) { sell(t, 90_000) })
-	t.Run("the seller is richer", func(t *testing.T) {
+	t.Run("the seller is richer", func(t *testing.T) { sell(t, 1_000_000) })
+}
+
+// fillTheBlock has two accounts of $100,000 make more wash trades in M1 than a block has room for.
+func (v *venue) fillTheBlock() (envelopes []*envelope.Envelope) {
+	ask := envelope.Order{Market: 1, Side: unit.Sell, Price: 100_000, Size: 1, Expiry: v.height}
+	purchase := envelope.Order{Market: 1, TimeInForce: envelope.IOC, Price: 100_000, Size: 1, Expiry: v.height}
+	for range 120 {
+		envelopes = append(envelopes, v.placeMany("left hand", ask, envelope.MaxActions)...)
+		envelopes = append(envelopes, v.placeMany("right hand", purchase, envelope.MaxActions)...)
+	}
+	return envelopes
+}
+
+// saleInAFullBlock has a trader with $1 million sell $300,000, after wash trades have taken all the room that they can.
+// 2,048 bids of $10 with $11,000 behind them stand in front of a large one. It returns the lots sold at each of the two prices.
+func saleInAFullBlock(t *testing.T) (toTinyBids, toLargeBid unit.Lots) {
+	const best, worse = 100_000, 99_980
+	g := testkit.Genesis(4, 2, "behind", "seller")
+	g.Markets[1] = genesis.NewMarket("M1", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
+	addAccount(g, "left hand", 100_000, 0)
+	addAccount(g, "right hand", 100_000, 0)
+	addAccount(g, "maker", 11_000, 0)
+	v := newVenue(t, g)
+	v.commit(v.placeMany("maker", envelope.Order{Price: best, Size: 1, Expiry: 1000}, 2048)...)
+	v.commit(v.sign("behind", testkit.Place(envelope.Order{Price: worse, Size: 30_000, Expiry: 1000})))
+
+	wash := v.fillTheBlock()
+	sale := v.sign("seller", testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: worse, Size: 30_000, Expiry: 1000}))
+	sold := map[unit.Ticks]unit.Lots{}
+	for _, fill := range v.commit(append(wash, sale)...).Fills {
+		if fill.Market == 0 {
+			sold[fill.Price] += fill.Size
+		}
+	}
+	return sold[best], sold[worse]
+}
+
+// The block cannot hold a fill for each tiny bid. So either they keep a far richer trader from the book,
+// which was bug 63, or that trader does not meet them all, against promise P10. No rule of matching passes both halves.
+func TestTinyOrdersInAFullBlock(t *testing.T) {
+	t.Run("they are no shield", func(t *testing.T) {
+		if tiny, large := saleInAFullBlock(t); tiny+large < 30_000 {
+			t.Errorf("only %d of 30000 lots were sold", tiny+large)
+		}
+	})
+	t.Run("they are met before a worse price", func(t *testing.T) {
 		if knownbug.Open(t, 116, "the sale reached a worse price") {
 			return
 		}
-		sell(t, 1_000_000)
+		if tiny, large := saleInAFullBlock(t); large > 0 && tiny < 2048 {
+			t.Errorf("the sale reached a worse price with %d of 2048 better bids unfilled", 2048-tiny)
+		}
 	})
 }

@@ -14,7 +14,7 @@ type limits struct {
 	// steps is how many resting orders one placement or liquidation may fill or evict. What is
 	// left of it then is dropped with match_limit.
 	steps int
-	// crumbs is how many small orders the takers may set aside, to drop them if they stand in the way.
+	// crumbs is how many small orders the takers may meet beyond their steps, or set aside to drop them.
 	// Only a taker with room for roomToClear steps does that. See shield.go.
 	crumbs, roomToClear int
 	// wasted is how many steps may be spent on fill-or-kill orders that fail,

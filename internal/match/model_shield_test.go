@@ -11,18 +11,19 @@ import (
 
 // This is the model's part for "Crumbs" in docs/trading.md.
 
-// inTheWay yields the makers that a taker meets, and drops the others. The caller counts them in met.
-func (m *model) inTheWay(o *modelOrder, makers []*modelOrder, met *int) iter.Seq[*modelOrder] {
-	firstRoom := m.sureSteps(o, 0)
+// inTheWay yields the makers that a taker meets, each with the steps that it takes, and drops the others.
+// The caller adds those up in met.
+func (m *model) inTheWay(o *modelOrder, makers []*modelOrder, met *int) iter.Seq2[*modelOrder, int] {
+	firstRoom, firstUnreserved := m.sureSteps(o, 0), m.unreserved()
 	least := m.room.roomToClear
 	if o.IsTWAP() {
 		least /= 2
 	}
-	return func(yield func(*modelOrder) bool) {
+	return func(yield func(*modelOrder, int) bool) {
 		var aside []*modelOrder
 		meetThoseAside := func() bool {
 			for ; len(aside) > 0; aside = aside[1:] {
-				if !yield(aside[0]) {
+				if !yield(aside[0], 1) {
 					return false
 				}
 			}
@@ -39,12 +40,19 @@ func (m *model) inTheWay(o *modelOrder, makers []*modelOrder, met *int) iter.Seq
 			if isPressed && t != nil && m.room.crumbs > 0 && m.crumbs[o.x.Account] < t.MaxOpenOrders() && m.isCrumb(maker, o, firstRoom) {
 				m.room.crumbs--
 				m.crumbs[o.x.Account]++
-				aside = append(aside, maker)
+				if o.armed || m.unreserved() <= firstUnreserved/2 {
+					aside = append(aside, maker)
+					continue
+				}
+				m.seen["crumb met without a step"]++
+				if !yield(maker, 0) {
+					return
+				}
 				continue
 			}
 			m.dropCrumbs(aside)
 			aside = nil
-			if !yield(maker) {
+			if !yield(maker, 1) {
 				return
 			}
 		}
@@ -62,11 +70,16 @@ func (m *model) sureSteps(o *modelOrder, met int) int {
 		}
 		return max(room, 0) + m.reserves[claimant{account: o.x.Account}]
 	}
-	room := min(m.tradeRoom()-m.keptTrades, requests)
+	return min(m.unreserved()+m.takersReserves[o.x.Account], m.room.steps-met)
+}
+
+// unreserved is the room that any placement may use.
+func (m *model) unreserved() int {
+	room := min(m.tradeRoom()-m.keptTrades, m.draft.RequestRoom()-m.keptRequests)
 	for _, reserve := range m.takersReserves {
 		room -= reserve
 	}
-	return min(max(room, 0)+m.takersReserves[o.x.Account], m.room.steps-met)
+	return max(room, 0)
 }
 
 func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {

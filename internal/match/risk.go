@@ -79,8 +79,8 @@ func (l liquidation) step() bool { return true }
 
 func (l liquidation) paysForSteps() bool { return false }
 
-// clearsAway is never so: a liquidation that small orders hold back ends in deleveraging at the index, which costs its pool no more.
-func (l liquidation) clearsAway(book.Handle) bool { return false }
+// treat knows no crumbs: a liquidation that small orders hold back ends in deleveraging at the index, which costs its pool no more.
+func (l liquidation) treat(book.Handle) treatment { return metAsUsual }
 
 func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
 	return l.Fill(maker, offered)

@@ -19,6 +19,9 @@ import (
 // that the rest of the room would not fill the taker with orders of its size. And it is thinly backed, in that the
 // orders to use up that room could be kept with less equity than the taker has. Any other shield takes more money than that.
 //
+// To drop an order is the last resort. A placement's 2,048 steps are far fewer than the trades that a block holds,
+// so it first fills crumbs beyond its steps, until it has used half of the block's room too.
+//
 // Nothing tells a shield from honest orders, and a rich trader can use half its room on a friend's orders at will.
 // So a crumb must also be small and thinly backed by a fixed measure, or that trader could empty the book for nothing.
 // And its owner must be no richer than the taker, so that it takes as much money to drop an order as to shield one.
@@ -36,24 +39,46 @@ func (k *arrival) room(met int) int {
 	if k.share != nil {
 		return max(r.roomToFire()-r.ration.reserved, 0) + k.share.reserve
 	}
-	unreserved := min(r.unkeptTrades(), r.unkeptRequests()) - r.takersRation.reserved
-	return min(max(unreserved, 0)+k.trader.tradeShare.reserve, r.room.steps-met)
+	return min(r.unreservedForPlacements()+k.trader.tradeShare.reserve, r.room.steps-met)
 }
 
-// clearsAway charges for the order if it is a crumb. A taker may set aside as many in a block as its account may
+// unreservedForPlacements is the room for trades and requests that any placement may use.
+func (r *run) unreservedForPlacements() int {
+	return max(min(r.unkeptTrades(), r.unkeptRequests())-r.takersRation.reserved, 0)
+}
+
+// A treatment is how a taker deals with one resting order.
+type treatment uint8
+
+const (
+	metAsUsual      treatment = iota
+	metWithoutAStep           // a crumb for which the block has room to spare
+	setAside                  // a crumb that is dropped, if it stands in the way of a real quote
+)
+
+// treat charges for the order if it is a crumb. In a block a taker may treat as many so as its account may
 // have open orders, so that it takes as much money to use up the block's room for them as to place them.
-func (k *arrival) clearsAway(h book.Handle) bool {
+func (k *arrival) treat(h book.Handle) treatment {
 	r, t := k.run, k.trader
 	if !k.isPressed() || r.funds(t) == nil {
-		return false
+		return metAsUsual
 	}
 	mayClear := r.room.crumbs > 0 && t.crumbs < t.funds.MaxOpenOrders()
 	if !mayClear || !k.isCrumb(h) {
-		return false
+		return metAsUsual
 	}
 	r.room.crumbs--
 	t.crumbs++
-	return true
+	if k.hasRoomToSpare() {
+		return metWithoutAStep
+	}
+	return setAside
+}
+
+// hasRoomToSpare reports whether the taker is a placement that has used under half of the unreserved room.
+// A trigger has none to spare, since its share already lets it use all the steps that the block has for it.
+func (k *arrival) hasRoomToSpare() bool {
+	return k.share == nil && k.run.unreservedForPlacements() > k.firstUnreserved/2
 }
 
 // isPressed reports whether the taker has used half its room. One that had little to begin with never is,

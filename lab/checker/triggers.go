@@ -102,25 +102,34 @@ func (r *replay) markDeadExits() {
 	}
 }
 
-// staleMayHoldBack reports whether o is an exit of a cross pool whose stale positions may keep it from trading at a loss.
+// staleMayHoldBack reports whether the stale positions of a cross pool may keep its trigger o from trading at a loss,
+// or from adding to a position.
 func (r *replay) staleMayHoldBack(b *contents, address unit.Address, o *order) bool {
-	if !o.reduceOnly || r.orders.book == nil || int(o.market) >= len(r.money.markets) {
+	isOpenedEntry := o.isEntry() && o.filled > 0
+	if isOpenedEntry || r.orders.book == nil || int(o.market) >= len(r.money.markets) {
 		return false
 	}
 	a, m := r.money.account(address), &r.money.markets[o.market]
 	atRisk := r.money.staleValue(a)
-	if a.settings[o.market].isolated || atRisk == 0 {
-		return false
-	}
-	best := r.orders.book.best(o.market, o.side.Opposite())
-	hadQuoteAtIndex := best != nil && best.rested < b.height && o.side.Accepts(m.index, best.price)
-	if hadQuoteAtIndex && o.timeInForce != envelope.FOK {
+	if atRisk == 0 {
 		return false
 	}
 	traded := slices.ContainsFunc(b.fills, func(f block.Fill) bool { return f.Maker.Account == address || f.Taker.Account == address })
 	s := r.money.standing(a)
-	canBearAnyLoss := s.equity-s.initial >= atRisk+unit.Micros(abs(a.held(o.market)))*m.lot
-	return traded || !canBearAnyLoss // Unless it traded, it stood in its turn as it does now.
+	mayLack := func(need unit.Micros) bool {
+		return traded || s.equity-s.initial < atRisk+need // Unless it traded, it stood in its turn as it does now.
+	}
+	left := o.size - o.filled
+	mayAdd := !o.reduceOnly && left > -o.side.Signed(a.held(o.market))
+	if mayAdd {
+		return mayLack(2 * unit.Micros(left) * m.lot) // for the margin of the new lots, and for their price
+	}
+	best := r.orders.book.best(o.market, o.side.Opposite())
+	hadQuoteAtIndex := best != nil && best.rested < b.height && o.side.Accepts(m.index, best.price)
+	if a.settings[o.market].isolated || hadQuoteAtIndex && o.timeInForce != envelope.FOK {
+		return false
+	}
+	return mayLack(unit.Micros(abs(a.held(o.market))) * m.lot)
 }
 
 // mayWaitForQuotes reports whether o is of a kind that stays armed if a reopening book cannot fill it.

@@ -39,10 +39,15 @@ func TestAStalePositionExcusesAnArmedStopOnlyIfItsLossCannotBeBorne(t *testing.T
 		dollars unit.Micros
 		bid     unit.Ticks
 		excused bool
+		plain   unit.Lots // the stop's size, if it is not reduce-only
 	}{
-		"it would lose what the stale position needs": {5_000, 99_000, true},
-		"it could sell at the index":                  {5_000, 100_000, false},
-		"its pool is rich":                            {50_000, 99_000, false},
+		"it would lose what the stale position needs": {5_000, 99_000, true, 0},
+		"it could sell at the index":                  {5_000, 100_000, false, 0},
+		"its pool is rich":                            {50_000, 99_000, false, 0},
+		"a plain stop would lose it too":              {5_000, 99_000, true, 10},
+		"a plain stop could sell at the index":        {5_000, 100_000, false, 10},
+		"a plain stop would turn the position round":  {5_000, 100_000, true, 1100},
+		"a rich pool could turn it round":             {50_000, 100_000, false, 1100},
 	} {
 		s := blankStory(t, func(g *genesis.Genesis) {
 			g.Markets = testkit.Genesis(validators, 2).Markets
@@ -58,7 +63,7 @@ func TestAStalePositionExcusesAnArmedStopOnlyIfItsLossCannotBeBorne(t *testing.T
 		s.commit(100_000)
 		s.commit(0) // No validator has a price for market 0.
 		s.place("cy", "stop", envelope.Order{
-			Market: 1, Side: unit.Sell, Size: 10, Price: 98_000, TimeInForce: envelope.IOC, ReduceOnly: true,
+			Market: 1, Side: unit.Sell, Size: max(c.plain, 10), Price: 98_000, TimeInForce: envelope.IOC, ReduceOnly: c.plain == 0,
 			Trigger: envelope.Stop, TriggerPrice: 50_000,
 		})
 		s.commit(0)
