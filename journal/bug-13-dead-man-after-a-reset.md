@@ -32,3 +32,5 @@ every block. `TestOnlyThePoorestAreRefusedWhenABlockCannotCarryEverySwitch`.
 
 The code was read for a setting that the matcher makes and a voter refuses, and for a new book's first block being undone or stacked on. Random signed traffic with room for one
 setting a block also passed a voter. Nothing was found.
+
+A second reading followed a setting that is replayed after a reset, a deadline that passes around one, and an account that is emptied in the block that sets its switch. It found nothing, and ran no new test.

@@ -32,3 +32,5 @@ A key that has freed itself can trade 5 s later.
 
 Each order of approval, use, removal, payment and self-approval was followed through the code, and none puts a victim's money behind a stranger's binding. The case that only the gate refuses
 is not this bug's: that account can be paid by nobody but the holder, so the victim's own deposit is still refused.
+
+A second reading followed a holder that removes, pays and approves the wallet again around the victim's deposit. It found nothing, and ran no new test.

@@ -29,3 +29,7 @@ With this and the other changes to the rules of money, `BenchmarkFollow/300k` to
 ## Tests
 
 `TestAPoorerThiefCannotKeepEveryTWAPFromTrading`, `TestWashTradesLeaveRoomForASlice`, `TestWashTradesLeaveRoomForAnOrdinaryTaker`, `TestStopsThatUseEveryStepDoNotDelayASlice`, and the model.
+
+## Attempts to break the fix
+
+The code was read for a way to spend another account's reserve, by a fill-or-kill that is rolled back or by makers that cannot fill. None was found. A rich taker's share held in the full block of `TestTinyOrdersInAFullBlock`.

@@ -16,14 +16,15 @@ A split cancel left no trace of who had ended the old order. Only open orders wi
 - A split cancel that ends the old order leaves a mark, and the whole copy is then placed, once.
 - A *guard* is an order that has a trigger, is reduce-only or is in a bracket. No split cancel ends an open one, and nor does a replacement that is stale or has expired.
 - A replacement whose new order is reduce-only is never split.
+- A split cancel that overtakes its order waits for it in the book, and ends it on arrival only if it is no guard (`match/overload.go`).
+- The Go and TypeScript clients cancel the old order of a stale replacement only if neither order is known to be a guard.
 
-A liar that alone was sent the replacement of a quote can still carry just its cancel. Validators must be able to do that in an overload. That also reaches a stop which has yet to
-arrive, if its replacement is a plain order that is not reduce-only.
+A liar that alone was sent the replacement of a quote can still carry just its cancel. Validators must be able to do that in an overload.
 
 ## Cost
 
 In an overload, the replacement of a reduce-only or bracketed order no longer goes ahead as a cancel, so the old order stays until it is sent again or cancelled.
-The book keeps one mark for 30 s for each split cancel.
+The book keeps up to two marks for 30 s for each split cancel. An order that such a cancel overtakes gets its outcome when it arrives, and none if it never does.
 
 ## Tests
 
@@ -33,3 +34,7 @@ The book keeps one mark for 30 s for each split cancel.
 
 With deferred sweeps, a dead order of the same client id hid a guard, which a split cancel then ended. That is fixed, with `TestADeadOrderDoesNotStandInForItsNamesake`.
 A liar that alone has a quote's replacement and carries just its cancel is not this bug's case, since the same envelope is still placed when it is sent to another validator in time.
+
+A later attempt found three more ways to lose a stop, against P58. A split cancel ended one that was on its way (`TestAShedReplacementSparesAStopOnItsWay`), or that shared its client id with an older quote
+(`TestAShedModificationSparesAStopBehindAQuoteOfItsName`). And both clients cancelled the stop themselves when its replacement went stale (`TestAReplacementThatGoesStaleDoesNotCancelAStop`).
+All three are fixed. A client cannot tell that an order of another program is a stop, so it still cancels that for a stale replacement that is a plain order.

@@ -22,3 +22,8 @@ If three cancels for different client ids share one ID, other orders of that acc
 ## Tests
 
 `TestACancelByClientIDUnderAUsedIDBeatsTheFillsOfItsBlock`, and the model.
+
+## Attempts to break the fix
+
+The cancel in a modification by client id left no mark when it was carried alone, as it is in an overload. So its order filled in the same block or a later one, against P8.
+That is fixed by the waiting cancels of [bug 69](bug-69-replacement-into-a-cancel.md#fix), and `TestAModificationsCancelByClientIDReachesAQuoteOnItsWay` failed before. Replays and cancels beyond the rate were read, and nothing was found.

@@ -27,3 +27,5 @@ One more number in each account's record, which changes the ledger's format.
 ## Attempts to break the fix
 
 The code was read for a way to lose the floor, through a key that frees itself, a reserved key, or an account that is closed and opened again. None was found, and no new test was run.
+
+A second reading followed a wallet that another holder approves after its binding is forgotten, and a key whose own account closes meanwhile. It found no second fill, and ran no new test.

@@ -84,6 +84,17 @@ func (a *Account) FirstNamed(name unit.ClientID, limit unit.ID) (h Handle) {
 	return h
 }
 
+// AllNamed yields the open orders with a client ID and an ID below limit, by ID. The book must not change meanwhile.
+func (a *Account) AllNamed(name unit.ClientID, limit unit.ID) iter.Seq[Handle] {
+	return func(yield func(Handle) bool) {
+		if a.names != nil {
+			a.names.Ascend(naming{name: name}, func(n naming) bool {
+				return n.name == name && n.id < limit && yield(a.Find(n.id))
+			})
+		}
+	}
+}
+
 // attach lists an order as open in its account.
 func (b *Book) attach(r ref) {
 	rec := b.orders.at(r)

@@ -40,6 +40,9 @@ func (d *Draft) ImpactSize(m unit.Market) unit.Lots {
 	return unit.Lots(min(max(d.rules.ImpactValue/d.parent.markets[m].mark.Value, 1), unit.Micros(MaxOrderLots)))
 }
 
+// IsAtCap reports whether the cap on open interest leaves no room for an order of that size.
+func (d *Draft) IsAtCap(m unit.Market) bool { return !d.markets[m].hasRoomFor(d.ImpactSize(m)) }
+
 // enters reports whether this block is the first of a span, counted from genesis.
 func (d *Draft) enters(span unit.Time) bool { return d.spansBegun(span) > 0 }
 

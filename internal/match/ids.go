@@ -48,12 +48,15 @@ func (r *run) claim(t *trader, id unit.ID) claim {
 
 // atRate reports whether a trader has used all the IDs that its message rate
 // allows in one nonce window.
-func (r *run) atRate(t *trader) bool {
+func (r *run) atRate(t *trader) bool { return r.book.UsedAtLeast(t.Account, r.idsInWindow(t)) }
+
+// idsInWindow is how many IDs that is.
+func (r *run) idsInWindow(t *trader) int {
 	rate := ledger.MinMessageRate
 	if funds := r.funds(t); funds != nil {
 		rate = funds.MessageRate()
 	}
-	return r.book.UsedAtLeast(t.Account, rate*int(r.genesis.Rules.NonceBehind/unit.Second))
+	return rate * int(r.genesis.Rules.NonceBehind/unit.Second)
 }
 
 // closeThrottles replaces the block's IDs beyond each account's rate with one mark.

@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // cancelAlone carries out the cancels of an envelope whose origin had no room for the rest.
@@ -34,16 +35,62 @@ func (r *run) cancelAlone(t *trader, e posting) {
 // cancelReplaced carries out the cancel of a replacement. If that ends the old order, the book remembers so, and the new
 // order is placed when the envelope comes whole. Any validator can carry the cancels of an envelope that it has seen.
 func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
+	id, target := e.ID(i), e.Actions[i].Order.Replaces
+	mayAwait := func() bool { return r.book.CountAwaited(t.Account) < r.idsInWindow(t) } // which bounds those marks
 	var ended bool
-	if name, byName := e.ReplacedName(i); byName {
-		ended = r.cancelNamed(t, name, e.ID(i), stale, refusal.Replaced)
-	} else {
-		ended = r.cancelOrder(t, e.Actions[i].Order.Replaces, refusal.Replaced) == refusal.None
+	switch name, byName := e.ReplacedName(i); {
+	case byName && mayAwait():
+		ended = r.cancelNamed(t, name, id, stale, refusal.Replaced) // which leaves no mark of its own
+		r.mark(t, book.AwaitedName(name), id)
+	case byName:
+		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
+	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
+	case target < id && r.isOnItsWay(t, target) && mayAwait():
+		r.mark(t, book.Awaited(target), id)
+	default:
+		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
 	if ended && t.overflow == 0 {
-		r.mark(t, book.Parted(e.ID(i), e.Fingerprint), e.ID(i))
+		r.mark(t, book.Parted(id, e.Fingerprint), id)
 	}
+}
+
+// isOnItsWay reports whether an order may yet be placed, in this block or a later one.
+func (r *run) isOnItsWay(t *trader, id unit.ID) bool {
+	_, isListed := t.desk.replacing[subject{t, id}]
+	return isListed || !r.book.Used(t.Account, id)
+}
+
+// meetsAwaitingCancel reports whether the cancel of a replacement came alone ahead of p, and so ends it.
+// Nobody could tell then what p would be. If it is a guard it stays, as it would have if it had been open.
+func (r *run) meetsAwaitingCancel(p *placement) bool {
+	t, o := p.trader, &p.order
+	if p.id >= t.marked || TermsOf(o).isGuard() {
+		return false
+	}
+	return r.catches(t, book.Awaited(p.id), p.id) || r.catches(t, book.AwaitedName(o.ClientID), p.id)
+}
+
+// catches reports whether a cancel waits in that scope for the order with that ID. If so it notes that
+// this cancel has ended the order, which the caller must then do.
+func (r *run) catches(t *trader, awaited book.Scope, order unit.ID) bool {
+	replacement := r.book.Marked(t.Account, awaited)
+	if replacement <= order {
+		return false
+	}
+	r.mark(t, awaited.Caught(), replacement)
+	return true
+}
+
+// endedOldOrderAhead reports whether a replacement's cancel came alone, and was what ended its old order.
+func (r *run) endedOldOrderAhead(p *placement) bool {
+	awaited := book.Awaited(p.order.Replaces)
+	if name, byName := p.ReplacedName(p.index); byName {
+		awaited = book.AwaitedName(name)
+	}
+	account := p.trader.Account
+	return r.book.Marked(account, book.Parted(p.id, p.source)) != 0 || r.book.Marked(account, awaited.Caught()) == p.id
 }
 
 // An ending is how many open orders the cancels of one envelope ended.

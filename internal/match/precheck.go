@@ -83,6 +83,8 @@ func (r *run) useID(p *placement) {
 		r.conclude(p, block.Cancelled, reason)
 	case c == throttled:
 		r.conclude(p, block.Dropped, refusal.RateLimited)
+	case r.meetsAwaitingCancel(p):
+		r.conclude(p, block.Cancelled, refusal.Replaced)
 	}
 }
 
