@@ -17,7 +17,8 @@
 //   - When a validator is busy, the Client holds back all of its placements for about half
 //     a second, and then for up to about two. Cancels do not wait for that.
 //   - An order is not sent once it is older than Config.StaleAfter. If it was to replace
-//     another, that one is then cancelled, unless the new order has a trigger.
+//     another, that one is then cancelled. It stays if either has a trigger or is reduce-only,
+//     or the old one is in a bracket. The Client knows that only of orders that it sent.
 //
 // # What is proved
 //

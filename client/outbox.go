@@ -248,12 +248,12 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 }
 
 // giveUp stops sending all of a parcel but its cancels. If a replacement has grown
-// stale, so has the order that it was to replace, and that is cancelled.
+// stale, so has the quote that it was to replace, and that is cancelled.
 func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
 	var cancels []envelope.Action
 	for _, t := range p.remove(func(t *Ticket) bool { return !t.cancels() }) {
 		t.answer(p.verdict())
-		if t.replaces() && !refused && !t.parted {
+		if !refused && o.tickets.leavesStaleQuote(t) {
 			cancels = append(cancels, Cancel(t.Action.Order.Replaces))
 		}
 	}

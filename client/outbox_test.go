@@ -183,6 +183,28 @@ func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
 	}
 }
 
+// The old order is a stop, which this client or another has placed.
+func TestAReplacementThatGoesStaleDoesNotCancelAStop(t *testing.T) {
+	stop := distantBid
+	stop.Trigger, stop.TriggerPrice = envelope.Stop, distantBid.Price
+	for _, isOwn := range []bool{true, false} {
+		r := newRehearsal()
+		replacement := distantBid
+		if isOwn {
+			replacement.Replaces = r.send(Place(stop))[0].ID
+		} else {
+			replacement.Replaces, replacement.ReduceOnly = 7, true
+		}
+		r.send(Place(replacement))
+		for _, offer := range r.run(time.Minute, receiving) {
+			if slices.Contains(offer.Actions, Cancel(replacement.Replaces)) {
+				t.Errorf("the stop is the client's own: %v. It is cancelled after %v", isOwn, offer.at)
+				break
+			}
+		}
+	}
+}
+
 func TestWhatPiledUpInABackoffGoesOutALittleAtATime(t *testing.T) {
 	r := newRehearsal()
 	for range 15 {

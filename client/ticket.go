@@ -285,6 +285,21 @@ func (k *tracker) mayRenumber(cancel *Ticket) bool {
 	return true
 }
 
+// leavesStaleQuote reports whether t is a replacement whose old order should go, though the new one is given up.
+// A guard must stay. If the new order is reduce-only, the old one is taken for a guard too.
+func (k *tracker) leavesStaleQuote(t *Ticket) bool {
+	if !t.replaces() || t.parted || t.Action.Order.ReduceOnly {
+		return false
+	}
+	old := k.open[t.Action.Order.Replaces]
+	return old == nil || !isGuard(&old.Action.Order)
+}
+
+// isGuard reports whether an order has a trigger, is reduce-only or is in a bracket.
+func isGuard(o *envelope.Order) bool {
+	return o.Trigger != envelope.NoTrigger || o.ReduceOnly || o.Link != envelope.Unlinked
+}
+
 func reaches(cancel *envelope.Action, order *envelope.Order) bool {
 	switch cancel.Kind {
 	case envelope.CancelByClientID:

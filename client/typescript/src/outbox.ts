@@ -305,14 +305,14 @@ export class Outbox {
   }
 
   /**
-   * Stops sending all of a parcel but its cancels. If a replacement has grown stale, so has the order that it was to
+   * Stops sending all of a parcel but its cancels. If a replacement has grown stale, so has the quote that it was to
    * replace, and that is cancelled.
    */
   #giveUp(p: Parcel, refused: boolean, now: Time): void {
     const actions: Action[] = [];
     for (const entry of remove(p, (entry) => !cancels(entry))) {
       entry.receipt.fail(verdictOn(p));
-      if (replaces(entry) && !refused && !entry.parted) actions.push({ kind: "cancel", order: entry.target! });
+      if (!refused && this.tracker.leavesStaleQuote(entry)) actions.push({ kind: "cancel", order: entry.target! });
     }
     if (actions.length > 0) this.add(this.signer.sign(actions, now), now);
   }

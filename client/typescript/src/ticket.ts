@@ -187,6 +187,17 @@ export class Tracker {
     return true;
   }
 
+  /**
+   * Whether an entry is a replacement whose old order should go, though the new one is given up. A guard must stay: an
+   * order that has a trigger, is reduce-only or is in a bracket. If the new order is reduce-only, the old is taken for one.
+   */
+  leavesStaleQuote(entry: Entry): boolean {
+    const { action } = entry;
+    if (action.kind !== "place" || !replaces(entry) || entry.parted || action.reduceOnly) return false;
+    const old = this.#open.get(entry.target!)?.action;
+    return old?.kind !== "place" || !(old.trigger || old.reduceOnly || old.link);
+  }
+
   /** Settles what one block settles, given the account's fills in it. */
   apply(block: Outcomes, fills: Fill[] = []): void {
     const traded = this.#totalsAfter(fills);

@@ -113,6 +113,18 @@ test("a replacement always removes the old order", async () => {
   assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [cancel]);
 });
 
+test("a replacement that goes stale does not cancel a stop", () => {
+  for (const isOwn of [true, false]) {
+    const r = new Rehearsal();
+    if (isOwn) {
+      const [stop] = r.send({ ...order, trigger: { kind: "stop", price: order.price } });
+      r.send({ ...order, replaces: stop!.id });
+    } else r.send({ ...order, replaces: 7, reduceOnly: true });
+    const sent = r.run(60, receiving).flatMap(({ envelope }) => envelope.actions);
+    assert.ok(!sent.some(({ kind }) => kind === "cancel"), `the stop is the client's own: ${isOwn}`);
+  }
+});
+
 test("what piled up in a back-off goes out a little at a time", () => {
   const r = new Rehearsal();
   for (let i = 0; i < 15; i++) r.send(order);
