@@ -17,13 +17,17 @@ type Case = Figures<
   "Market" | "StepValue" | "InitialMargin" | "MaintenanceMargin" | "MinMargin" | "Fee" | "Index" | "Price" | "Change",
   number
 > &
-  Figures<"LongVolatility" | "ShortVolatility" | "DustBelow", number> &
-  Figures<"Before" | "After", AccountView> & { Allowed: boolean; Tiers: [number, number, number][] | null };
+  Figures<"LongVolatility" | "ShortVolatility" | "DustBelow" | "StaleValue", number> &
+  Figures<"Before" | "After", AccountView> & {
+    Allowed: boolean;
+    DrainsStalePool: boolean;
+    Tiers: [number, number, number][] | null;
+  };
 
 const positionIn = (account: AccountView, market: number) => account.Positions?.find((p) => p.Market === market);
 const micros = (text = "0") => parseMicros(text);
 
-function stakeOf({ Before: account, Market, Index }: Case): Stake {
+function stakeOf({ Before: account, Market, Index, StaleValue }: Case): Stake {
   const p = positionIn(account, Market);
   const unrealised = (account.Positions ?? []).reduce((sum, p) => sum + (p.Isolated ? 0n : micros(p.Unrealised)), 0n);
   return {
@@ -35,6 +39,7 @@ function stakeOf({ Before: account, Market, Index }: Case): Stake {
       initial: micros(account.InitialMargin),
       maintenance: micros(account.MaintenanceMargin),
     },
+    staleValue: BigInt(StaleValue),
     position: {
       size: BigInt(p?.Size ?? 0),
       cost: micros(p?.Cost),
@@ -67,6 +72,7 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
     const [stake, change] = [stakeOf(c), BigInt(c.Change)];
     const got = preview(terms, stake, change, change * BigInt(c.Price) * terms.stepValue, BigInt(c.Fee));
     assert.equal(got.allowed, c.Allowed, line);
+    assert.equal(got.drainsStalePool, c.DrainsStalePool, line);
 
     const [before, after] = [stake.position.size, got.size];
     const effect =
@@ -81,6 +87,8 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
               : "adds";
     met.add(`${stake.position.isolated ? "isolated" : "cross"} ${effect} ${c.Allowed ? "allowed" : "refused"}`);
     if (c.LongVolatility + c.ShortVolatility > 0) met.add(`after a leap ${c.Allowed ? "allowed" : "refused"}`);
+    if (c.DrainsStalePool) met.add(`${stake.position.isolated ? "isolated" : "cross"} ${effect} drains a stale pool`);
+    if (c.StaleValue > 0 && c.Allowed) met.add(`${effect} beside a stale position`);
     if (!c.Allowed) continue;
 
     const p = positionIn(c.After, c.Market);
@@ -89,6 +97,8 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
     assert.deepEqual([got.size, got.initialMargin, got.liquidationPrice, got.fee], want, line);
   }
   expect(met).toContain("cross closes refused"); // for the last dollar
+  for (const fill of ["cross reduces", "cross adds", "isolated adds"]) expect(met).toContain(`${fill} drains a stale pool`);
+  for (const effect of ["reduces", "adds"]) expect(met).toContain(`${effect} beside a stale position`);
   expect(met).toContain("after a leap allowed");
   expect(met).toContain("after a leap refused");
   for (const pool of ["cross", "isolated"]) {

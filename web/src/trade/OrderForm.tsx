@@ -47,6 +47,7 @@ type Edit = (change: Partial<Draft>) => void;
 function warningFor(intent: Intent, likely: Estimate | undefined): string | undefined {
   const timeInForce = intent.limit?.timeInForce ?? "ioc";
   if (!likely) return "There is no position for this order to reduce.";
+  if (likely.drainsStalePool) return "This would be refused while you hold a position whose index price is stale.";
   if (!likely.allowed) return "Not enough margin for this size.";
   if (intent.later) return undefined;
   if (timeInForce === "post_only" && likely.taken > 0n)

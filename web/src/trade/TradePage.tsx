@@ -58,7 +58,7 @@ export function TradePage({ name, chartFirst }: { name: string; chartFirst: bool
       {!phone && <MarketList quotes={quotes} current={market} />}
       <Ticker market={market} quote={quote} linkTo={link.trade} />
       {!phone && chart}
-      <Desk key={`desk ${market.name}`} market={market} quote={quote} />
+      <Desk key={`desk ${market.name}`} market={market} quotes={quotes.data} />
       <Holdings address={client.account} account={account} orders={orders} />
     </main>
   );
@@ -79,7 +79,8 @@ function BookAlone({ market }: { market: Market }) {
 }
 
 /** The book, and the form whose estimates rest on it. */
-function Desk({ market, quote }: { market: Market; quote?: Quote }) {
+function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
+  const quote = quotes?.[market.index];
   const { rules } = useSession().genesis;
   const phone = usePhone();
   const account = useOwnAccount();
@@ -89,7 +90,10 @@ function Desk({ market, quote }: { market: Market; quote?: Quote }) {
   const form = useRef<OrderFormHandle>(null);
   const depth = useDepth(market, levelsFor(step));
   const known = account.data !== undefined;
-  const stake = useMemo(() => (index && known ? stakeOf(market, account.data ?? undefined, index) : undefined), [index, account]);
+  const stake = useMemo(() => {
+    const staleMarkets = (quotes ?? []).filter(({ state }) => state.stale).map(({ market }) => market);
+    return index && known ? stakeOf(market, account.data ?? undefined, index, staleMarkets) : undefined;
+  }, [index, account, quotes]);
   return (
     <>
       <Book market={market} depth={depth} step={step} onStep={setStep} onPick={(price) => form.current?.setPrice(price)} />

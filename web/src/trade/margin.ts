@@ -33,6 +33,8 @@ export interface Stake {
   /** Of all pools together. */
   equity: bigint;
   cross: Health;
+  /** The value of the cross pool's positions in other markets that are stale. It is 0 if this market is stale itself. */
+  staleValue: bigint;
   position: Position;
 }
 
@@ -57,6 +59,8 @@ export interface Health {
 export interface Preview {
   /** Whether the margin rule lets the fill happen. */
   allowed: boolean;
+  /** Whether it is refused only because the cross pool must keep enough to cover its stale positions. */
+  drainsStalePool: boolean;
   value: bigint;
   fee: bigint;
   /** These describe the position after the fill. */
@@ -160,12 +164,15 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
   const after = { ...before, size: before.size + change, cost: before.cost + paid, margin: before.margin - fee };
   const was = add(rest, health(terms, before, index));
   let allowed: boolean;
+  let crossAfter = cross;
   if (before.isolated && !reduces) {
     const draw = drawForNewLots(was, health(terms, after, index), before.size, change);
     after.margin += draw ?? 0n;
+    crossAfter = { ...cross, equity: cross.equity - (draw ?? 0n) };
     allowed = draw !== undefined && draw <= withdrawable(cross) && !isDue(health(terms, after, index));
   } else {
     const pool = add(rest, health(terms, after, index));
+    if (!before.isolated) crossAfter = pool;
     const keepsRatio = pool.equity * was.maintenance >= was.equity * pool.maintenance;
     const noWeaker = reduces && keepsRatio && pool.initial - pool.equity <= was.initial - was.equity;
     const lotsMargin = abs(change) * ceil(index * terms.stepValue * terms.maintenanceMargin, MILLION);
@@ -176,9 +183,16 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
   const lossByPrice = paid - change * index * terms.stepValue;
   const givesAwayItsLast = lossByPrice > 0n && stake.equity - lossByPrice < terms.dustBelow;
 
+  const isExempt = reduces && (before.isolated || lossByPrice <= 0n);
+  const nearIndex = abs(change) * floor(index * terms.maintenanceMargin, MILLION) * terms.stepValue;
+  const cover = reduces && lossByPrice <= nearIndex ? crossAfter.equity : crossAfter.equity - crossAfter.initial;
+  const hasMargin = allowed && !givesAwayItsLast;
+  const drainsStalePool = hasMargin && !isExempt && stake.staleValue > 0n && cover < stake.staleValue;
+
   const own = health(terms, after, index);
   return {
-    allowed: allowed && !givesAwayItsLast,
+    allowed: hasMargin && !drainsStalePool,
+    drainsStalePool,
     value: abs(paid),
     fee,
     size: after.size,

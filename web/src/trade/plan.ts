@@ -51,7 +51,23 @@ export const termsOf = ({ rules, market, state }: Pick<Setting, "rules" | "marke
   dustBelow: rules.minDeposit / 10n,
 });
 
-export function stakeOf(market: Market, account: api.GetAccountResponse | undefined, index: Ticks): Stake {
+/** The value of an account's cross positions in those markets. */
+function valueIn(markets: readonly Market[], account: api.GetAccountResponse | undefined): bigint {
+  let value = 0n;
+  for (const market of markets) {
+    const p = account?.positions.find((p) => p.market === market.name && !p.isolated);
+    if (p) value += market.notional(market.parsePrice(p.indexPrice), abs(market.parseSize(p.size)));
+  }
+  return value;
+}
+
+export function stakeOf(
+  market: Market,
+  account: api.GetAccountResponse | undefined,
+  index: Ticks,
+  staleMarkets: readonly Market[] = [],
+): Stake {
+  const isStale = staleMarkets.some(({ name }) => name === market.name);
   const position = account?.positions.find((p) => p.market === market.name);
   const unrealised = account?.positions.reduce((sum, p) => sum + (p.isolated ? 0n : micros(p.unrealizedPnl)), 0n) ?? 0n;
   return {
@@ -64,6 +80,7 @@ export function stakeOf(market: Market, account: api.GetAccountResponse | undefi
       initial: micros(account?.initialMargin),
       maintenance: micros(account?.maintenanceMargin),
     },
+    staleValue: isStale ? 0n : valueIn(staleMarkets, account),
     position: {
       size: market.parseSize(position?.size ?? "0"),
       cost: micros(position?.cost),
@@ -106,7 +123,8 @@ export function estimate(setting: Setting, intent: Intent): Estimate | undefined
   const sign = side === "buy" ? 1n : -1n;
   if (intent.later) {
     const paid = sign * market.notional(intent.later, size);
-    const after = preview(terms, atIndex(terms, stake, intent.later), sign * size, paid, market.takerFee);
+    const then = { ...atIndex(terms, stake, intent.later), staleValue: 0n }; // It waits until no market is stale.
+    const after = preview(terms, then, sign * size, paid, market.takerFee);
     return { ...after, lots: size, taken: 0n, averagePrice: intent.later * market.tick };
   }
   const { lots: taken, steps } = sweep(depth, side, price, size);
@@ -116,7 +134,8 @@ export function estimate(setting: Setting, intent: Intent): Estimate | undefined
   const [at, fee] = rests ? [atIndex(terms, stake, price), market.makerFee] : [stake, market.takerFee];
   const after = preview(terms, at, sign * size, sign * value, fee);
   // But it is accepted only if it could fill now, at the index and with no fee.
-  const accepted = preview(terms, stake, sign * size, sign * size * stake.index * terms.stepValue, 0n).allowed;
+  const atOnce = preview(terms, stake, sign * size, sign * size * stake.index * terms.stepValue, 0n);
+  const accepted = atOnce.allowed || atOnce.drainsStalePool; // Stale positions count only against a fill.
   return {
     ...after,
     allowed: after.allowed && accepted,

@@ -18,7 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const accounts, fillsEach = 100, 30
+const accounts, fillsEach, staleFillsEach = 100, 30, 15
 
 type fillCase struct {
 	Market            unit.Market
@@ -33,7 +33,9 @@ type fillCase struct {
 	Fee               int64
 	Index, Price      unit.Ticks
 	Change            unit.Lots
+	StaleValue        int64
 	Allowed           bool
+	DrainsStalePool   bool
 	Before, After     ledger.AccountView
 }
 
@@ -43,7 +45,7 @@ type chain struct {
 	g      *genesis.Genesis
 	state  *ledger.State
 	height unit.Height
-	prices []unit.Ticks
+	prices []unit.Ticks // 0 for a market that is stale
 }
 
 func main() {
@@ -55,6 +57,7 @@ func main() {
 			c.drift(m)
 			cases = append(cases, c.randomFill(m))
 		}
+		cases = append(cases, c.staleCases()...)
 	}
 	out := json.NewEncoder(os.Stdout)
 	for _, f := range cases {
@@ -74,6 +77,18 @@ func lastDollarCases() (cases []fillCase) {
 		ben.Positions = []genesis.Position{{Size: -10}}
 		c.state = ledger.New(c.g)
 		cases = append(cases, c.fill(0, unit.Sell, 10, price))
+	}
+	return cases
+}
+
+// staleCases has M0 go stale, and ana trade on in M1 at prices up to 5% from the index.
+func (c *chain) staleCases() (cases []fillCase) {
+	c.prices[0] = 0
+	c.block(unit.Second, nil, func(*ledger.Draft, unit.ID) {})
+	for range staleFillsEach {
+		price := c.prices[1] + c.prices[1]*unit.Ticks(c.IntN(101)-50)/1000
+		size := unit.Lots((10*unit.USD + unit.Micros(c.Int64N(2_000*unit.Million))) / c.g.Markets[1].StepValue() / unit.Micros(price))
+		cases = append(cases, c.fill(1, unit.Side(c.IntN(2)), size, price))
 	}
 	return cases
 }
@@ -152,6 +167,12 @@ func (c *chain) fill(m unit.Market, side unit.Side, size unit.Lots, price unit.T
 		f.Tiers = append(f.Tiers, [3]int64{int64(t.Above), int64(t.InitialMargin), int64(t.MaintenanceMargin)})
 	}
 	f.Before, _ = c.state.View(testkit.Address("ana"))
+	for _, p := range f.Before.Positions {
+		if c.prices[p.Market] == 0 && !p.Isolated {
+			value, _ := c.g.Markets[p.Market].Notional(c.state.Price(p.Market), max(p.Size, -p.Size))
+			f.StaleValue += int64(value)
+		}
+	}
 	f.Change = side.Signed(size)
 	c.block(unit.Second, nil, func(d *ledger.Draft, id unit.ID) {
 		order := envelope.Order{Market: m, Side: side.Opposite(), Price: f.Price, Size: size, Expiry: c.height}
@@ -159,8 +180,9 @@ func (c *chain) fill(m unit.Market, side unit.Side, size unit.Lots, price unit.T
 		order.Side = side
 		makerCode, code := d.Trade(maker, sign("ana", id, testkit.Place(order)), size)
 		f.Allowed = code == refusal.None
+		f.DrainsStalePool = code == refusal.StalePrices
 		lacksMargin := code == refusal.InsufficientMargin || code == refusal.UnknownAccount // An empty account is closed within a day.
-		if makerCode != refusal.None || !f.Allowed && !lacksMargin {
+		if makerCode != refusal.None || !f.Allowed && !lacksMargin && !f.DrainsStalePool {
 			log.Fatalf("%+v was refused: %v to the maker, %v to the taker", order, makerCode, code)
 		}
 	})
