@@ -99,26 +99,41 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 // Only accounts with triggers share that room, and only a trigger's trades use it.
 func (r *referee) usedItsOwnShare(account unit.Address, result *match.Result) bool {
 	taken := map[unit.Address]int{}
-	for _, m := range result.Body.Matches {
+	first := len(result.Fills) // of the triggers' trades
+	for i, m := range result.Body.Matches {
 		if m.Kind != block.Trade {
 			continue
 		}
 		if taker := &result.Body.Orders[m.Taker]; taker.Action.Order.HasTriggerPrice() {
 			taken[taker.Account]++
+			first = min(first, i)
 		}
 	}
 	if len(result.Fills) < fillsThatSurelyFit || taken[account] == 0 {
 		return false
 	}
-	stakeOf := func(taker unit.Address) float64 {
-		view, _ := result.State.View(taker) // Shares go by this block's prices, which a crash has moved.
-		return float64(view.Equity)
-	}
+	stakeOf := func(taker unit.Address) float64 { return float64(r.equityBefore(first, taker, result)) }
 	var stakes float64
 	for taker := range taken {
 		stakes += stakeOf(taker)
 	}
 	return float64(taken[account]) >= fillsThatSurelyFit/2*stakeOf(account)/stakes
+}
+
+// equityBefore is what an account had before one of a block's fills, at that block's prices.
+func (r *referee) equityBefore(fill int, account unit.Address, result *match.Result) unit.Micros {
+	view, _ := result.State.View(account)
+	equity := view.Equity
+	for _, f := range result.Fills[fill:] {
+		takersGain := r.value(f.Market, result.State.Price(f.Market)-f.Price, f.TakerSide.Signed(f.Size))
+		if f.Taker.Account == account {
+			equity -= takersGain - f.Taker.Fee
+		}
+		if f.Maker.Account == account {
+			equity -= -takersGain - f.Maker.Fee
+		}
+	}
+	return equity
 }
 
 // isHeldByStalePosition reports whether a stop is an exit of a cross pool that could not bear both the loss of its
