@@ -32,7 +32,7 @@ No way was found to have an old state shown. The test fails without the fix and 
 
 - By reading, a node that applies the missed blocks one at a time has no successor to judge by. But old votes do not renew its lease, so it shows nothing once they are 4 s old.
 - By reading, a state is never older than the block that is judged, and a subscription's first state is still confirmed with a quorum.
-- The check trusts the node's clock, and comes before the socket's queue. A clock that is behind, or a slow reader, adds to the 4 s.
+- The check trusts the node's clock. A clock that is behind adds to the 4 s.
 
 The first version of the fix allowed 2 s, and so showed no book at all while every block took 3 s from its cut to its commit. It now allows the 4 s of P90.
 A network that is slower still, or a book that stays over 4 s behind, leaves a socket without states until the socket is closed at 10 s.
@@ -41,3 +41,7 @@ The rule was read again for a wait between the making of a state and its sending
 
 A snapshot for the same socket did hold its writer up for as long as the history trailed, with the prices behind it (`TestPricesDoNotWaitBehindASnapshot`).
 A snapshot is now made before its acknowledgement, while only its own topic's events are held. So it is made once and not twice, counts as unread bytes, and refuses only its subscription if it fails.
+
+The storm's seed 501984 then read a book that was 4.63 s old, after an observer's pause. A state was judged only as it was queued, so one that waited there went out at any age (`TestAStateThatGrowsOldInASocketsQueueIsNotWritten`).
+The socket's writer now judges it again, and leaves it out if the node is no longer current or the next block is over 4 s old. The topic's next state is then sent even if it has not changed.
+What remains is the time from that check to the system call, and what a client leaves unread in its connection. Each message carries its block's time for that.

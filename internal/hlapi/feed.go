@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/contain"
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -55,7 +56,7 @@ type audience struct {
 	topic   topic
 	founder api.Share               // of the address that holds its place among the topics
 	members map[*socket]unit.Height // each gets the blocks after its height
-	joined  bool                    // by someone, since the last block
+	repeat  bool                    // someone has joined, or has missed a state, since the last block
 
 	// These belong to the feed's goroutine.
 	slot unit.Time // the span of its channel's pace in which it last heard
@@ -74,7 +75,7 @@ func newFeed(s *Server) *feed {
 func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	t := asked.topic
 	c := channels[t.kind]
-	state, err := f.prepare(ctx, t)
+	state, shown, err := f.prepare(ctx, t)
 	if err != nil {
 		return err
 	}
@@ -94,7 +95,7 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	}
 	first := []letter{{text: asked.acknowledgement()}}
 	if state != nil {
-		first = append(first, letter{text: message(c.name, state)})
+		first = append(first, letter{text: message(c.name, state), state: shown})
 	}
 
 	f.mu.Lock()
@@ -126,26 +127,31 @@ func (f *feed) joinAndHold(k *socket, asked *change) (after unit.Height, isRepea
 }
 
 // prepare refuses a subscription if this validator is behind. It returns the topic's state, if it has one.
-func (f *feed) prepare(ctx context.Context, t topic) (state any, err error) {
+func (f *feed) prepare(ctx context.Context, t topic) (state any, _ *shownState, _ error) {
 	c, confirm := channels[t.kind], f.Port.ConfirmCurrent
 	if c.state != nil {
 		confirm = f.Port.ConfirmBook
 	}
-	if _, err := confirm(ctx); err != nil {
-		return nil, err
+	height, err := confirm(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	p, err := f.now()
 	if err = cmp.Or(err, f.checkBook()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if c.state == nil {
-		return nil, nil
+		return nil, nil, nil
+	}
+	confirmed, err := f.Archive.Block(height)
+	if err != nil {
+		return nil, nil, gate.ErrCatchingUp
 	}
 	err = f.Port.Query(ctx, func() (err error) {
 		state, err = c.state(f.Server, p, t)
 		return err
 	})
-	return state, err
+	return state, &shownState{t, height, confirmed.Time}, err
 }
 
 // backlog is the snapshot of a channel of events: the latest up to a height.
@@ -187,7 +193,7 @@ func (f *feed) join(k *socket, t topic) error {
 		f.height = max(f.height, min(f.Archive.Height(), f.Archive.BookHeight()))
 		signal(f.wake)
 	}
-	a.members[k], a.joined, k.topics[t] = f.height, true, struct{}{}
+	a.members[k], a.repeat, k.topics[t] = f.height, true, struct{}{}
 	return nil
 }
 
@@ -261,7 +267,7 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 	}
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
 	var broken []*audience
-	texts, budget := make([][][]byte, len(audiences)), accountsBudget
+	letters, budget := make([][]letter, len(audiences)), accountsBudget
 	for i, a := range audiences {
 		var messages []any
 		c := channels[a.topic.kind]
@@ -277,11 +283,15 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 			budget -= time.Since(began)
 		}
 		for _, data := range messages {
-			texts[i] = append(texts[i], message(c.name, data))
+			l := letter{text: message(c.name, data)}
+			if c.state != nil {
+				l.state = &shownState{a.topic, height, record.Time}
+			}
+			letters[i] = append(letters[i], l)
 		}
 	}
 	f.evict(broken, height)
-	f.deliver(audiences, texts, height)
+	f.deliver(audiences, letters, height)
 }
 
 func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any, error) {
@@ -302,8 +312,8 @@ func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
 		f.height = height
 	}
 	for _, a := range f.audiences {
-		if a.joined { // whose snapshot may differ from what the others were shown
-			a.joined, a.best = false, ""
+		if a.repeat { // not all were last shown the same
+			a.repeat, a.best = false, ""
 		}
 	}
 	return slices.Collect(maps.Values(f.audiences))
@@ -317,7 +327,7 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 		return nil
 	}
 	p, err := f.now()
-	if err != nil || f.wasLeftLongAgo(record) {
+	if err != nil || f.wasLeftLongAgo(record.Height) {
 		return nil
 	}
 	state, err := c.state(f.Server, p, a.topic)
@@ -341,34 +351,52 @@ const oldestState = 4 * time.Second
 
 // wasLeftLongAgo reports whether the block after this one is old too. A node that gets the blocks that it missed all at
 // once is current again before its book has followed them, and the states on the way are no longer the present.
-func (f *feed) wasLeftLongAgo(record *archive.Record) bool {
-	if f.Archive.Height() <= record.Height {
+func (f *feed) wasLeftLongAgo(height unit.Height) bool {
+	if f.Archive.Height() <= height {
 		return false
 	}
-	next, err := f.Archive.Block(record.Height + 1)
+	next, err := f.Archive.Block(height + 1)
 	return err != nil || time.Since(next.Time.Clock()) > oldestState
 }
 
-func (f *feed) deliver(audiences []*audience, texts [][][]byte, height unit.Height) {
-	for _, k := range f.queueAll(audiences, texts, height) {
+// hasGrownOld reports whether a state that was the present one when it was made may no longer be shown.
+func (f *feed) hasGrownOld(state *shownState) bool {
+	if time.Since(state.time.Clock()) <= oldestState { // the chain cannot have left a block before its time
+		return false
+	}
+	_, err := f.now()
+	return err != nil || f.wasLeftLongAgo(state.height)
+}
+
+// showAgain has a topic's next state sent even if it has not changed, since a subscriber has missed the last.
+func (f *feed) showAgain(t topic) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if a := f.audiences[t]; a != nil {
+		a.repeat = true
+	}
+}
+
+func (f *feed) deliver(audiences []*audience, letters [][]letter, height unit.Height) {
+	for _, k := range f.queueAll(audiences, letters, height) {
 		signal(k.outbox.ready)
 	}
 }
 
 // queueAll returns the sockets that got a message.
-func (f *feed) queueAll(audiences []*audience, texts [][][]byte, height unit.Height) (served []*socket) {
+func (f *feed) queueAll(audiences []*audience, letters [][]letter, height unit.Height) (served []*socket) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for i, a := range audiences {
-		if texts[i] == nil {
+		if letters[i] == nil {
 			continue
 		}
 		for k, after := range a.members {
 			if after >= height {
 				continue
 			}
-			for _, text := range texts[i] {
-				k.queueOrHold(a.topic, letter{text: text})
+			for _, l := range letters[i] {
+				k.queueOrHold(a.topic, l)
 			}
 			if k.served != height {
 				k.served, served = height, append(served, k)

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Bounds on what waits to be written. A socket that would break one is closed,
@@ -19,7 +20,18 @@ const (
 )
 
 // A letter is a message, which may be shared with other sockets.
-type letter struct{ text []byte }
+type letter struct {
+	text  []byte
+	state *shownState // nil unless the message is a state, which can grow old
+}
+
+// A shownState says what a letter is the state of.
+type shownState struct {
+	topic topic
+	// The state is that of this block, or of a later one.
+	height unit.Height
+	time   unit.Time
+}
 
 func (l letter) weight() int64 { return int64(len(l.text)) + letterBytes }
 

@@ -169,6 +169,11 @@ func (k *socket) writeAll(ctx context.Context, letters []letter) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		// A state is judged again at the last moment, since the node may have been paused, or the reader slow.
+		if l.state != nil && k.feed.hasGrownOld(l.state) {
+			k.feed.showAgain(l.state.topic)
+			continue
+		}
 		if err := k.conn.Write(context.Background(), websocket.MessageText, l.text); err != nil { // the cork has the deadline
 			return err
 		}
