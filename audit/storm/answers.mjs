@@ -702,12 +702,15 @@ export function answers(j) {
     if (reset) check(87, heard <= reset.height, "open across a reset", who);
     for (const m of on("l2Book")) {
       const next = blocks.find((b) => b.header?.time >= m.data.time * 1000 + 1000),
-        age = m.at - (next?.seenAt ?? Infinity);
+        left = next?.seenAt ?? Infinity,
+        age = m.at - left,
+        ageAtLeast = m.after - left;
+      // The message came between m.after and m.at. A run fails either way, but only the first proves the node to be at fault.
       check(
         90,
         age <= PUSH_AGE_MS,
-        "a stale l2Book was pushed",
-        () => `${who()}: at ${j.when(m.at)}, ${age} ms after the chain had left it`,
+        ageAtLeast > PUSH_AGE_MS ? "a stale l2Book was pushed" : "an l2Book was stale when the storm got round to reading it",
+        () => `${who()}: read at ${j.when(m.at)}; it came ${ageAtLeast} to ${age} ms after the chain had left it`,
       );
     }
   }

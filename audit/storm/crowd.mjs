@@ -39,6 +39,14 @@ export const decimal = (n) =>
     "",
   );
 
+// Whatever reached a socket before drainedAt has been read, since Node reads its sockets between a timer and an immediate.
+// So a message that is read now came after drainedAt, however long the storm itself has gone without a processor.
+let drainedAt = 0;
+setInterval(() => {
+  const began = Date.now();
+  setImmediate(() => (drainedAt = began));
+}, 20).unref();
+
 export function makeCrowd() {
   const some = (count, dollars, make) =>
     Array.from({ length: count }, () => ({ ...make(crypto.randomBytes(32)), dollars, nonce: 0, quotes: [] }));
@@ -471,7 +479,12 @@ export class Crowd {
           return posts.delete(data.id);
         }
         if (channel === "error") socket?.close();
-        heard.messages.push({ at: Date.now(), channel, data: channel === "l2Book" ? { time: data.time } : data });
+        heard.messages.push({
+          after: drainedAt,
+          at: Date.now(),
+          channel,
+          data: channel === "l2Book" ? { time: data.time } : data,
+        });
       }).catch(() => null);
       if (!socket) continue;
       heard.openedAt = Date.now();

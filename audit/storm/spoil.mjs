@@ -23,6 +23,11 @@ const paid = (r, wallet) =>
       [...r.bodies.values()].some((b) => b.includes(x.mark)),
   );
 
+function delayBook(record, times) {
+  const m = record.feeds.map((f) => f.messages.filter((x) => x.channel === "l2Book")).find((x) => x.length > 9)[4];
+  for (const time of times) m[time] += 6000;
+}
+
 const SPOILERS = [
   [
     58,
@@ -217,6 +222,8 @@ const SPOILERS = [
       m[4].data = m[5].data;
     },
   ],
+  [90, "a book is pushed late", (r) => delayBook(r, ["after", "at"])],
+  [90, "a book is read late", (r) => delayBook(r, ["at"])],
 ];
 
 // controls gives the names of the spoilings that went unnoticed, and how many were tried.
