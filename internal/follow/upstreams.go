@@ -58,8 +58,10 @@ type upstream struct {
 	received    *atomic.Uint64
 
 	mu           sync.Mutex
-	trouble      error // why it is taken to be down; nil while it is up
-	shunnedUntil time.Time
+	trouble      error     // why it is taken to be down; nil while it is up
+	shunnedUntil time.Time // for a lie
+	losingUntil  time.Time // it is shunned for lost envelopes, which are no proof
+	sparedUntil  time.Time // it has been taken back, and is not shunned for those again
 	slowUntil    time.Time
 	left         time.Time // when it was last left as the source of blocks
 	lateUntil    time.Time // when it will have been forgiven for its late answers about orders
@@ -142,6 +144,27 @@ func (u *upstream) shun(d time.Duration) {
 	}
 }
 
+// shunForLosses reports false if the upstream has lately been taken back.
+func (u *upstream) shunForLosses() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Now().Before(u.sparedUntil) {
+		return false
+	}
+	u.losingUntil = time.Now().Add(loserShunned)
+	return true
+}
+
+// takeBack undoes shunForLosses, if that is in force.
+func (u *upstream) takeBack() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Now().Before(u.losingUntil) {
+		u.losingUntil = time.Time{}
+		u.sparedUntil = time.Now().Add(loserShunned)
+	}
+}
+
 // addLateness returns how much lateness the upstream has yet to be forgiven.
 func (u *upstream) addLateness(late time.Duration) time.Duration {
 	u.mu.Lock()
@@ -190,7 +213,7 @@ func (u *upstream) standing() standing {
 	switch {
 	case u.trouble != nil:
 		return down
-	case time.Now().Before(u.shunnedUntil):
+	case time.Now().Before(u.shunnedUntil), time.Now().Before(u.losingUntil):
 		return shunned
 	case time.Now().Before(u.slowUntil):
 		return slow
