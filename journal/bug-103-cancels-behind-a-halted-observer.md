@@ -31,4 +31,8 @@ Clients move between observers more often during a halt.
 
 Hyperliquid's socket had the same fault: an observer read no further until its upstreams had answered for a cancel, or had run out of time.
 A request with a cancel is now put in line, and its verdict is awaited apart (`TestACancelDoesNotWaitForAnUpstreamsVerdictOnTheOneBefore`).
-An order still holds the socket until an upstream has it, so that requests keep their order. In a halt orders are refused at once, as soon as the observer knows of it.
+
+Each order still held the socket until an upstream had it, so a cancel behind forty orders waited for forty calls. So did a cancel that had no room to wait for its block.
+Now none holds it (`TestACancelDoesNotWaitForAnUpstreamsVerdictsOnOrders`), and a cancel may go ahead of orders that wait, which the book allows for.
+The forwarder keeps an account's other requests in order. For that it holds up the socket only when the account moves to another upstream while one of them has no verdict (`TestAnAccountsOrdersStayInOrderWhenItsUpstreamFails`).
+A native stream still waits for the verdicts on one lot before it takes the next, but all that has come meanwhile goes together.

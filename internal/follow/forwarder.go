@@ -47,6 +47,10 @@ type Forwarder struct {
 	seed    maphash.Seed
 	queues  []*queue // by upstream
 	tracker *tracker
+
+	// mu is held while parcels are put in line behind their accounts' earlier ones, or moved to another upstream.
+	mu     sync.Mutex
+	newest map[unit.Address]*parcel // each account's last parcel without a cancel, while its verdict is awaited
 }
 
 // A parcel is an envelope on its way.
@@ -57,6 +61,10 @@ type parcel struct {
 	verdict error
 	done    *sync.WaitGroup // nil if it is being sent again, as its trader has had a verdict
 	resent  bool
+
+	// These are set only if later parcels must keep behind it.
+	inLineAt *upstream     // nil once a call to that one has failed
+	answered chan struct{} // closed once it has a verdict
 
 	mayHaveLeft bool // an upstream may have been given it
 	untracked   bool // the observer has no room to keep its cancels, so only the trader can send them again
@@ -79,6 +87,9 @@ func (p *parcel) settle(verdict error) {
 
 func (p *parcel) answer(verdict error) {
 	p.verdict = verdict
+	if p.answered != nil {
+		close(p.answered)
+	}
 	if p.done != nil {
 		p.done.Done()
 	}
@@ -91,7 +102,7 @@ func hasIt(verdict error) bool {
 
 // NewForwarder sends nothing until Run.
 func NewForwarder(ups *Upstreams) *Forwarder {
-	f := &Forwarder{ups: ups, seed: maphash.MakeSeed(), tracker: newTracker(ups)}
+	f := &Forwarder{ups: ups, seed: maphash.MakeSeed(), tracker: newTracker(ups), newest: map[unit.Address]*parcel{}}
 	for range ups.all {
 		f.queues = append(f.queues, &queue{wake: make(chan struct{}, 1)})
 	}
@@ -103,12 +114,20 @@ func (f *Forwarder) Forward(envelopes []*envelope.Envelope) (await func() []erro
 	var done sync.WaitGroup
 	done.Add(len(envelopes))
 	parcels := make([]*parcel, len(envelopes))
+	var cancels, others []*parcel
 	for i, e := range envelopes {
 		parcels[i] = &parcel{Envelope: e, done: &done}
+		if e.HasCancel() {
+			cancels = append(cancels, parcels[i])
+		} else {
+			others = append(others, parcels[i])
+		}
 	}
-	f.route(parcels)
+	f.route(cancels)
+	f.routeInOrder(others)
 	return func() []error {
 		done.Wait()
+		f.forget(others)
 		verdicts := make([]error, len(parcels))
 		for i, p := range parcels {
 			verdicts[i] = p.verdict
@@ -119,18 +138,85 @@ func (f *Forwarder) Forward(envelopes []*envelope.Envelope) (await func() []erro
 
 // route queues each parcel for its account's upstream, or else refuses it.
 func (f *Forwarder) route(parcels []*parcel) {
+	standings := f.standings()
+	for _, p := range parcels {
+		if err := f.queueFor(f.choose(p, standings), p); err != nil {
+			f.giveUp(p, err)
+		}
+	}
+}
+
+func (f *Forwarder) standings() []standing {
 	standings := make([]standing, len(f.ups.all))
 	for i, u := range f.ups.all {
 		standings[i] = u.standing()
 	}
-	for _, p := range parcels {
-		u := f.choose(p, standings)
-		if u == nil {
-			f.giveUp(p, errUnreachable)
-		} else if err := f.queues[u.index].put(p); err != nil {
-			f.giveUp(p, err)
+	return standings
+}
+
+func (f *Forwarder) queueFor(u *upstream, p *parcel) error {
+	if u == nil {
+		return errUnreachable
+	}
+	return f.queues[u.index].put(p)
+}
+
+// routeInOrder is route for parcels that must not overtake their accounts' earlier ones.
+// One upstream's queue keeps its order, so it waits only when an account moves to another.
+func (f *Forwarder) routeInOrder(parcels []*parcel) {
+	for len(parcels) > 0 {
+		routed, ahead := f.routeUntilAnAccountMoves(parcels)
+		parcels = parcels[routed:]
+		if ahead != nil {
+			<-ahead.answered
+			f.forget([]*parcel{ahead})
 		}
 	}
+}
+
+// routeUntilAnAccountMoves returns how many parcels it has routed, and the one that the next could have overtaken.
+func (f *Forwarder) routeUntilAnAccountMoves(parcels []*parcel) (routed int, ahead *parcel) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	standings := f.standings()
+	for i, p := range parcels {
+		u := f.choose(p, standings)
+		if earlier := f.newest[p.Account]; earlier != nil && earlier.inLineAt != u {
+			return i, earlier
+		}
+		p.inLineAt = u
+		p.answered = make(chan struct{})
+		if err := f.queueFor(u, p); err != nil {
+			f.giveUp(p, err)
+			continue
+		}
+		f.newest[p.Account] = p
+	}
+	return len(parcels), nil
+}
+
+// forget is for parcels that have their verdicts, so that nothing can overtake them.
+func (f *Forwarder) forget(parcels []*parcel) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range parcels {
+		if f.newest[p.Account] == p {
+			delete(f.newest, p.Account)
+		}
+	}
+}
+
+// reroute offers other upstreams a lot whose call has failed, and all that waits behind it.
+func (f *Forwarder) reroute(failed *upstream, lot []*parcel) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	stranded := append(lot, f.queues[failed.index].takeAll()...)
+	for _, p := range stranded {
+		p.avoid = append(p.avoid, failed)
+		p.tries++
+		p.inLineAt = nil
+	}
+	f.route(stranded)
 }
 
 // giveUp settles a parcel that no upstream will answer for. Its cancels are kept until one does.
@@ -200,12 +286,7 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 			if ctx.Err() == nil {
 				f.ups.note(u, fmt.Errorf("given orders: %w", err))
 			}
-			stranded := append(lot, q.takeAll()...)
-			for _, p := range stranded {
-				p.avoid = append(p.avoid, u)
-				p.tries++
-			}
-			f.route(stranded)
+			f.reroute(u, lot)
 		}
 		_ = watch.Sleep(ctx, ordersGap-time.Since(began)) // the loop looks at ctx
 	}

@@ -23,7 +23,8 @@ func InDoubtAfter(refused error) error {
 // A Forwarder is a Node that has no lane of its own, and so passes envelopes to a node that does.
 // Its Publish only says whether it is willing to.
 type Forwarder interface {
-	// Forward puts verified envelopes in line to be sent on, those with a cancel ahead of the others, and does not wait.
+	// Forward puts verified envelopes in line to be sent on, those with a cancel ahead of the others. It waits only
+	// where one of the others would otherwise overtake an earlier one of its account, as when an upstream fails.
 	// For each, await returns nil if an upstream says that it has it, ErrInDoubt if it may have reached one,
 	// and otherwise why it was sent to none.
 	Forward([]*envelope.Envelope) (await func() []error)

@@ -64,11 +64,9 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 		return func() (*success, error) { return builderApproval(), nil }, errNotSent
 	}
 	e, t, ruling := s.admit(ctx, r, noRoom)
-	// A cancel goes to the front of an observer's line, so nothing that follows can pass it, and nothing need wait.
-	// Any other request must have reached an upstream before the next is taken.
-	isCancelOnItsWay := e != nil && e.HasCancel() && (gate.TookCancels(ruling.Own) || inDoubt(ruling.Own))
-	if !isCancelOnItsWay {
-		ruling = ruled(ruling.Await())
+	if noRoom != nil && e != nil { // nor may it wait for an observer's upstream
+		go ruling.Await()
+		ruling = ruled(ruling.Own)
 	}
 	return func() (*success, error) {
 		err := ruling.Await()

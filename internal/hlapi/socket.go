@@ -236,7 +236,8 @@ func (k *socket) complain(text string, subscription json.RawMessage) {
 }
 
 // postAction admits on the reader's goroutine, so that actions enter the gossip in the order sent.
-// It never waits for room, since the next message may be a cancel. It returns what handle does.
+// It waits neither for room nor for an observer's upstream, since the next message may be a cancel.
+// It returns what handle does.
 func (k *socket) postAction(ctx context.Context, c *command) *rate.Limiter {
 	k.overtakeChanges()
 	hasRoom := k.posts.TryAcquire(1)
