@@ -143,4 +143,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | open |
 | 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | open |
 | 120 | [A liar could have an observer shun all its honest upstreams](bug-120-honest-upstreams-shunned.md) | fixed |
+| 121 | [A stream that was turned away could still take its orders](bug-121-stream-turned-away-takes-orders.md) | fixed |
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |

@@ -45,3 +45,4 @@ A snapshot is now made before its acknowledgement, while only its own topic's ev
 The storm's seed 501984 then read a book that was 4.63 s old, after an observer's pause. A state was judged only as it was queued, so one that waited there went out at any age (`TestAStateThatGrowsOldInASocketsQueueIsNotWritten`).
 The socket's writer now judges it again, and leaves it out if the node is no longer current or the next block is over 4 s old. The topic's next state is then sent even if it has not changed.
 What remains is the time from that check to the system call, and what a client leaves unread in its connection. Each message carries its block's time for that.
+The seed was run once more with this fix, and passed.

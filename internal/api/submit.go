@@ -97,8 +97,8 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 			if !x.awaitCurrent(ctx) {
 				// The client should move, and send all that is unanswered again. The cancels are taken all the same.
 				// An observer can take seconds to pass a lot on, so they go together, and so do those that come meanwhile.
-				x.answer(ctx, append([]submission{first}, takeAll(queue)...)...)
-				x.answer(ctx, takeAll(queue)...)
+				x.gate.AdmitCancels(ctx, envelopesOf(append([]submission{first}, takeAll(queue)...)))
+				x.gate.AdmitCancels(ctx, envelopesOf(takeAll(queue)))
 				turnedAway = true
 				from.stopReading()
 				return gate.ErrCatchingUp
@@ -239,13 +239,16 @@ type ruling struct {
 	height   unit.Height
 }
 
-// answer admits the submissions together.
-func (x *exchange) answer(ctx context.Context, submissions ...submission) []ruling {
-	var all [][]byte
+func envelopesOf(submissions []submission) (all [][]byte) {
 	for _, s := range submissions {
 		all = append(all, s.envelopes...)
 	}
-	verdicts, height := x.gate.Admit(ctx, all)
+	return all
+}
+
+// answer admits the submissions together.
+func (x *exchange) answer(ctx context.Context, submissions ...submission) []ruling {
+	verdicts, height := x.gate.Admit(ctx, envelopesOf(submissions))
 	rulings := make([]ruling, len(submissions))
 	for i, s := range submissions {
 		n := len(s.envelopes)

@@ -147,16 +147,32 @@ func (c candidate) hasDeposit() bool {
 // each envelope it returns nil or the reason why not, and it gives the height of
 // the ledger that it judged by.
 func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) {
+	return g.AdmitForwarded(ctx, asWhole(raws))
+}
+
+// AdmitCancels takes only the cancels, as a node that is behind does, even if this one has just caught up.
+// It is for envelopes whose sender is turned away, and gets no verdict.
+func (g *Gate) AdmitCancels(ctx context.Context, raws [][]byte) {
+	v := view{closed: true}
+	v.state, v.height = g.node.Ledger()
+	g.admitInTurns(ctx, asWhole(raws), v)
+}
+
+func asWhole(raws [][]byte) []Forwarded {
 	whole := make([]Forwarded, len(raws))
 	for i, raw := range raws {
 		whole[i].Raw = raw
 	}
-	return g.AdmitForwarded(ctx, whole)
+	return whole
 }
 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
 func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, unit.Height) {
 	v := g.view()
+	return g.admitInTurns(ctx, raws, v), v.height
+}
+
+func (g *Gate) admitInTurns(ctx context.Context, raws []Forwarded, v view) []error {
 	verdicts := make([]error, 0, len(raws))
 	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
 		verdicts = append(verdicts, g.admit(ctx, turn, v)...)
@@ -165,7 +181,7 @@ func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, u
 		verdicts[i] = v.qualify(verdicts[i])
 	}
 	countVerdicts(verdicts...)
-	return verdicts, v.height
+	return verdicts
 }
 
 // TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
