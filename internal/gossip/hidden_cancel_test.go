@@ -14,7 +14,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -95,7 +94,7 @@ func runRelayed(t *testing.T, drops ...mesh.Kind) []*Gossip {
 // expectCancelComesFirst has the busy validator take a cancel, and the liar a taker too long after it. The liar then
 // proposes a cut of its own lane alone, which needs one honest witness beside the liars.
 func expectCancelComesFirst(t *testing.T, nodes []*Gossip) {
-	const gap = lane.LevelTolerance + 100*unit.Millisecond
+	const gap = lane.LongestHiding + 100*unit.Millisecond
 	publish := func(via int, sign func(unit.ID, int) *envelope.Envelope) {
 		if err := nodes[via].Publish(sign(unit.ID(unit.TimeOf(time.Now())), 1)); err != nil {
 			t.Fatal(err)
@@ -130,10 +129,7 @@ func TestACancelThatIsRelayedCannotBeHidden(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { expectCancelComesFirst(t, runRelayed(t)) })
 }
 
-// Witnesses count a cancel's age from when their pull brought it, which is at least leadGrace after it was sent.
+// A pull would bring the cancel at least leadGrace after it was sent, and witnesses would count its age from then.
 func TestALyingRelayCannotHideACancelForLonger(t *testing.T) {
-	if knownbug.Open(t, 114, "lets a taker pass a cancel .*: <nil>") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) { expectCancelComesFirst(t, runRelayed(t, mesh.KindForward)) })
 }

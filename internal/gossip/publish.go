@@ -114,6 +114,7 @@ func (g *Gossip) sealLoop(ctx context.Context) {
 // cut but its own not level.
 func (g *Gossip) seal(flush bool) {
 	var batches []lane.Checked
+	var departures []departure
 	g.writerMu.Lock()
 	for some, full := g.writer.Waiting(); full || (some && flush); some, full = g.writer.Waiting() {
 		now := unit.TimeOf(time.Now())
@@ -121,12 +122,15 @@ func (g *Gossip) seal(flush bool) {
 		g.queue.Sealed(batch)
 		g.capacity.work += batch.Work()
 		batches = append(batches, batch)
+		departures = append(departures, g.dispatch(batch)...)
 	}
 	g.updateTerms(unit.TimeOf(time.Now()))
 	g.writerMu.Unlock()
 
+	for _, d := range departures {
+		g.push(d)
+	}
 	for _, b := range batches {
-		g.push(b.Batch)
 		g.mu.Lock()
 		g.stats.Sealed++
 		// None may be lost, so a full queue passes on its oldest. The newest would be a

@@ -7,12 +7,17 @@ package gossip
 // it to the rest. A relay is trusted with nothing but speed. What it does not deliver is pulled from
 // any peer, like any other lost batch, and the validator that had to pull it complains to the origin.
 // The origin then serves that validator through another relay; see routes.go.
+//
+// A cancel cannot wait for that, since a proposer may hide it until some time after it has reached the witnesses.
+// So no relay is trusted with a cancel on which witnesses insist, nor with the batches that link it to its lane.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -42,11 +47,41 @@ const (
 	complaintAge      = 3 * unit.Second
 )
 
-// push sends a batch of this validator's lane on its way to every peer.
-func (g *Gossip) push(b *lane.Batch) {
+// A departure is a batch of this validator's lane, and the way by which it is to reach every peer.
+type departure struct {
+	batch    *lane.Batch
+	isDirect bool
+}
+
+// dispatch says what to send, now that b has been sealed. It needs writerMu.
+//
+// The upload for cancels is not rationed here, since the quota bounds it: until a block commits, the
+// copies for all peers together come to less than one block's work.
+func (g *Gossip) dispatch(b lane.Checked) (departures []departure) {
+	g.relayed = slices.DeleteFunc(g.relayed, func(earlier *lane.Batch) bool { return !g.writer.Uncommitted(earlier) })
 	upload := len(b.Raw) * (len(g.peers) - 1)
 	affordable := g.directUpload.AllowN(time.Now(), upload)
-	if affordable {
+	isUrgent := g.writer.WithinQuota() && hasCancel(b)
+	switch {
+	case isUrgent:
+		for _, earlier := range g.relayed {
+			departures = append(departures, departure{batch: earlier, isDirect: true})
+		}
+		g.relayed = nil
+	case !affordable:
+		g.relayed = append(g.relayed, b.Batch)
+	}
+	return append(departures, departure{batch: b.Batch, isDirect: isUrgent || affordable})
+}
+
+func hasCancel(b lane.Checked) bool {
+	return b.Contents != nil && slices.ContainsFunc(b.Contents.Envelopes, (*envelope.Envelope).HasCancel)
+}
+
+// push sends a batch on its way to every peer.
+func (g *Gossip) push(d departure) {
+	b := d.batch
+	if d.isDirect {
 		g.cfg.Orders.Broadcast(mesh.KindPush, b.Raw)
 		return
 	}

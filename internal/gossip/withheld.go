@@ -20,8 +20,8 @@ const (
 	slowPull = 150 * unit.Millisecond
 	// withheldMemory is how long a lane is held back after it has spoiled a cut.
 	withheldMemory = 120 * unit.Second
-	// What a validator has held for spreadTime, the others have had time to hear of and to pull.
-	spreadTime = unit.Second
+	// What a validator has held for spreadTime, the others have had time to hear of and to pull, and are about to insist on.
+	spreadTime = lane.LevelTolerance - 250*unit.Millisecond
 )
 
 // noteWithheld follows the reading of a cut, which took that long, and for which those lanes had to be pulled.

@@ -16,7 +16,7 @@ const maxChainLength = 2048
 type entry struct {
 	Checked
 	arrived   unit.Time   // when it had been verified
-	heardOf   unit.Time   // the same, or earlier if a cut named it first
+	heardOf   unit.Time   // when its wait for that began, or earlier if a cut named it first
 	linked    unit.Time   // when it first joined the gapless chain, or never
 	touched   unit.Height // the ledger's height when it was last of use
 	keptUntil unit.Height // it is not evicted below this height; see readLife

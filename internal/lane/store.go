@@ -71,7 +71,7 @@ func (s *Store) add(c Checked, route Route, now unit.Time) {
 		c.Contents = nil
 	}
 	s.clock = now
-	l.insert(&entry{Checked: c, arrived: now, heardOf: now, linked: never, touched: s.height, route: route})
+	l.insert(&entry{Checked: c, arrived: now, heardOf: now - c.Waited, linked: never, touched: s.height, route: route})
 	waiting := l.wanted[c.Tip()]
 	delete(l.wanted, c.Tip())
 	for _, t := range waiting {
