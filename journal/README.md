@@ -136,7 +136,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 111 | [Where all prune, replacing disks erased payments that were to be kept](bug-111-history-outlasts-blocks.md) | fixed |
 | 112 | [A poorer taker dropped a richer maker's quotes](bug-112-poorer-taker-drops-quotes.md) | fixed |
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | open |
-| 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | open |
+| 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | fixed |
 | 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | open |
 | 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | partly fixed |
 | 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | open |
@@ -145,3 +145,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 120 | [A liar could have an observer shun all its honest upstreams](bug-120-honest-upstreams-shunned.md) | fixed |
 | 121 | [A stream that was turned away could still take its orders](bug-121-stream-turned-away-takes-orders.md) | fixed |
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |
+| 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 114: a lying relay lets a proposer hide a cancel for over 1.25 s
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -14,22 +14,39 @@ Only the witnesses' judgement was run, and no block was committed.
 
 ## Cause
 
-P51 counts from when an honest validator received the cancel. A witness counts `LevelTolerance`, the same 1.25 s, from when the batch reached itself (`Store.Omissions` in `internal/lane`).
-So all the time between the two is added. A push keeps that short. What a relay drops needs an advert, a grace of 150 ms and a pull.
+P51 counts from when an honest validator received the cancel. A witness counted the same 1.25 s from when it had verified the batch (`Store.Omissions` in `internal/lane`).
+So all the time between the two was added. What a relay drops needs an advert, a grace and a pull, which liars can prolong.
+
+No relay was needed to break the promise by a little. The wait for a seal, one link, and a witness's pause for a match were added too: up to about 0.5 s.
 
 ## Fix
 
-None was tried, since neither of the small changes is safe.
+**No relay is trusted with a cancel that the promise covers** (`dispatch` in `gossip/relay.go`). P51 assumes that the lane is within its quota. While it is, a batch with a cancel goes
+straight to every peer, whatever that costs. So does each earlier batch that has not committed and went only through relays, since a witness cannot link the cancel to its lane without them.
+Nothing is pulled, so liars that advertise and do not serve have no part in it.
 
-- A lower tolerance would refuse the cuts of honest proposers, which need that time to pull what a liar has kept from them. And no constant covers a pull that liars prolong.
-- Counting from the batch's stamp would let a liar backdate a batch, give it to the witnesses alone, and so spoil honest cuts at once.
+**The cancel's journey is taken out of the tolerance.** A witness now allows 1 s. The other 250 ms cover the longest wait for a seal, which is 100 ms among 150, and the workloads' longest link, which is 120 ms.
+Up to 250 ms of a batch's wait for verification count as time held, which is the longest that verification gives way to a match.
 
-A fix must bound the time in which an honest lane reaches every witness whatever its relays do, and take that time out of the tolerance.
+**Adverts go out every 300 ms instead of 600,** which gives honest proposers back the time that they lost for pulling what a liar has kept from them.
+
+Notices of each batch, from which a witness would count, were set aside on paper. A liar could announce a batch and deliver it late, and so leave an honest proposer about 0.6 s to get it.
 
 ## Cost
 
-None.
+No format changes. These figures are by arithmetic, and none was measured.
+
+- An origin may upload more than `gossip.direct_kib_s`. The copies of one quota for all peers are less than a block's work: about 23 MB of usual orders, and 64 MiB at most, for each time that the lane
+  takes to commit. The worst lane is one that stays just within its quota, at about 57 MB/s if that time is 0.4 s. Lanes below 24 MiB/s went directly before, and those far beyond their quota still use relays.
+- Twice as many adverts: each validator of 60 sends 200 a second instead of 100.
+- A held-back lane is read once its batch has been here for 750 ms instead of a second, since witnesses insist sooner.
+
+A lane with more than its quota uncommitted is outside the promise, as before, and a relay can still delay its cancels by a pull. A link that takes over 250 ms with the seal adds the excess.
 
 ## Tests
 
-`TestALyingRelayCannotHideACancelForLonger` in `internal/gossip` is an expected failure. Its control, `TestACancelThatIsRelayedCannotBeHidden`, has an honest relay, and every witness refuses the same cut.
+`TestALyingRelayCannotHideACancelForLonger` and its control, in `internal/gossip`. The lower tolerance alone would pass that one, as its links have no delay.
+
+`TestACancelFromFarAwayIsHiddenForNoLongerThanPromised` has links of 120 ms, two liars that forward and serve nothing, and a taker 1.251 s after the cancel. Each of four parts of the fix was undone in turn, and it failed each time:
+the direct push, the earlier batches, the lower tolerance and the wait for verification. `TestCancelsBeyondTheQuotaStillGoThroughRelays` bounds the upload, and
+`TestABatchThatOneValidatorHoldsSpreadsWithinTheTolerance` fails with the slower adverts. All run only gossip and the witnesses' judgement, on a fake clock.

@@ -18,6 +18,18 @@ among 60, if blocks must commit without delay while 19 are down and 20 lag. It a
 
 So a third copy would make [bug 118](bug-118-laggards-are-waited-for.md) reach 60 validators. And books that never gave up would stop trading for good. Neither was built.
 
+## A second reading
+
+The proofs were read again by someone who had not written them. That no part of the book can be kept holds. That no rule gives a third copy holds for whole copies, and has one gap:
+a block could bring each voter a coded share of its batches, so that more disks would have to be lost. Laggards would then wait for order data with every block, and it was not built.
+It could not keep P30 either. A block commits with 41 voters, 19 of whom may lie. The other 22 are far fewer than two thirds, and if they lose their disks, nothing honest is left of it.
+
+The two copies are alone only until the other books have pulled the block, which they begin to do at the commit. On 60 validators' gossip, with links of 80 ms, 19 liars that claim a small block and serve nothing,
+and holders that advertise nothing, a third honest validator had all of it after 3.1 to 3.6 s in 60 runs. Both holders must fail within that time. A large block takes longer, which was not measured.
+
+A change that had each book ask one peer for every lane was built. In a like test it took the median from about 4.0 s to 3.1, closed nothing, and was dropped.
+Holders that pushed the block unasked were set aside on paper: they cannot tell this case from 19 down and 20 lagging, where each laggard would get 21 copies of every block.
+
 ## Cost
 
 None, since nothing has changed.
@@ -26,3 +38,4 @@ None, since nothing has changed.
 
 `TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` in `internal/gossip` is an expected failure. It runs only the decision to give up a book, on the adverts of that case, and commits no reset.
 In its control one holder has lost its disk and the other is down, and the books wait.
+`TestABlockThatTwoHonestValidatorsHoldSoonReachesAThird` holds the time until a third copy under 10 s.

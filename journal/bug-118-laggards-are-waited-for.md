@@ -19,6 +19,7 @@ It is the cost of the fix of [bug 14](bug-14-liars-and-a-lost-disk.md). A valida
 - Cuts now [stop at what the laggards hold](bug-14-liars-and-a-lost-disk.md#attempts-to-break-the-fix), so that trading is late and does not stop.
 
 [Bug 14's entry shows](bug-14-liars-and-a-lost-disk.md#what-is-impossible) that no rule can both trade on the word of f+1 and outlive f liars and one lost disk.
+A second reading found no gap in that: a laggard that has nothing of the batches cannot tell f+1 honest holders from f liars and one.
 
 ## Cost
 

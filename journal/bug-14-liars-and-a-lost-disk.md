@@ -39,6 +39,7 @@ brief counts a lag as a fault, and even then the laggard need only fetch the bat
 commit the block, and only W has its batches. Now let 19 of W be liars that have so far behaved in the same way, and let D be honest and slow. No member of W or L has received anything different, so
 the block commits again. The liars then withhold the batches, and the two honest members of W lose their disks. No honest validator has a copy.
 To survive k disks, f+1+k must hold the batches before the commit, and each further one would be a laggard for whom the block waits.
+That takes it that L is sent nothing of the batches with the block; [bug 117](bug-117-liars-and-two-lost-disks.md#a-second-reading) says what coded shares could and could not change.
 
 **No order can trade while only f+1 of those who vote can get it at all,** as with f down and a third wholly cut off from gossip among 4, 7 or 10. Those f+1 may be f liars and one honest validator,
 whose disk would then hold the only copy. Blocks go on, but read nothing.
@@ -78,6 +79,6 @@ Locks, restarts and the bounds on saved cuts were read for a lasting halt, and n
 The laggards' pace was at first only claimed. Every proposer took a fresh cut, which no laggard could save within the round. `lies/lying-and-lagging.toml` on 10 validators, where three liars do not vote and three others lag by 3 s,
 had no fill for 30 s and no block for 13 s. Cuts now wait for the laggards, and that run breaks no promise. It filled 7.2 orders a second of an ideal 10.8 in those 30 s, after a median of 4.5 s. The change of pace took about 10 s, with 6.2 s between two blocks, and as before its liars find no chance for `withhold_result`.
 Two earlier rules for ending the wait failed: liars ended it by signing only their own blocks, and it never ended if laggards were the first to sign old cuts. So a proposer that waits for laggards gathers signatures for at least 300 ms.
-Liars that sign for 5 s and then stop can bring on the failed round again. By our reading, where 2f+2 do not keep up without them, liars that have once begun the wait can also prolong it: they
-advertise nothing, and commit an old cut with few signatures every 5 s. Orders then commit 4 s late. A rule by which each proposer judged only its own round prevents that, but filled far fewer orders in its one run, and was dropped.
+Liars that sign for 5 s and then stop can bring on the failed round again. Liars that only pretended to lag could begin the wait and prolong it, which was [bug 126](bug-126-pretended-lag.md).
+A rule by which each proposer judged only its own round also prevents that, but filled far fewer orders in its one run, and was dropped.
 The tests are `TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace` and `TestACutCanStopAtWhatEnoughValidatorsHold`.

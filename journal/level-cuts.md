@@ -16,7 +16,8 @@ below were settled by reasoning and are checked by the tests of `internal/lane`.
 ## The tolerance
 
 An origin may feed everyone but the proposer. The proposer then needs an advert, a grace and a pull, and its request must still travel:
-about 0.9 s at the workloads' longest round trip, by arithmetic. `LevelTolerance` is 1.25 s to cover that.
+about 0.9 s at the workloads' longest round trip, by arithmetic. `LevelTolerance` was 1.25 s to cover that.
+It is [now 1 s](bug-114-relay-hides-a-cancel.md), and adverts come twice as often.
 
 So a lying proposer can hide a cancel for up to 1.25 s, and can hold a lane to 1/n of a full block's work if it holds all lanes
 to that. Networks of a few validators get adverts less often (one every 600 ms from each peer), so there the margin is thin. A lane

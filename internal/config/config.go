@@ -110,7 +110,7 @@ type History struct {
 // Gossip tunes this validator's lane and what it keeps of the others.
 type Gossip struct {
 	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch. 0s suits it to the network: 40ms for 60 validators, 100ms for 150."`
-	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays."`
+	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays, except cancels within the lane's quota."`
 	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
 	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take. Twice as much is allowed while this book, or a third of all books, trail."`
 }

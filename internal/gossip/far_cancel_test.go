@@ -42,8 +42,8 @@ func (m *farMesh) Broadcast(kind mesh.Kind, body []byte) {
 	}
 }
 
-// A farNetwork is seven validators. The honest ones are as far apart as any in the workloads, and seal as seldom as
-// 150 do. The two liars reach everyone at once, forward nothing, and serve nothing of what they advertise.
+// A farNetwork is seven validators. The honest ones are far apart, and seal as seldom as
+// 150 do. The liars reach everyone at once, forward nothing, and serve nothing of what they advertise.
 type farNetwork struct {
 	*testing.T
 	nodes []*Gossip
@@ -51,11 +51,11 @@ type farNetwork struct {
 }
 
 const (
-	farDelay   = 120 * time.Millisecond
+	farDelay   = 120 * time.Millisecond // the longest in the workloads
 	secondLiar = 5
 )
 
-func newFarNetwork(t *testing.T) *farNetwork {
+func newFarNetwork(t *testing.T, delay time.Duration, liars ...int) *farNetwork {
 	net := &farNetwork{T: t, from: make(block.Cut, relayedSize)}
 	meshes := make([]*instantMesh, relayedSize)
 	keys := make([]ed25519.PrivateKey, relayedSize)
@@ -66,15 +66,15 @@ func newFarNetwork(t *testing.T) *farNetwork {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for i := range meshes {
-		link := &farMesh{instantMesh: meshes[i], delay: farDelay, wire: make(chan func(), 10_000)}
+		link := &farMesh{instantMesh: meshes[i], delay: delay, wire: make(chan func(), 10_000)}
 		cfg := Config{
 			Genesis: lanetest.Genesis(keys), Self: unit.Validator(i), Key: keys[i],
 			Orders: link, Control: link, SealInterval: defaultSealInterval(150), Cuts: cutlogtest.Empty(),
 		}
-		switch i {
-		case busyOrigin:
+		if i == busyOrigin {
 			cfg.DirectRate = 1
-		case lyingRelay, secondLiar:
+		}
+		if slices.Contains(liars, i) {
 			cfg.SealInterval = time.Microsecond
 			link.delay = 0
 			link.drops = []mesh.Kind{mesh.KindForward, mesh.KindRelay, mesh.KindServed}
@@ -164,7 +164,7 @@ func TestACancelFromFarAwayIsHiddenForNoLongerThanPromised(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { run(newFarNetwork(t)) })
+			synctest.Test(t, func(t *testing.T) { run(newFarNetwork(t, farDelay, lyingRelay, secondLiar)) })
 		})
 	}
 }
@@ -190,5 +190,24 @@ func TestCancelsBeyondTheQuotaStillGoThroughRelays(t *testing.T) {
 	}
 	if quota := lane.MaxBlockWork / size; direct > quota || direct < quota-lane.MaxBatchWork {
 		t.Errorf("%d of work went straight to every peer; want about the quota, %d", direct, quota)
+	}
+}
+
+// A liar gives a batch to one witness alone, at the worst moment. The proposer must have it before that witness insists.
+func TestABatchThatOneValidatorHoldsSpreadsWithinTheTolerance(t *testing.T) {
+	for phase := range advertTicks {
+		synctest.Test(t, func(t *testing.T) {
+			const holder, liar = 1, 6
+			net := newFarNetwork(t, 80*time.Millisecond)
+			time.Sleep(5*time.Second + time.Duration(phase)*tickInterval)
+			secret := originOf(liar).Next(1)
+			net.nodes[holder].onBatch(liar, lane.Direct, secret.Raw)
+			time.Sleep(lane.LevelTolerance.Duration())
+			for v, g := range net.nodes[:liar] {
+				if g.Choose(net.from, nil, lane.MaxBlockWork)[liar] != secret.Tip() {
+					t.Errorf("validator %d lacks it, at phase %d of the adverts", v, phase)
+				}
+			}
+		})
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// advertTicks is how often each peer gets an advert. Peers take turns, so in
 	// a large network somebody's advert arrives on every tick.
-	advertTicks = 12
+	advertTicks = 6
 
 	// advertLife is how long a silent peer's advert is believed.
 	advertLife = 5 * unit.Second
@@ -26,7 +26,8 @@ const (
 type peer struct {
 	advert
 	advertised unit.Time
-	earlier    []place // the heads in its advert before that
+	previous   []place // the heads in its advert before that
+	earlier    []place // the heads in the one before that, or else the same
 
 	// A claim is ripe once what it names has had time to arrive unasked.
 	ripe, ripening []place
@@ -48,6 +49,14 @@ type peer struct {
 	share       *rate.Limiter // of the work that it sends which counts in the capacity
 	relayChecks *rate.Limiter // of the batches of its lane that are entrusted or forwarded to this validator
 	entrustable *rate.Limiter // of the work of its lane that this validator forwards
+}
+
+// ripen makes the ripening claim ripe. An advert that has come meanwhile is next, and counts from when it came.
+func (p *peer) ripen() {
+	p.ripe, p.ripening = p.ripening, nil
+	if p.advertised > p.ripeningSince {
+		p.ripening, p.ripeningSince = p.heads, p.advertised
+	}
 }
 
 func newPeers(n int) []peer {
@@ -94,14 +103,18 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := &g.peers[from]
-	p.earlier, p.advert, p.advertised = p.heads, *a, g.now()
+	p.earlier, p.previous = p.previous, p.heads
+	if p.earlier == nil {
+		p.earlier = p.previous
+	}
+	p.advert, p.advertised = *a, g.now()
 	if p.ripening == nil {
 		p.ripening, p.ripeningSince = a.heads, p.advertised
 	}
 }
 
 // Behind reports whether this validator still lacks batches that f+1 peers had
-// an advert ago, in the lanes of f+1 origins. Its own cut would then not be level,
+// two adverts ago, in the lanes of f+1 origins. Its own cut would then not be level,
 // and it cannot judge another's. One lane would not do: liars could give theirs
 // to a single honest peer, and so have all the others stand aside.
 func (g *Gossip) Behind() bool {

@@ -158,7 +158,7 @@ func (r *round) leaders() (leaders []unit.Validator) {
 	for _, i := range rand.Perm(len(r.peers)) {
 		p := &r.peers[i]
 		if p.ripening != nil && r.now-p.ripeningSince >= leadGrace+r.latency {
-			p.ripe, p.ripening = p.ripening, nil
+			p.ripen()
 		}
 		switch {
 		case p.ripe == nil || r.now < p.shunnedUntil || p.book > ledger+farAhead || !r.audible(unit.Validator(i)):
