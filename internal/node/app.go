@@ -114,7 +114,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
 	}
 	parent := a.voter.Head.Load().State
-	a.witness.Committing(d.Txs, time.Now())
+	a.witness.Committing(proposer, d.Txs, time.Now())
 	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State
 	a.archive.PublishBlock(archive.Block{

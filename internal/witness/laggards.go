@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 	maxLagDoublings = 4
 	// Fresh cuts return once no block has needed a laggard for resumeAfter. One block shows too little, since a liar may sign just its own.
 	resumeAfter = 5 * time.Second
-	// While gossip is prompt, a block commits well within slowCommit of its parent's cut.
-	slowCommit = 3 * time.Second
+	// While gossip is prompt, a block commits well within slowCommit of its parent's commit.
+	// The time of the parent's cut would not do, since a liar can backdate it.
+	slowCommit = 2500 * time.Millisecond
 	// A proposer that wants f+2 signatures gives its witnesses at least leastSigningTime.
 	leastSigningTime = 300 * time.Millisecond
 )
@@ -46,21 +48,39 @@ func (s *Service) needsMoreSigners(parent voter.Head, cut block.Cut) bool {
 // signingTimeLeft is how much longer to wait for more signatures, if they are wanted, when f+1 took that long.
 func signingTimeLeft(took time.Duration) time.Duration { return max(leastSigningTime-took, took/2) }
 
-// Committing is told of each block before the head moves on to it. It begins, prolongs or ends the wait for laggards.
-// Proposals do not count, since even a liar that is passed over can send one.
-func (s *Service) Committing(txs [][]byte, now time.Time) {
+// Committing is told of each block and its maker before the head moves on to it. It begins, prolongs or ends the wait
+// for laggards. Proposals do not count, since even a liar that is passed over can send one.
+func (s *Service) Committing(maker unit.Validator, txs [][]byte, now time.Time) {
 	head := s.Head.Load()
+	parentCommitted := s.lastCommit.Swap(&now)
 	hasGivenUp := len(txs) == 0 && s.hasVotedOn(head.Height+1)
 	if !hasGivenUp && !s.WaitsForLaggards() {
 		return
 	}
-	isSlow := now.Sub(head.State.Time().Clock()) >= slowCommit // A fresh cut may have waited for a laggard.
+	isSlow := parentCommitted != nil && now.Sub(*parentCommitted) >= slowCommit // A fresh cut may have waited for a laggard.
 	isSign := hasGivenUp || isSlow || s.restsOnLaggard(head, txs)
 	if isSign && s.Lanes.NeedsLaggard(head.State.Cut()) {
-		s.laggardNeeded.Store(&now)
-	} else if last := s.laggardNeeded.Load(); last != nil && now.Sub(*last) >= resumeAfter {
+		if !s.quorumKeepsUpWithout(maker, head.State.Cut()) {
+			s.laggardNeeded.Store(&now)
+		}
+		return
+	}
+	if last := s.laggardNeeded.Load(); last != nil && now.Sub(*last) >= resumeAfter {
 		s.laggardNeeded.Store(nil)
 	}
+}
+
+// quorumKeepsUpWithout reports whether a block's maker may be one of f liars that only pretend to lag. Its block then
+// shows nothing. Where a laggard is really needed, the blocks of those who keep up show it too.
+func (s *Service) quorumKeepsUpWithout(maker unit.Validator, from block.Cut) bool {
+	validators := s.Genesis.Validators
+	var power int64
+	for v := range unit.Validator(len(validators)) {
+		if v != maker && !s.Lanes.Lags(v, from) {
+			power += validators[v].Power
+		}
+	}
+	return power >= validators.Quorum()
 }
 
 // restsOnLaggard reports whether a block has an old cut, and has not been signed by f+2 validators that keep up.

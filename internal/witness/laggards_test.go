@@ -62,8 +62,8 @@ func TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace(t *testing.T) {
 	if isHeld(first) {
 		t.Error("an empty block that is only offered, as any liar can, makes cuts old")
 	}
-	first.Committing(nil, time.Now())
-	second.Committing(nil, time.Now())
+	first.Committing(1, nil, time.Now())
+	second.Committing(1, nil, time.Now())
 	n.decide(1, nil)
 	held := n.propose(0)
 	if cut := n.decide(0, held).State.Cut(); slices.ContainsFunc(cut, func(tip block.Tip) bool { return tip.Number > 0 }) {
@@ -84,14 +84,57 @@ func TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace(t *testing.T) {
 	prompt := header.Time.Clock()
 	long := prompt.Add(-resumeAfter)
 	second.laggardNeeded.Store(&long)
-	second.Committing(signedBy(0, 1, 3), prompt)
-	second.Committing(signedBy(0, 1, 2), prompt)
+	second.Committing(0, signedBy(0, 1, 3), prompt)
+	second.Committing(0, signedBy(0, 1, 2), prompt)
 	if !second.WaitsForLaggards() {
 		t.Error("the laggard's signature on an old cut, or one block that the liar signs, brings back fresh cuts")
 	}
 	second.laggardNeeded.Store(&long)
-	second.Committing(signedBy(0, 1, 2, 3), prompt)
+	second.Committing(0, signedBy(0, 1, 2, 3), prompt)
 	if second.WaitsForLaggards() {
 		t.Error("cuts stay old though no laggard has been needed of late")
+	}
+}
+
+// Validator 3 lies. It advertises nothing, so that it seems to lag, and makes its own blocks look as if it were needed.
+func TestALiarThatPretendsToLagCannotMakeCutsOld(t *testing.T) {
+	const liar = 3
+	n := newNetwork(t)
+	v := n.validators[1]
+	fresh := n.propose(0)
+	v.Lanes = laggardsView{v.Lanes}
+	header, err := wire.Decode[block.Header](fresh[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	fewSigned := block.Txs(header, fresh[1], block.Certificate{{Validator: 0}, {Validator: liar}})
+	honest := block.Txs(header, fresh[1], block.Certificate{{Validator: 0}, {Validator: 1}, {Validator: 2}})
+
+	v.noteProposal(fewSigned)
+	v.Committing(liar, nil, time.Now())
+	if v.WaitsForLaggards() {
+		t.Error("the liar begins the wait with a block that fails and an empty one")
+	}
+
+	// The parent's cut is dated long ago, as a liar's may be. Each block commits so long after the one before.
+	now := v.Head.Load().State.Time().Clock().Add(time.Hour)
+	v.lastCommit.Store(nil)
+	commit := func(maker unit.Validator, txs [][]byte, after time.Duration) {
+		now = now.Add(after)
+		v.Committing(maker, txs, now)
+	}
+	began := now.Add(-resumeAfter)
+	v.laggardNeeded.Store(&began)
+	commit(liar, fewSigned, time.Second)
+	commit(liar, honest, slowCommit)
+	commit(0, honest, time.Second)
+	if v.WaitsForLaggards() {
+		t.Error("the liar prolongs the wait with a block that few have signed, that is slow, or that is backdated")
+	}
+
+	v.laggardNeeded.Store(&began)
+	commit(0, honest, slowCommit)
+	if !v.WaitsForLaggards() {
+		t.Error("the slow block of one who keeps up does not prolong the wait")
 	}
 }

@@ -113,6 +113,7 @@ type Service struct {
 	firstVotedOn atomic.Pointer[sighting] // of the newest height's first proposal whose certificate did not show its batches to be safe
 
 	laggardNeeded atomic.Pointer[time.Time] // when a block last needed one, or nil; see laggards.go
+	lastCommit    atomic.Pointer[time.Time] // when Committing was last called, or nil
 
 	signing       sync.Mutex                // held to change signedHeaders
 	signedHeaders *watch.Value[[]unit.Hash] // newest first
