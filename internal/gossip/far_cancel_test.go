@@ -56,40 +56,47 @@ const (
 )
 
 func newFarNetwork(t *testing.T, delay time.Duration, liars ...int) *farNetwork {
-	net := &farNetwork{T: t, from: make(block.Cut, relayedSize)}
-	meshes := make([]*instantMesh, relayedSize)
-	keys := make([]ed25519.PrivateKey, relayedSize)
-	for i := range meshes {
-		keys[i] = lanetest.Key("validator", i)
-		meshes[i] = &instantMesh{self: i, all: meshes, handlers: map[mesh.Kind]func(int, []byte){}, inbox: make(chan func(), 10_000)}
-	}
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	for i := range meshes {
-		link := &farMesh{instantMesh: meshes[i], delay: delay, wire: make(chan func(), 10_000)}
-		cfg := Config{
-			Genesis: lanetest.Genesis(keys), Self: unit.Validator(i), Key: keys[i],
-			Orders: link, Control: link, SealInterval: defaultSealInterval(150), Cuts: cutlogtest.Empty(),
-		}
-		if i == busyOrigin {
+	nodes := runFar(t, relayedSize, delay, func(cfg *Config, link *farMesh) {
+		cfg.SealInterval = defaultSealInterval(150)
+		if cfg.Self == busyOrigin {
 			cfg.DirectRate = 1
 		}
-		if slices.Contains(liars, i) {
+		if slices.Contains(liars, int(cfg.Self)) {
 			cfg.SealInterval = time.Microsecond
 			link.delay = 0
 			link.drops = []mesh.Kind{mesh.KindForward, mesh.KindRelay, mesh.KindServed}
 		}
+	})
+	return &farNetwork{T: t, nodes: nodes, from: make(block.Cut, relayedSize)}
+}
+
+// runFar runs the gossip of so many validators until the test ends.
+func runFar(t *testing.T, size int, delay time.Duration, configure func(*Config, *farMesh)) (nodes []*Gossip) {
+	const queued = 10_000
+	meshes, keys := make([]*instantMesh, size), make([]ed25519.PrivateKey, size)
+	for i := range size {
+		keys[i] = lanetest.Key("validator", i)
+		meshes[i] = &instantMesh{self: i, all: meshes, handlers: map[mesh.Kind]func(int, []byte){}, inbox: make(chan func(), queued)}
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for i := range size {
+		link := &farMesh{instantMesh: meshes[i], delay: delay, wire: make(chan func(), queued)}
+		cfg := Config{
+			Genesis: lanetest.Genesis(keys), Self: unit.Validator(i), Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
+		}
+		configure(&cfg, link)
 		g := New(cfg)
-		g.Committed(0, ampleLedger(relayedSize), nil)
-		g.Followed(0, net.from)
-		net.nodes = append(net.nodes, g)
+		g.Committed(0, ampleLedger(size), nil)
+		g.Followed(0, make(block.Cut, size))
+		nodes = append(nodes, g)
 		running.Go(func() { (&instantMesh{inbox: link.wire}).deliver(t.Context()) })
 	}
-	for i, g := range net.nodes {
+	for i, g := range nodes {
 		running.Go(func() { g.Run(t.Context()) })
 		running.Go(func() { meshes[i].deliver(t.Context()) })
 	}
-	return net
+	return nodes
 }
 
 func (net *farNetwork) publish(via int, sign func(unit.ID, int) *envelope.Envelope, actions int) {
