@@ -137,7 +137,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 112 | [A poorer taker dropped a richer maker's quotes](bug-112-poorer-taker-drops-quotes.md) | fixed |
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | open |
 | 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | fixed |
-| 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | open |
+| 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | fixed |
 | 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | partly fixed |
 | 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | open |
 | 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | open |

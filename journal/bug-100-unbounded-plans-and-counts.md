@@ -25,7 +25,7 @@ The same chain now takes 0.3 s. A block that works off a backlog of a million de
 An account with over 32,768 orders that cancels them all gets its outcomes over several blocks, and they count against its limit meanwhile.
 
 A plan is still made in one block, at about 10 to 20 µs for each bankrupt pool on a busy machine. It comes once for each real gap, and a turn gets the [overtime](bug-35-slow-block.md) that it needs.
-A million pools, which take $1 million or more to hold, so delay one block by over 10 s. That is [bug 115](bug-115-one-plan-for-all-pools.md), which is open.
+A million pools, which take $1 million or more to hold, so delay one block by over 10 s. That is [bug 115](bug-115-one-plan-for-all-pools.md), whose fix spreads the plan over several blocks.
 
 ## Tests
 

@@ -1,36 +1,42 @@
 # Bug 115: a gap that bankrupts very many pools stops blocks for over 10 s
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
-The fix of [bug 100](bug-100-unbounded-plans-and-counts.md) left it as a cost, worked out from 40,000 pools. The ledger was then run alone on that bug's chain of pools of $8, once for each size, on three cores of a busy machine.
-
-| Bankrupt pools | To open the block, which makes the plan | To open and seal it |
-|---|---|---|
-| 100,000 | 2.3 s | 3.9 s |
-| 1,000,000 | 14.3 s | 21.3 s |
-
-Quiet cores would be faster, but the time grows with the pools, and nothing bounds those. It takes $8 million in such pools and a real gap of 20%, or a crash among as many honest traders. No validator need be faulty.
-
-That breaks P39. By the rules of [overtime](bug-35-slow-block.md), the first proposer gives up after 10 s and offers an empty block, and the next may take 18 s.
-The limit doubles until the block fits, so trading resumes by itself, and no answer is wrong. No network was run with so many pools.
+The fix of [bug 100](bug-100-unbounded-plans-and-counts.md) left it as a cost, worked out from 40,000 pools. The ledger was then run alone on that bug's chain of pools of $8.
+With a million of them, one block took 21 s on three cores of a busy machine. That breaks P39. It takes $8 million in such pools and a real gap of 20%, or a crash among as many honest traders.
+No validator need be faulty. [Overtime](bug-35-slow-block.md) let trading resume by itself, and no answer was wrong.
 
 ## Cause
 
-A block makes at most 65,536 fills of a settlement, and leaves the rest to later blocks. But the first one finds and ranks every bankrupt pool, plans all their fills, and puts those that must wait in the state
-(`dueHandovers` in `internal/ledger`). Every witness and every voter repeats that, and no smaller cut lessens it.
+A block made at most 65,536 fills of a settlement, but three other things had no bound:
+
+- The first block found and ranked every bankrupt pool, planned all their fills, and put those that had to wait in the state.
+- Every block listed every due pool, and rewrote and hashed its account to count its wait. That took a third of the 21 s, and most of each later block. It needed no bankruptcy: a fall that made a million pools due did the same.
+- The unpaid advances were a list in the ledger's head, which every block read, sorted and wrote whole.
 
 ## Fix
 
-None was tried. No fill's amount is final until the plan's last step has refunded the surpluses, so a block cannot plan only its own fills.
-Planning over several blocks needs the unfinished plan in the ledger's state, which changes its format and the rules that the checkers model.
+**The plan is made over as many blocks as it needs** (`ledger/planning.go`). The planner goes in small steps and counts its work, of which a block does a fixed amount.
+No amount is final until the last refund, so no fill is made until the plan is complete and has been written to the state, which also goes a part at a time. Meanwhile the exchange is settling, so nothing that the plan depends on changes.
+The fund's daily limit was the exception, and now stands still too.
+
+So the plan is a pure function of any of those blocks' states, and the state holds only a count of them. The planner's progress is a cache beside the state. A validator that restarts, or
+fetches a ledger, does that work again and gets the same plan. The rules of who pays what did not change. [trading.md](../docs/trading.md#bankruptcy) gives the number of blocks, and `lab/checker` requires exactly that many.
+
+**A block lists the worst 65,536 due pools,** which is all that it could close, and changes no other account but those that the last block listed. If it leaves any out, the next block searches all of them for bankruptcies.
+
+**Advances** are a table of the ledger.
 
 ## Cost
 
-None.
+A million bankrupt pools take 57 blocks where they took 31, and the slowest takes 2.5 s where it took 15. The ledger's format changed, and data is of format 3.
 
 ## Tests
 
-`TestABlocksWorkIsBoundedHoweverManyPoolsAreBankrupt` in `internal/ledger` is an expected failure. It counts the bytes that the first block allocates, and not seconds, so that no machine's speed decides it.
-Those are 166 MiB for pools that just fill a block, and 532 MiB for four times as many.
+- `TestABlocksWorkIsBoundedHoweverManyPoolsAreBankrupt`, unchanged but for its mark.
+- `TestAPlanIsTheSameForAValidatorThatRestartsWhileItIsMade` reloads the ledger before every block of a settlement, while hours pass and another planner runs ahead. It fails if the fund's limit is renewed meanwhile.
+- `TestABlockChangesABoundedNumberOfAccountsHoweverManyAreDue` and `TestADuePoolThatIsNotListedIsClosedInTheBlockThatBankruptsIt`.
+- `TestTheCheckerFollowsMorePoolsThanOneBlockCanDealWith` holds the matcher against `lab/checker` on both sides of the largest plan of one block, and with a full list.
+- Once, the code before and after made the same 230,000 fills and fees for each of three random webs of 70,000 hedged pools. The ledger's model and the thief are unchanged, and have too few accounts to meet the new bounds.

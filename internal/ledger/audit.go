@@ -1,10 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -13,7 +12,7 @@ import (
 // money is conserved to the micro, longs equal shorts, the fund is not in debt, and
 // no pool is below zero unless the next block is to close it.
 func (s *State) Audit() error {
-	money := s.insurance.Add(s.treasury).Sub(s.advanced())
+	money := s.insurance.Add(s.treasury).Sub(s.advanced)
 	long, short := make([]unit.Lots, len(s.markets)), make([]unit.Lots, len(s.markets))
 	for address, a := range s.accounts.Range(nil) {
 		money = money.Add(s.standing(a).equity())
@@ -44,12 +43,16 @@ func (s *State) Audit() error {
 	if money != wide.Of(s.custody) {
 		return fmt.Errorf("the ledger holds %v micros, but %d are in custody", money, int64(s.custody))
 	}
-	return s.auditWallets()
+	return errors.Join(s.auditAdvances(), s.auditWallets())
 }
 
-func (s *State) anyBankrupt(a *Account) bool {
-	isolatedAndBankrupt := func(p margin.Position) bool {
-		return p.Isolated && p.Health(&s.markets[p.Market].mark).Equity.Negative()
+func (s *State) auditAdvances() error {
+	var sum wide.Int
+	for _, a := range s.advances.Range(nil) {
+		sum = sum.Add(a.amount)
 	}
-	return s.standing(a).cross.Equity.Negative() || slices.ContainsFunc(a.positions, isolatedAndBankrupt)
+	if sum != s.advanced || !s.unsettled && s.advances.Len() > 0 {
+		return fmt.Errorf("%d advances of %v micros are unpaid, and the total is given as %v", s.advances.Len(), sum, s.advanced)
+	}
+	return nil
 }

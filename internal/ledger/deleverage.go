@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/margin"
@@ -23,7 +22,7 @@ func (d *Draft) deleverage(due []pool) {
 	if len(due) == 0 {
 		return
 	}
-	others := d.rankCounterparties(due)
+	others := d.rankCounterparties()
 	for _, p := range due {
 		if !p.health().Due() {
 			continue // it has been the counterparty to a worse pool
@@ -80,21 +79,27 @@ type exit struct {
 
 // A queue is the holders of the positions that can take an exit.
 type queue struct {
-	holders []holder
-	sorted  bool
+	unranked [][]holder // until the queue is first needed
+	ranking[holder]
 }
 
 type holder struct {
-	address  unit.Address
-	score    wide.Int
-	reserved unit.Lots // for handovers that are planned and not yet made
+	address unit.Address
+	score   wide.Int
+}
+
+func highestScoreFirst(a, b *holder) int {
+	if a.score != b.score {
+		return b.score.Cmp(a.score)
+	}
+	return compareAddresses(a.address, b.address)
 }
 
 // rankingCrew is how many goroutines score positions. After a gap in a price, the whole block waits for that.
 const rankingCrew shard.Crew = 4
 
-// rankCounterparties scores every position, for the closing of those pools.
-func (d *Draft) rankCounterparties(closing []pool) *counterparties {
+// rankCounterparties scores every position.
+func (d *Draft) rankCounterparties() *counterparties {
 	c := &counterparties{d, map[exit]*queue{}}
 	for m := range unit.Market(len(d.markets)) {
 		c.queues[exit{m, unit.Buy}] = new(queue)
@@ -108,11 +113,11 @@ func (d *Draft) rankCounterparties(closing []pool) *counterparties {
 		parts[i] = d.scorePositions(accounts[first:end])
 	})
 	for at, q := range c.queues {
+		q.compare = highestScoreFirst
 		for _, part := range parts {
-			q.holders = append(q.holders, part[at.market][at.side]...)
+			q.unranked = append(q.unranked, part[at.market][at.side])
 		}
 	}
-	c.sortAhead(closing)
 	return c
 }
 
@@ -162,47 +167,17 @@ func score(p *margin.Position, m *margin.Mark, equity, notional wide.Int) wide.I
 // many of the wanted lots it can take.
 func (c *counterparties) next(m unit.Market, side unit.Side, wanted unit.Lots) (*Trader, unit.Lots) {
 	q := c.queues[exit{m, side}]
-	if !q.sorted {
-		q.sorted = true
-		q.sort()
+	for _, part := range q.unranked {
+		for _, h := range part {
+			q.add(h)
+		}
 	}
+	q.unranked = nil
 	for {
-		t := c.draft.Trader(q.holders[0].address)
-		size := t.Position(m)
-		if free := max(size, -size) - q.holders[0].reserved; free > 0 {
-			return t, min(wanted, free)
+		t := c.draft.Trader(q.first().address)
+		if size := t.Position(m); size != 0 {
+			return t, min(wanted, max(size, -size))
 		}
-		q.holders = q.holders[1:]
+		q.dropFirst()
 	}
-}
-
-// reserve is next for a fill that will be made later. It does not offer the same lots again.
-func (c *counterparties) reserve(m unit.Market, side unit.Side, wanted unit.Lots) (*Trader, unit.Lots) {
-	t, lots := c.next(m, side, wanted)
-	c.queues[exit{m, side}].holders[0].reserved += lots
-	return t, lots
-}
-
-// sortAhead sorts, side by side, the queues that the pools are likely to need.
-func (c *counterparties) sortAhead(closing []pool) {
-	var sorting sync.WaitGroup
-	for _, p := range closing {
-		positions := p.trader.account.positions
-		for i := range positions {
-			if q := c.queues[exit{positions[i].Market, positions[i].ClosingSide()}]; !q.sorted {
-				q.sorted = true
-				sorting.Go(q.sort)
-			}
-		}
-	}
-	sorting.Wait()
-}
-
-func (q *queue) sort() {
-	slices.SortFunc(q.holders, func(a, b holder) int {
-		if a.score != b.score {
-			return b.score.Cmp(a.score)
-		}
-		return compareAddresses(a.address, b.address)
-	})
 }

@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -16,7 +16,10 @@ import (
 // each of which costs every voter a signature check.
 const maxLiquidationFills = block.MaxLiquidations
 
-// Liquidate deals with every pool that is below its maintenance margin, worst
+// maxListed bounds the due pools that one block deals with. It could not close more.
+const maxListed = block.MaxMatches
+
+// Liquidate deals with the pools that are below their maintenance margin, worst
 // first. It has sweep offer each position to the book, and then deleverages
 // what cannot wait. A second call does nothing.
 //
@@ -63,82 +66,68 @@ func (d *Draft) overdueAfter(before uint32) uint32 {
 	return min(before, d.rules.LiquidationGrace) + 1
 }
 
-// A pool is an account's cross pool or one of its isolated positions.
-type pool struct {
-	trader   *Trader
-	isolated bool
-	market   unit.Market // if isolated
-}
-
-func (t *Trader) poolOf(p *margin.Position) pool {
-	if p.Isolated {
-		return pool{t, true, p.Market}
-	}
-	return pool{trader: t}
-}
-
-func (p pool) health() margin.Health {
-	if p.isolated {
-		position := p.trader.account.position(p.market)
-		return position.Health(&p.trader.draft.markets[p.market].mark)
-	}
-	return p.trader.cross
-}
-
-// closable is the pool's positions whose index is fresh, largest maintenance margin first.
-func (p pool) closable() []margin.Position {
-	markets := p.trader.draft.markets
-	var positions []margin.Position
-	for _, position := range p.trader.account.positions {
-		if position.Size != 0 && !markets[position.Market].stale && p.trader.poolOf(&position) == p {
-			positions = append(positions, position)
-		}
-	}
-	weight := func(p *margin.Position) wide.Int { return markets[p.Market].mark.MaintenanceOf(p.Lots()) }
-	slices.SortStableFunc(positions, func(a, b margin.Position) int { return weight(&b).Cmp(weight(&a)) })
-	return positions
-}
-
-// duePools finds the pools to liquidate, in order, and counts each account's wait.
+// duePools lists the pools to liquidate, in order, and counts each account's wait.
 func (d *Draft) duePools() []pool {
-	suspects := slices.Clone(d.survey().suspects)
-	for _, t := range d.edited {
-		if d.anyDue(t.account) {
-			suspects = append(suspects, t.address)
-		}
-	}
-	slices.SortFunc(suspects, compareAddresses)
-	var found []pool
-	for _, address := range slices.Compact(suspects) {
-		t := d.Trader(address)
-		pools := t.duePools()
-		if len(pools) > 0 {
+	suspects := d.suspects()
+	rated, leftOut := d.worstDue(suspects)
+	d.dueUnlisted = leftOut
+
+	var list []pool
+	listed := map[unit.Address]bool{}
+	for _, p := range rated {
+		t := d.Trader(p.address)
+		if !listed[p.address] {
+			listed[p.address] = true
 			t.edit().overdue = d.overdueAfter(t.account.overdue)
-		} else if t.account.overdue > 0 {
-			t.edit().overdue = 0
 		}
-		found = append(found, pools...)
+		list = append(list, pool{p.poolID, t})
 	}
-	return worstFirst(found)
+	for _, a := range suspects {
+		if a.overdue > 0 && !listed[a.address] {
+			d.Trader(a.address).edit().overdue = 0
+		}
+	}
+	return list
 }
 
-// worstFirst sorts pools by their ratio of equity to maintenance margin, and keeps the order of equals.
-func worstFirst(pools []pool) []pool {
-	type ranked struct {
-		pool
-		ratio wide.Int
-		place int
+// suspects lists, once each and as they now are, some accounts that include all those that are due or overdue.
+func (d *Draft) suspects() []addressedAccount {
+	surveyed := d.survey().suspects
+	suspects := make([]addressedAccount, 0, len(surveyed))
+	for _, a := range surveyed {
+		if t, ok := d.traders[shard.Of(a.address)][a.address]; !ok || !t.owned {
+			suspects = append(suspects, a)
+		}
 	}
-	ranks := make([]ranked, len(pools))
-	for i, p := range pools {
-		h := p.health()
-		ranks[i] = ranked{p, wide.Floor(h.Equity, margin.Million, h.Maintenance), i}
+	for _, t := range d.edited {
+		if t.account.overdue > 0 || d.anyDue(t.account) {
+			suspects = append(suspects, addressedAccount{t.address, t.account})
+		}
 	}
-	slices.SortFunc(ranks, func(a, b ranked) int { return cmp.Or(a.ratio.Cmp(b.ratio), a.place-b.place) })
-	for i := range ranks {
-		pools[i] = ranks[i].pool
+	return suspects
+}
+
+// worstDue finds the worst maxListed of the pools that are due and have a position to close, and reports whether there are more.
+func (d *Draft) worstDue(suspects []addressedAccount) (worst []ratedPool, leftOut bool) {
+	kept := ranking[ratedPool]{compare: func(a, b *ratedPool) int { return worstFirst(b, a) }}
+	for _, a := range suspects {
+		for id, health := range d.poolsOf(a.address, a.Account) {
+			if !health.Due() || !d.hasClosable(id, a.Account) {
+				continue
+			}
+			p := rate(id, health)
+			if len(kept.items) == maxListed {
+				leftOut = true
+				if worstFirst(kept.first(), &p) < 0 {
+					continue
+				}
+				kept.dropFirst()
+			}
+			kept.add(p)
+		}
 	}
-	return pools
+	slices.SortFunc(kept.items, func(a, b ratedPool) int { return worstFirst(&a, &b) })
+	return kept.items, leftOut
 }
 
 // anyDue reports whether any of a's pools is below maintenance. It can run for
@@ -154,22 +143,6 @@ func (d *Draft) anyDue(a *Account) bool {
 		}
 	}
 	return cross.Negative()
-}
-
-// duePools is t's pools that are due and have a position to close.
-func (t *Trader) duePools() []pool {
-	return slices.DeleteFunc(t.pools(), func(p pool) bool { return !p.health().Due() || len(p.closable()) == 0 })
-}
-
-// pools is t's cross pool, and then the others by market.
-func (t *Trader) pools() []pool {
-	pools := []pool{{trader: t}}
-	for i := range t.account.positions {
-		if p := &t.account.positions[i]; p.Isolated {
-			pools = append(pools, t.poolOf(p))
-		}
-	}
-	return pools
 }
 
 // A Liquidation is one position on offer to the book, much like an IOC order.

@@ -12,17 +12,41 @@ import "github.com/halyard-exchange/halyard/internal/wide"
 // Anyone can arrange a path as long as they have pools, and a refund for each pool on it. To walk every
 // path would take minutes, so the latest payments are kept as the edges of a forest: see forest.go.
 
-// refundSurpluses goes through the pools in the order of their turns.
-func (p *planner) refundSurpluses() {
-	for _, paid := range p.turns {
-		for paid.equity.Positive() && paid.hasCollected() {
+// refunds is how far the refunds have got. They go through the pools in the order of their turns.
+type refunds struct {
+	refunded int // turns
+	unlinked int // turns, once all are refunded
+	steps    int64
+}
+
+// continueRefunds takes one step, and finishes the plan if there is none left.
+//
+// A handover has two payments, each of which is linked once and ended once. A turn has a handover and takes
+// three more steps. So a unit of workToRefund is enough for each step, and finishing takes up what is left.
+func (p *planner) continueRefunds() {
+	r := &p.refunds
+	allowed := workToRefund * int64(len(p.handovers))
+	switch {
+	case r.refunded < len(p.turns):
+		paid := p.turns[r.refunded]
+		if paid.equity.Positive() && paid.hasCollected() {
 			paid.refundSome()
+		} else {
+			r.refunded++
 		}
-	}
-	for _, paid := range p.turns {
-		if paid.isLinked {
+	case r.unlinked < len(p.turns):
+		if paid := p.turns[r.unlinked]; paid.isLinked {
 			paid.unlink()
 		}
+		r.unlinked++
+	default:
+		p.work += allowed - r.steps
+		p.finished = true
+		return
+	}
+	if r.steps < allowed {
+		r.steps++
+		p.work++
 	}
 }
 

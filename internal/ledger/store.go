@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/budget"
@@ -28,12 +27,13 @@ const (
 	retiredTable
 	waitingTable
 	switchesTable
+	advancesTable
 )
 
 // keyLengths is that of the rest of a record's key, by table.
 var keyLengths = [...]int{
 	headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29,
-	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8, switchesTable: 20,
+	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8, switchesTable: 20, advancesTable: 28,
 }
 
 // number is a plain integer in a trie.
@@ -44,7 +44,7 @@ func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 // Records is how many the state holds. It counts each record of an order, though Changes gives those by the page.
 func (s *State) Records() int {
 	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.count + s.acted.Len() +
-		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len()
+		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len() + s.advances.Len()
 }
 
 // Changes calls put, in key order, with each record that differs from since's.
@@ -67,6 +67,7 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	putChanges(retiredTable, s.retired, since.retired, put)
 	putChanges(waitingTable, s.waiting, since.waiting, put)
 	putChanges(switchesTable, s.switches, since.switches, put)
+	putChanges(advancesTable, s.advances, since.advances, put)
 }
 
 func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
@@ -85,7 +86,7 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
 	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
-	waiting := s.waiting.Edit()
+	waiting, advances := s.waiting.Edit(), s.advances.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 		switchesTable: s.switches.Edit(),
@@ -110,6 +111,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			wallets.Set(rest, readBinding(r))
 		case waitingTable:
 			waiting.Set(rest, readHandover(r))
+		case advancesTable:
+			advances.Set(rest, advance{wide.Read(r)})
 		default:
 			numbers[table].Set(rest, wire.Uint[number](r))
 		}
@@ -123,7 +126,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	s.setAccounts(accounts)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
-	s.waiting = waiting.Freeze()
+	s.waiting, s.advances = waiting.Freeze(), advances.Freeze()
 	s.switches = numbers[switchesTable].Freeze()
 	return s.seal(), nil
 }
@@ -176,7 +179,8 @@ func (h *head) append(b []byte) []byte {
 	b = append(b, h.notesHash[:]...)
 	b = wire.AppendInt(wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id), h.spent)
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
-	b = wire.AppendList(wire.AppendBool(b, h.unsettled), h.advances)
+	b = h.advanced.Append(wire.AppendBool(b, h.unsettled))
+	b = wire.AppendBool(wire.AppendUint(b, h.planningBlocks), h.dueUnlisted)
 	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
 	b = wire.AppendBool(b, h.shutOut)
 	b = h.mode.Append(h.budget.Append(b))
@@ -197,7 +201,12 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	h.reviewed.id, h.spent = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
 	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)
 	h.unsettled = r.Bool()
-	h.advances = wire.List[advance](r, math.MaxInt32)
+	h.advanced = wide.Read(r)
+	h.planningBlocks = wire.Uint[uint32](r)
+	if h.planningBlocks > 0 {
+		h.plan = new(sharedPlan)
+	}
+	h.dueUnlisted = r.Bool()
 	h.pausedUntil = wire.Int[unit.Time](r)
 	h.outflow = wire.Int[unit.Micros](r)
 	h.shutOut = r.Bool()

@@ -229,7 +229,7 @@ type FundsView struct {
 	Insurance unit.Micros
 	Treasury  unit.Micros // the fees that did not go to the fund
 
-	// Settling is set if the last block had no room to close every bankrupt pool. Advanced
+	// Settling is set if the last block could not close every bankrupt pool. Advanced
 	// is what those pools have been credited ahead of the haircuts that will pay for it.
 	Settling bool
 	Advanced unit.Micros
@@ -242,7 +242,7 @@ type FundsView struct {
 func (s *State) Funds() FundsView {
 	return FundsView{
 		Custody: s.custody, Insurance: s.insurance.Micros(), Treasury: s.treasury.Micros(),
-		Settling: s.unsettled, Advanced: s.advanced().Micros(),
+		Settling: s.unsettled, Advanced: s.advanced.Micros(),
 		WithdrawalsResume: s.pausedUntil, WithdrawalRoom: s.withdrawalRoom(),
 	}
 }

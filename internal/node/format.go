@@ -15,7 +15,7 @@ import (
 // The archive's folder has a second, so that the loss of one file does not make the data look older than it is.
 const (
 	formatPrefix = "format-"
-	formatMarker = formatPrefix + "2"
+	formatMarker = formatPrefix + "3"
 )
 
 // ErrOtherFormat says that a data folder was written by a binary that stores things differently.

@@ -21,6 +21,7 @@ type accounts struct {
 	outflow                      unit.Micros              // recent withdrawals less recent deposits
 	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
 	planned                      []*handover              // the fills of a settlement that are still to come
+	planningLeft                 int                      // blocks, up to the one that makes the first of those
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
 	shared  allowance
@@ -221,6 +222,9 @@ func (l *accounts) renewLimits(elapsed unit.Time) {
 	const hour, day = 3600 * unit.Second, 24 * 3600 * unit.Second
 	faded := scaled(l.hourlyLimit(), min(elapsed, hour), hour)
 	l.outflow -= max(-faded, min(faded, l.outflow))
+	if l.planningLeft > 0 {
+		return
+	}
 	for i := range l.markets {
 		m := &l.markets[i]
 		m.insured = max(0, m.insured-scaled(m.InsurancePerDay, min(elapsed, day), day))

@@ -16,6 +16,12 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 			return 0
 		}
 		l.planned = l.planSettlement(bankrupt)
+		l.planningLeft = l.blocksToPlan(len(l.planned))
+	}
+	l.planningLeft = max(l.planningLeft-1, 0)
+	if l.planningLeft > 0 {
+		l.held = true
+		return 0
 	}
 	var covered unit.Micros
 	for ; count < len(b.fills) && len(l.planned) > 0; count++ {
@@ -40,6 +46,20 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 	}
 	l.planned = nil
 	return count
+}
+
+// blocksToPlan is how many blocks a plan of that many fills takes. The last of them makes the first fills.
+func (l *accounts) blocksToPlan(fills int) int {
+	const perFill, perBlock = 12, 1_048_576
+	work := perFill * fills
+	for _, a := range l.all {
+		for _, p := range a.positions {
+			if p.size != 0 {
+				work++
+			}
+		}
+	}
+	return (work + perBlock - 1) / perBlock
 }
 
 func (l *accounts) deficit(a *account) unit.Micros { return l.advances[a] - l.standing(a).equity }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -10,6 +11,9 @@ import (
 
 // maxLiquidations bounds one block's liquidation fills, in docs/trading.md.
 const maxLiquidations = 4096
+
+// maxListed bounds one block's list of due pools.
+const maxListed = 65_536
 
 // A closing is the part of a block after its trades.
 type closing struct {
@@ -59,7 +63,7 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 
 // listDue finds the pools to liquidate, and counts how long each of their accounts has waited.
 func (l *accounts) listDue() []*account {
-	due := l.accountsThat(l.liable)
+	due := l.worstDue()
 	overdue := map[unit.Address]uint32{}
 	for _, pool := range due {
 		overdue[pool.address] = l.overdue[pool.address] + 1
@@ -71,10 +75,27 @@ func (l *accounts) listDue() []*account {
 // holdOverdue is for a block in which liquidations wait. It starts a due account's count, and raises none.
 func (l *accounts) holdOverdue() {
 	overdue := map[unit.Address]uint32{}
-	for _, pool := range l.accountsThat(l.liable) {
+	for _, pool := range l.worstDue() {
 		overdue[pool.address] = max(l.overdue[pool.address], 1)
 	}
 	l.overdue = overdue
+}
+
+// worstDue is the pools that a block lists.
+func (l *accounts) worstDue() []*account {
+	due := l.accountsThat(l.liable)
+	if len(due) <= maxListed {
+		return due
+	}
+	sortPools(due, l.ratio)
+	return due[:maxListed]
+}
+
+// ratio is that of a pool's equity to its maintenance margin, in millionths.
+func (l *accounts) ratio(a *account) *big.Int {
+	standing := l.standing(a)
+	ratio := times(standing.equity, int64(unit.Million))
+	return ratio.Div(ratio, big.NewInt(int64(max(standing.maintenance, 1))))
 }
 
 // accountsThat tests all accounts, several at a time.

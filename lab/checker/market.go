@@ -152,7 +152,7 @@ type prices struct {
 	markets     []market
 	reports     []block.Report // each validator's latest
 	time        unit.Time      // of the last cut
-	held        bool           // the last block had no room for all its bankruptcies, so prices stand
+	held        bool           // the last block could not close all bankrupt pools, so prices stand
 	pausedUntil unit.Time      // of withdrawals
 }
 

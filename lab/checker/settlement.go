@@ -50,11 +50,7 @@ func (l *accounts) planSettlement(bankrupt []*account) []*handover {
 		insuredIn: map[unit.Market]unit.Micros{},
 		fund:      l.insurance,
 	}
-	sortPools(s.turns, func(a *account) *big.Int {
-		standing := l.standing(a)
-		health := times(standing.equity, int64(unit.Million))
-		return health.Div(health, big.NewInt(int64(max(standing.maintenance, 1))))
-	})
+	sortPools(s.turns, l.ratio)
 	for turn := 0; turn < len(s.turns); turn++ {
 		s.planTurn(s.turns[turn])
 	}
