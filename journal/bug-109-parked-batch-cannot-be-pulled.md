@@ -23,3 +23,7 @@ The inbox may hold two copies of a batch from one sender, each within its own bo
 ## Tests
 
 `TestAParkedBatchCanBePulledFromItsOrigin` failed before, and passes. With only this fix added, seed 9052 passes: its blocks take 0.75 s, and the book comes after 8 s.
+
+## Attempts to break the fix
+
+The inbox was read for a sender that uses the second copy to pass its bounds, and for a parked copy that is released after the pulled one. Each copy counts against its sender, and nothing was found. No new test was run.

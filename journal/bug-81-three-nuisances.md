@@ -32,3 +32,5 @@ One amount, which was always refused, now has a meaning in the protocol.
 orders in the depth if it was then paid, which is fixed with bug 35.
 
 The trading screen now takes `all` as the amount of a withdrawal too (`web/test/withdraw-all.spec.ts`). A wallet shows its owner the raw number.
+
+A lying node could still steer the terminal, by an error that is no refusal. The command now escapes the errors that it prints too, and `TestANodesErrorCannotSteerTheTerminal` failed before.

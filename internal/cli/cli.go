@@ -40,7 +40,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "error:", err)
+		fmt.Fprintln(stderr, "error:", trader.Printable(err.Error())) // It may quote a node.
 		if errors.Is(err, client.ErrUnknownOutcome) {
 			return statusUnknown
 		}

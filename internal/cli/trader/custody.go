@@ -73,7 +73,7 @@ func askFaucet(ctx context.Context, faucet string, to unit.Address, amount unit.
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status stands in for a missing reason
-		return fmt.Errorf("%s", cmp.Or(printable(strings.TrimSpace(string(text))), response.Status))
+		return fmt.Errorf("%s", cmp.Or(Printable(strings.TrimSpace(string(text))), response.Status))
 	}
 	return nil
 }

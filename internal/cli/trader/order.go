@@ -271,7 +271,7 @@ func (s *session) fillsOf(ctx context.Context, placed unit.Height, result *clien
 	}
 	whole, err := s.wholeFills(ctx, placed, result.Height, result.Account)
 	if err != nil {
-		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: the list of fills may be short:", err)
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: the list of fills may be short:", Printable(err.Error()))
 	} else {
 		views, total = viewAndAdd(whole)
 		result.MayHaveFilledMore = false

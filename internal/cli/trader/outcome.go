@@ -131,7 +131,7 @@ func (s *session) awaitPayment(ctx context.Context, t *client.Ticket) (client.Re
 	}
 	window := s.genesis.Rules.NonceBehind.Duration()
 	fmt.Fprintf(s.cmd.ErrOrStderr(), "A validator said %v\nThat is only its word, and action %d may yet take effect. Waiting about %v for proof.\n",
-		word, t.ID, window)
+		Printable(word.Error()), t.ID, window)
 	result, err := t.First(ctx)
 	if errors.Is(err, client.ErrNoOutcome) {
 		return result, &client.UnknownError{Ticket: t, Cause: fmt.Errorf("%w; a validator said %v", err, word)}

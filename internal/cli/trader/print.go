@@ -21,7 +21,7 @@ import (
 // report prints value as JSON if --json was given, and otherwise the text.
 func (s *session) report(value any, format string, args ...any) error {
 	if !s.json {
-		_, err := fmt.Fprintln(s.out, printable(fmt.Sprintf(format, args...)))
+		_, err := fmt.Fprintln(s.out, Printable(fmt.Sprintf(format, args...)))
 		return err
 	}
 	if message, ok := value.(proto.Message); ok {
@@ -40,8 +40,8 @@ func asJSON(message proto.Message) json.RawMessage {
 	return text
 }
 
-// printable keeps a stranger's text from steering the terminal.
-func printable(text string) string {
+// Printable keeps a stranger's text from steering the terminal.
+func Printable(text string) string {
 	return strings.Map(func(c rune) rune {
 		if c == '\n' || unicode.IsPrint(c) {
 			return c
@@ -73,7 +73,7 @@ func newTable(heading ...string) *table { return &table{[][]string{heading}} }
 func (t *table) add(cells ...any) {
 	row := make([]string, len(cells))
 	for i, cell := range cells {
-		row[i] = strings.ReplaceAll(printable(fmt.Sprint(cell)), "\n", "?") // or a stranger's text could forge a row
+		row[i] = strings.ReplaceAll(Printable(fmt.Sprint(cell)), "\n", "?") // or a stranger's text could forge a row
 	}
 	t.rows = append(t.rows, row)
 }
