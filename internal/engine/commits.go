@@ -110,22 +110,31 @@ func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, e
 
 // isPolka reports whether the signatures in the form of a commit are a quorum's prevotes for its block.
 func (c *Commits) isPolka(encoded *cmtproto.Commit) bool {
+	var power int64
+	for _, vote := range c.validPrevotes(encoded) {
+		power += c.validators.Validators[vote.ValidatorIndex].VotingPower
+	}
+	return 3*power > 2*c.validators.TotalVotingPower()
+}
+
+// validPrevotes returns those of the signatures in the form of a commit that are true prevotes for its block.
+func (c *Commits) validPrevotes(encoded *cmtproto.Commit) (votes []*cmtproto.Vote) {
 	polka, err := types.CommitFromProto(encoded)
 	if err != nil || !polka.BlockID.IsComplete() || polka.Size() != c.validators.Size() {
-		return false
+		return nil
 	}
-	var power int64
 	for i, validator := range c.validators.Validators {
 		if polka.Signatures[i].BlockIDFlag != types.BlockIDFlagCommit {
 			continue
 		}
 		vote := polka.GetVote(int32(i)).ToProto()
 		vote.Type = cmtproto.PrevoteType
+		vote.ValidatorAddress = validator.Address // The signature does not cover it.
 		if validator.PubKey.VerifySignature(types.VoteSignBytes(c.chainID, vote), vote.Signature) {
-			power += validator.VotingPower
+			votes = append(votes, vote)
 		}
 	}
-	return 3*power > 2*c.validators.TotalVotingPower()
+	return votes
 }
 
 func (c *Commits) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, error) {

@@ -36,11 +36,12 @@ type fetcher struct {
 	cfg     Config
 	indexes map[p2p.ID]int
 	wake    chan struct{}
-	owed    []chan int64 // by validator: the blocks that it has asked of us
+	owed    []chan *getBlock // by validator: the blocks that it has asked of us
 
 	mu     sync.Mutex
 	wanted map[int64]*wanted
 	record []reliability // by validator
+	search *search       // see lostlock.go; nil nearly always
 }
 
 // fetcherNeeds is all that the fetcher uses of the rest of the engine.
@@ -50,8 +51,10 @@ type fetcherNeeds struct {
 	// survey returns the highest block known to be decided, and the peers that claim to hold a given one.
 	survey func(height int64) (proven int64, holders []int)
 	// load reads a stored block for a peer, and prove verifies one that a peer has sent.
-	load  func(height int64) (*sentBlock, error)
+	load  func(*getBlock) (*sentBlock, error)
 	prove func(*sentBlock) (*proved, error)
+	// takeCandidate checks and keeps a block that has not been decided.
+	takeCandidate func(height int64, id types.BlockID, encoded []byte) error
 	// ingest has consensus commit a block, and fail stops the engine if it could not.
 	ingest func(*proved) error
 	fail   func(error)
@@ -90,12 +93,12 @@ func newFetcher(cfg Config, needs fetcherNeeds) *fetcher {
 		cfg:          cfg,
 		indexes:      cfg.peerIndexes(),
 		wake:         make(chan struct{}, 1),
-		owed:         make([]chan int64, len(cfg.Validators)),
+		owed:         make([]chan *getBlock, len(cfg.Validators)),
 		wanted:       map[int64]*wanted{},
 		record:       make([]reliability, len(cfg.Validators)),
 	}
 	for _, p := range cfg.Peers {
-		f.owed[p.Index] = make(chan int64, 2*fetchWindow)
+		f.owed[p.Index] = make(chan *getBlock, 2*fetchWindow)
 	}
 	f.BaseReactor = *p2p.NewBaseReactor("fetcher", f)
 	return f
@@ -114,8 +117,8 @@ func (f *fetcher) AddPeer(peer p2p.Peer) {
 			select {
 			case <-peer.Quit():
 				return
-			case height := <-f.owed[f.indexes[peer.ID()]]:
-				if sent, err := f.load(height); err == nil {
+			case get := <-f.owed[f.indexes[peer.ID()]]:
+				if sent, err := f.load(get); err == nil {
 					peer.Send(pack(blockChannel, sent))
 				}
 			}
@@ -131,13 +134,17 @@ func (f *fetcher) Receive(e p2p.Envelope) {
 		}
 	} else if get := unpack[getBlock](e); get != nil {
 		select {
-		case f.owed[from] <- get.Height:
+		case f.owed[from] <- get:
 		default:
 		}
 	}
 }
 
 func (f *fetcher) receive(from int, sent *sentBlock) {
+	if sent.Commit == nil {
+		f.receiveCandidate(from, sent.Block)
+		return
+	}
 	f.mu.Lock()
 	w := f.wanted[sent.Commit.GetHeight()]
 	expected := w != nil && w.block == nil && slices.Contains(w.asked, from)
@@ -192,6 +199,7 @@ func (f *fetcher) next() *proved {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	maps.DeleteFunc(f.wanted, func(height int64, _ *wanted) bool { return height < open })
+	f.askForCandidate(open)
 	for height := open; height <= min(proven, open+fetchWindow-1); height++ {
 		f.want(height)
 	}
@@ -232,7 +240,7 @@ func (f *fetcher) want(height int64) *wanted {
 		f.fault(w.asked[len(w.asked)-1])
 	}
 	w.since = time.Time{}
-	if v, peer := f.choose(height); peer != nil && peer.TrySend(pack(getBlockChannel, &getBlock{height})) {
+	if v, peer := f.choose(height); peer != nil && peer.TrySend(pack(getBlockChannel, &getBlock{Height: height})) {
 		w.asked, w.since = append(slices.DeleteFunc(w.asked, func(u int) bool { return u == v }), v), time.Now()
 	}
 	return w
@@ -254,6 +262,14 @@ func (f *fetcher) choose(height int64) (int, p2p.Peer) {
 	}
 	v := holders[rand.IntN(best)]
 	return v, peer(v)
+}
+
+func (e *Engine) load(get *getBlock) (*sentBlock, error) {
+	if len(get.Candidate) == 0 {
+		return e.stores.encodedBlock(get.Height)
+	}
+	encoded, err := e.candidates.encoded(get.Candidate)
+	return &sentBlock{Block: encoded}, err
 }
 
 func (e *Engine) prove(sent *sentBlock) (*proved, error) {

@@ -11,7 +11,7 @@ package engine
 // All of it runs in callbacks from the consensus goroutine.
 
 import (
-	"slices"
+	"fmt"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -23,32 +23,12 @@ import (
 	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
-// keptCandidates bounds the blocks that are kept to be proposed again. A polka is forwarded as its round ends, so the
-// block that is needed is one of the last few.
-const keptCandidates = 3
-
-// lockAid is what this validator keeps in order to get a locked block decided.
-type lockAid struct {
-	candidates []candidate // of the open height, oldest first
-	forwarded  position    // the last round whose polka it has forwarded
-}
-
-// A candidate is a proposed block that this validator has found valid.
-type candidate struct {
-	block *types.Block
-	parts *types.PartSet
-}
-
 // keepCandidate keeps the round's block, which has just passed its check.
 func (e *Engine) keepCandidate() {
 	state := comet.RoundState(e.state)
-	kept := slices.DeleteFunc(e.lockAid.candidates, func(c candidate) bool {
-		return c.block.Height != state.Height || c.parts.HasHeader(state.ProposalBlockParts.Header())
-	})
-	if len(kept) == keptCandidates {
-		kept = slices.Delete(kept, 0, 1)
+	if err := e.candidates.keep(candidate{state.ProposalBlock, state.ProposalBlockParts}); err != nil {
+		e.fail(fmt.Errorf("keeping a proposed block: %w", err))
 	}
-	e.lockAid.candidates = append(kept, candidate{state.ProposalBlock, state.ProposalBlockParts})
 }
 
 // attendToLocks is called as a round begins, before its proposer chooses a block.
@@ -61,6 +41,7 @@ func (e *Engine) attendToLocks(at position) {
 		e.remindNextProposer(at, state.LockedRound)
 		e.forwardPolka(state.LockedRound)
 	}
+	e.adoptLostLock()
 	e.adoptMissedPolka()
 	if e.schedule.proposer(at) != e.self {
 		return
@@ -98,11 +79,9 @@ func (e *Engine) adoptMissedPolka() {
 	if !found {
 		return
 	}
-	for _, c := range e.lockAid.candidates {
-		if c.parts.HasHeader(missed.id.PartSetHeader) && c.block.HashesTo(missed.id.Hash) {
-			comet.SetValidBlock(e.state, missed.round, c.block, c.parts)
-			return
-		}
+	if c, found := e.candidates.inMemory(missed.id); found {
+		comet.SetValidBlock(e.state, missed.round, c.block, c.parts)
+		return
 	}
 	// The block of an earlier polka would lack the vote of whoever is locked on this one.
 	comet.SetValidBlock(e.state, noRound, nil, nil)
@@ -168,10 +147,10 @@ func (e *Engine) forwardPolka(round int32) {
 	state := comet.RoundState(e.state)
 	at := position{state.Height, round}
 	polka := polkaIn(state, round)
-	if len(polka) == 0 || !at.after(e.lockAid.forwarded) {
+	if len(polka) == 0 || !at.after(e.forwarded) {
 		return
 	}
-	e.lockAid.forwarded = at
+	e.forwarded = at
 	for _, vote := range polka {
 		e.direct.sendToAll(vote)
 	}
@@ -181,7 +160,7 @@ func (e *Engine) forwardPolka(round int32) {
 // copy may have been lost: a validator that is replaying its log, for one, may have no peers yet.
 func (e *Engine) remindNextProposer(at position, round int32) {
 	next := e.schedule.proposer(position{at.height, at.round + 1})
-	unsent := position{at.height, round}.after(e.lockAid.forwarded)
+	unsent := position{at.height, round}.after(e.forwarded)
 	if next < 0 || unsent {
 		return
 	}

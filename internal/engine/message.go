@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"crypto/sha256"
+
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
@@ -82,16 +84,25 @@ func (a *answer) Read(r *wire.Reader) {
 	a.Lock = readCommit(r)
 }
 
-// getBlock asks for a decided block.
-type getBlock struct{ Height int64 }
+// getBlock asks for a decided block, or else for a candidate of the open height.
+type getBlock struct {
+	Height    int64
+	Candidate []byte // the hash of its parts, or empty
+}
 
-func (g *getBlock) Append(b []byte) []byte { return wire.AppendInt(b, g.Height) }
-func (g *getBlock) Read(r *wire.Reader)    { g.Height = wire.Int[int64](r) }
+func (g *getBlock) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendInt(b, g.Height), g.Candidate)
+}
+
+func (g *getBlock) Read(r *wire.Reader) {
+	g.Height = wire.Int[int64](r)
+	g.Candidate = r.Bytes(sha256.Size)
+}
 
 // sentBlock answers a getBlock. The block stays encoded until its commit has
 // been checked, so only bytes that a quorum signed are ever decoded.
 type sentBlock struct {
-	Commit *cmtproto.Commit
+	Commit *cmtproto.Commit // nil for a candidate, which is checked against the lock instead
 	Block  []byte
 }
 

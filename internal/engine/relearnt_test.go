@@ -42,6 +42,7 @@ func (r *relearner) restart() {
 	r.poll = newStatusPoll(r.cfg, 0, 8, signer.recorded(), pollNeeds{
 		seen:        newSeenVotes(nil, signguard.PeerPowers{}),
 		isPolka:     func(*cmtproto.Commit) bool { return true },
+		forward:     func(*cmtproto.Commit) {},
 		reachable:   func(int) bool { return true },
 		cast:        func(cmtproto.Vote) {},
 		signAndCast: signer.signAndCast,

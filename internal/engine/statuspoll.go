@@ -60,6 +60,8 @@ type pollNeeds struct {
 	checkCommit func(*cmtproto.Commit) (*types.Commit, error)
 	// isPolka reports whether the signatures are a quorum's prevotes for the block.
 	isPolka func(*cmtproto.Commit) bool
+	// forward sends every peer such prevotes.
+	forward func(*cmtproto.Commit)
 	// lock returns this validator's last precommit for a block, or nil.
 	lock func() *cmtproto.Vote
 	// replayed reports whether consensus has replayed its log, before which seen may lack votes.
@@ -220,6 +222,7 @@ func (p *statusPoll) hear(from int, a *answer) {
 	showsLock := a.Lock != nil && a.Lock.Height == a.Open && a.Open == p.guard.Open()
 	if showsLock && p.guard.NeedsProofOfLock(from) && p.isPolka(a.Lock) {
 		p.guard.ProveLock(from)
+		p.forward(a.Lock)
 	}
 	p.status.SetDisk(p.guard.Disk())
 	p.poke()
@@ -266,6 +269,13 @@ func (p *statusPoll) remember(record signrecord.Record) {
 	p.awaitsSigner = false
 	p.status.SetDisk(p.guard.Disk())
 	p.poke()
+}
+
+// guardsLock returns the lock that the guard keeps at the open height, or nil.
+func (p *statusPoll) guardsLock() *cmtproto.Vote {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.guard.Lock()
 }
 
 // goAhead passes on an operator's go-ahead.

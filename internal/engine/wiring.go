@@ -36,6 +36,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 		seen:        e.seen,
 		checkCommit: e.commits.checkCommit,
 		isPolka:     e.commits.isPolka,
+		forward:     e.forwardShownPolka,
 		lock:        func() *cmtproto.Vote { return e.signer.recorded().Lock },
 		replayed:    e.running.Load,
 		reachable:   e.reachable,
@@ -50,10 +51,12 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 	return fetcherNeeds{
 		open:   func() int64 { return e.schedule.position().height },
 		survey: e.poll.survey,
-		load:   e.stores.encodedBlock,
+		load:   e.load,
 		prove:  e.prove,
 		ingest: e.ingest,
 		fail:   e.fail,
+
+		takeCandidate: e.takeCandidate,
 	}
 }
 

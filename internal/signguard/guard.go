@@ -312,6 +312,11 @@ func (g *Guard) Locked() bool {
 	return g.open.signed.lock != nil
 }
 
+// Lock returns the precommit on whose block the guard is locked, or nil. A later polka may have released it.
+func (g *Guard) Lock() *cmtproto.Vote {
+	return g.open.signed.lock
+}
+
 // Open returns the open height.
 func (g *Guard) Open() int64 {
 	return g.open.height

@@ -151,7 +151,8 @@ func (m Message) AskedBlock() (height int64, asks bool) {
 	if err != nil {
 		return 0, false
 	}
-	return value.(*getBlock).Height, true
+	get := value.(*getBlock)
+	return get.Height, len(get.Candidate) == 0
 }
 
 // Proposal returns the proposal that m carries, or nil.

@@ -135,7 +135,10 @@ type (
 		Votes                                      []*cmtproto.Vote
 		Lock                                       *cmtproto.Commit
 	}
-	getBlock  struct{ Height int64 }
+	getBlock struct {
+		Height    int64
+		Candidate []byte
+	}
 	sentBlock struct {
 		Commit *cmtproto.Commit
 		Block  []byte
