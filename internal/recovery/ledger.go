@@ -145,7 +145,8 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 		}
 		offers := l.finder.survey()
 		best, donors := offers.best(func(h unit.Height) bool { return h >= targets.from })
-		if donors == nil && targets.urgent {
+		isVouched := donors != nil
+		if !isVouched && targets.urgent {
 			best, donors = l.finder.lone(offers, func(c checkpoint) bool {
 				return targets.from <= c.Height && c.Height <= targets.to && c.Chunks.Count <= maxLedgerChunks
 			})
@@ -154,7 +155,13 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 			continue
 		}
 		began := time.Now()
-		state, err := l.fetch(ctx, chain, best, donors)
+		var state *ledger.State
+		var err error
+		if isVouched {
+			state, err = l.fetch(ctx, chain, best, donors)
+		} else {
+			best, state, err = l.fetchLone(ctx, chain, best, donors, targets.from)
+		}
 		if err != nil {
 			l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
 			continue
@@ -237,6 +244,41 @@ func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors [
 	ctx, cancel := context.WithTimeout(ctx, landingWait)
 	defer cancel()
 	return state, chain.PrepareJump(ctx, uint64(c.Height))
+}
+
+// fetchLone is fetch for a ledger that only its donor vouches for. It turns to another as soon as a third of the power
+// offers that, and returns the checkpoint that it tried last.
+func (l *Ledgers) fetchLone(ctx context.Context, chain Chain, lone checkpoint, donor []unit.Validator, from unit.Height) (checkpoint, *ledger.State, error) {
+	var (
+		asking   sync.WaitGroup
+		vouched  checkpoint
+		vouchers []unit.Validator
+	)
+	loneCtx, cancel := context.WithCancel(ctx)
+	asking.Go(func() {
+		vouched, vouchers = l.askUntilVouched(loneCtx, from)
+		if vouched != lone {
+			cancel()
+		}
+	})
+	state, err := l.fetch(loneCtx, chain, lone, donor)
+	cancel()
+	asking.Wait()
+	if err == nil || vouchers == nil {
+		return lone, state, err
+	}
+	state, err = l.fetch(ctx, chain, vouched, vouchers)
+	return vouched, state, err
+}
+
+// askUntilVouched returns no donors if ctx ends first. Peers discard a ledger for which nobody asks, and a liar needs no
+// time to write one. So if a seeker fell silent during a liar's download, only liars would have an offer at its end.
+func (l *Ledgers) askUntilVouched(ctx context.Context, from unit.Height) (best checkpoint, donors []unit.Validator) {
+	for donors == nil && watch.Sleep(ctx, askEvery) == nil {
+		l.ask(from)
+		best, donors = l.finder.survey().best(func(h unit.Height) bool { return h >= from })
+	}
+	return best, donors
 }
 
 // awaitRoot waits for the block that gives a ledger's root. Every peer may have pruned that block,

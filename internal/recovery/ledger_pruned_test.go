@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -62,13 +63,9 @@ func (s switchboard) Broadcast(kind mesh.Kind, msg []byte) {
 	}
 }
 
-// newPruningNetwork returns validator 0, whose disk is empty. The other three serve ledgers until the test ends.
-func newPruningNetwork(t *testing.T) (seeker *Ledgers, donors []*Ledgers, chain pruningChain) {
-	g := testkit.Genesis(4, 1, "ana")
-	state := ledger.New(g)
-	chain = pruningChain{began: time.Now(), root: state.Root()}
+// newLedgerNetwork connects four validators, none of which serves a ledger yet.
+func newLedgerNetwork(t *testing.T, g *genesis.Genesis) (all []*Ledgers) {
 	handlers := make([]map[mesh.Kind]func(int, []byte), 4)
-	var all []*Ledgers
 	for v := range handlers {
 		handlers[v] = map[mesh.Kind]func(int, []byte){}
 		network := switchboard{self: v, handlers: handlers}
@@ -77,6 +74,15 @@ func newPruningNetwork(t *testing.T) (seeker *Ledgers, donors []*Ledgers, chain 
 			Replica: &replica.Replica{Position: watch.New(replica.Position{})}, Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 		}))
 	}
+	return all
+}
+
+// newPruningNetwork returns validator 0, whose disk is empty. The other three serve ledgers until the test ends.
+func newPruningNetwork(t *testing.T) (seeker *Ledgers, donors []*Ledgers, chain pruningChain) {
+	g := testkit.Genesis(4, 1, "ana")
+	state := ledger.New(g)
+	chain = pruningChain{began: time.Now(), root: state.Root()}
+	all := newLedgerNetwork(t, g)
 	for _, donor := range all[1:] {
 		go func() {
 			defer donor.shelf.close()
