@@ -15,7 +15,7 @@ CometBFT counts a second vote only after a claim of a quorum for its block, and 
 The log is read before its replay anyway. For each vote in it that conflicts with an earlier one, the claim is made again before CometBFT starts (`comet.CountSecondVotes`).
 That restores every quorum that a second vote completed, in any round, and not only the lock's.
 
-A validator that has lost its log as well still has the lock and not the polka. If liars kept that polka from everyone else and then leave, the halt remains. That is f liars and a lost disk.
+A validator that has lost its log as well still has the lock and not the polka. That halt was [bug 122](bug-122-lock-without-its-block.md).
 
 ## Cost
 
@@ -27,4 +27,5 @@ None in running. It is one more reliance on CometBFT's behaviour.
 
 ## Attempts to break the fix
 
-The replay was read for a forged first vote, for a second vote that is logged before its claim, and for a power cut between a polka and its precommit. Nothing was found. No new attack was run.
+The replay was read for a forged first vote, for a second vote that is logged before its claim, and for a power cut between a polka and its precommit. Nothing was found.
+The case that the fix had left, in which the log is lost too, was then staged on four engines. It halted the chain for good, and is now fixed as bug 122.

@@ -74,7 +74,7 @@ func (l *lockStage) expectDecided(hash []byte) {
 	}
 }
 
-// Bug 120. The victim has lost only its data. Its record has the lock, and one other validator has the block.
+// Bug 122. The victim has lost only its data. Its record has the lock, and one other validator has the block.
 func TestALockWhoseBlockWentWithTheDiskDoesNotHaltTheChain(t *testing.T) {
 	var helps atomic.Bool
 	helps.Store(true)
@@ -104,7 +104,7 @@ func TestALockWhoseBlockWentWithTheDiskDoesNotHaltTheChain(t *testing.T) {
 	l.expectDecided(block.hash)
 }
 
-// Bug 120. The victim has lost its record too, and takes the liar's lock for its own. No honest validator is locked.
+// Bug 122. The victim has lost its record too, and takes the liar's lock for its own. No honest validator is locked.
 func TestALockThatOnlyALiarHoldsDoesNotHaltTheChain(t *testing.T) {
 	l := newLockStage(t, func(s *stage) {
 		s.configs[s.honest[2]].ProposeTimeout = DefaultProposeTimeout
