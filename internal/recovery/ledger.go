@@ -196,8 +196,10 @@ func (r *wantRun) extend(now time.Time) time.Duration {
 
 func (l *Ledgers) targets(chain Chain, need *jumpNeed) (targets, bool) {
 	behind, stranded := chain.Behind()
+	book := l.Replica.Position.Load()
+	mayHaveOrders := book.Book.Orders > 0 || book.Restoring
 	// A book is not worth waiting for once every peer has pruned the block that it needs next.
-	hasOrders := l.Replica.Position.Load().Book.Orders > 0 && !chain.NextBlockIsGone()
+	hasOrders := mayHaveOrders && !chain.NextBlockIsGone()
 	return need.targets(l.Head.Load().Height, behind, stranded, hasOrders, time.Now())
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -117,6 +118,23 @@ func TestLoneDonorsTakeTurns(t *testing.T) {
 	for _, want := range []unit.Validator{1, 0, 1, 0} {
 		if _, donors := f.lone(offers, func(checkpoint) bool { return true }); len(donors) != 1 || donors[0] != want {
 			t.Fatalf("chose %v, want %d", donors, want)
+		}
+	}
+}
+
+// A slowChain has ten blocks that this validator lacks. Some peer has the first of them, but has yet to deliver it.
+type slowChain struct{ Chain }
+
+func (slowChain) Behind() (uint64, bool) { return 10, true }
+func (slowChain) NextBlockIsGone() bool  { return false }
+
+// Bug 6. A jump makes the saved book useless, and after a restart it may take 20 s to learn how many orders that has.
+func TestABookThatIsBeingReadFromDiskIsWorthWaitingFor(t *testing.T) {
+	for _, restoring := range []bool{false, true} {
+		l := newLedgerNetwork(t, testkit.Genesis(4, 1))[0]
+		l.Replica.Position.Store(replica.Position{Restoring: restoring})
+		if _, jumps := l.targets(slowChain{}, &jumpNeed{farBehind: 256}); jumps == restoring {
+			t.Errorf("that it is reading its book is %v, and that it jumps at once is %v", restoring, jumps)
 		}
 	}
 }
