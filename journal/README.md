@@ -144,5 +144,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | open |
 | 120 | [A liar could have an observer shun all its honest upstreams](bug-120-honest-upstreams-shunned.md) | fixed |
 | 121 | [A stream that was turned away could still take its orders](bug-121-stream-turned-away-takes-orders.md) | fixed |
+| 122 | [A lock whose block had gone with the disk halted the chain for good](bug-122-lock-without-its-block.md) | fixed |
+| 123 | [A liar that offered its ledger first kept an empty disk from ever catching up](bug-123-liar-offers-its-ledger-first.md) | fixed |
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
