@@ -59,3 +59,6 @@ A second attempt found four gaps, each with a test that failed before its fix:
   The folder is now synced at the start (`TestOpenSyncsTheFolderThatAKilledProcessMayNotHave`).
 - A home that could not be written failed only at the first signature. It now stops the start (`TestAFolderThatCannotBeWrittenIsFoundAtTheStart`).
 The guide's steps for a restore, a go-ahead and giving up blocks were followed on four real processes with books, and work.
+
+The guide was then followed on four real processes from `enrol` on, with deposits but no prices. A go-ahead was needed, refused and taken exactly where it says.
+But it let a validator that had been away start again on its old disk. After blocks had been given up, that stopped all three others, which were shown a second chain. The guide now has such a validator move its `data/` away first.

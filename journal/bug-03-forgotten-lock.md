@@ -34,3 +34,5 @@ With `UNDO=forgotten-lock ARGS=-disasters` it found a forgotten lock within 15 s
 
 The lock was followed through the record, the guard and the replay by reading, and the adversary's blackouts were run again. A restart loses it nowhere.
 The fix of [bug 87](bug-87-unheard-signature.md) could break it, and is mended.
+
+A third attempt looked for a halt in place of a fork, and found one: a lock that outlives its block was never proposed again. That is [bug 122](bug-122-lock-without-its-block.md).

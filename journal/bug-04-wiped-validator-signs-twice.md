@@ -41,3 +41,5 @@ The learnt lock is now written into the record, and after a go-ahead the votes t
 `TestALockThatWasLearntFromAPeerIsKept` failed in four cases, as did `TestAVoteThatWasHandedBackOutlivesAGoAheadAndARestart` and `TestARestartNeedsNoSecondGoAhead`. All pass.
 
 The learnt lock was then read for crashes between the guard's and the record's changes, for a go-ahead followed by a restart, and for a remote signer's record that comes late. Nothing was found.
+
+A liar that alone held a lock could have this validator take it, and then leave. On four engines that halted the chain for good, and it is fixed as [bug 122](bug-122-lock-without-its-block.md).

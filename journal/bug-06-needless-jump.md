@@ -25,3 +25,8 @@ Such a validator jumps a minute later if the block really has been pruned everyw
 ## Tests
 
 `TestValidatorsOneBlockBehindKeepTheirBooks`, in which none of four attempts now costs a book, and `TestWhenAJumpIsNeeded`.
+
+## Attempts to break the fix
+
+The minute's wait was only for a book that was known to have orders, and one that is still being read from disk after a restart counted as empty. So five seconds without a block could cost a validator its saved book.
+`TestABookThatIsBeingReadFromDiskIsWorthWaitingFor` failed, and passes. The rules for a commit that only liars hold, and for a block that all call gone, were read, and nothing more was found.

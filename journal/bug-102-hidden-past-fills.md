@@ -27,4 +27,6 @@ A list of everyone's fills now checks the commit of every block in its range, ev
 
 ## Attempts to break the fix
 
-Both clients' loops were read for an end without an error before the last height, and none was found. No new test was run.
+Both clients' loops were read for an end without an error before the last height, and none was found.
+
+Against the Go client, a liar then left out the last fill, left out all, or repeated one, at each height of a range in turn, with and without an honest validator beside it. The list was whole or the call failed.

@@ -25,4 +25,6 @@ None beyond those two answers.
 
 ## Attempts to break the fix
 
-Both trackers were read against cancels with and without copies, lost blocks and IDs that others had used. No further false refusal was found. No new test was run.
+Both trackers were read against cancels with and without copies, lost blocks and IDs that others had used. No further false refusal was found.
+
+The Go tracker was then run through 59 combinations of a kind of cancel, up to two copies, a lost block before or between them, and an end by a late copy, a reset, age or the order's expiry. Each ended with `no_outcome`.

@@ -24,3 +24,8 @@ A proposer that really is late in such a round can hold it one second longer, wi
 
 `TestTheWaitForAQuorumToStartIsNotHeldAgainstTheFirstProposer` failed, and passes.
 The liars then forked the chain in 27 runs of 27 on busy cores, against 16 of 18 before.
+
+## Attempts to break the fix
+
+The excuse was read for a way in which a liar could earn it. It begins only when the judging validator itself sits out, which takes a restart, or a signature of its own that its record lacks.
+The fix was not put under any new run of its own, but for joint restarts of real validators, after each of which the chain went on.

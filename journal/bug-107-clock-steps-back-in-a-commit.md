@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `TestAClockThatStepsBackDuringACommitDoesNotHoldUpTheNextHeight` failed before, and passes. With only this fix added, seed 5062 passes.
+
+## Attempts to break the fix
+
+Every commit of four engines was made to seem up to 100 minutes in the future, also while one of them fetched blocks, and then with every vote needed. The chain went on.

@@ -74,3 +74,6 @@ A holder's wait for blocks that it had jumped over also applied to blocks that i
 with `keep_blocks` at 64. `TestAHolderDoesNotWaitForBlocksThatItHasPruned` failed, and passes.
 
 The inheriting of an anchor was read for a late signature or a liar's copy that puts a useless anchor in its place. None was found, and no new test was run.
+
+Liars' hold on a needed reset was measured in virtual time. With a true anchor's certificate and junk for its book, one liar put the reset off by 1 minute for a book of 32 MiB, and by 4 for one of 128.
+By arithmetic, 19 can do so for 27 hours with the largest copy at the design peak. That was not changed: a shorter wait would drop the book beside a slow honest holder, and to keep what each donor has proved needs another format of copy.

@@ -22,3 +22,7 @@ The block is fetched before the ledger, and the ledger is hashed once more. Each
 ## Tests
 
 `TestAWipedQuorumRecoversFromItsOnlySurvivor`, `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks` and `TestLoneDonorsTakeTurns`. The adversary no longer excuses this halt.
+
+## Attempts to break the fix
+
+A liar that offered a ledger before any honest peer had written one was chosen every time, and kept the validator out for good. That is [bug 123](bug-123-liar-offers-its-ledger-first.md), which is fixed.

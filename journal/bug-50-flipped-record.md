@@ -22,3 +22,8 @@ A hash of under 2 kB for each signature, which was not measured. A remote signer
 ## Tests
 
 `TestAFlippedBitInTheLastSignatureDoesNotSilenceAValidator` failed, and passes. `TestNoFlippedBitChangesWhatIsBelieved` flips every bit in turn.
+
+## Attempts to break the fix
+
+On four real processes, one validator's record had a random bit flipped, was cut in half, emptied, zeroed, and replaced by `null`. Each time it came back, and the chain went on when it was needed.
+So did the chain when a bit was flipped in all four records at once. Nobody was caught signing twice.

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `TestASkippedProposeStepDoesNotStallARestartedValidator` stalled for its 30 s, and now passes in 2 s.
+
+## Attempts to break the fix
+
+Ten sets of logs were written with the prevotes, the block and the first timeout in random orders, or with no timeout, and differently at each validator. The height was decided after each replay.

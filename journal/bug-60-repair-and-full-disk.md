@@ -26,3 +26,8 @@ A validator that is stuck among three peers or fewer goes without help for about
 ## Tests
 
 `TestRepairSendsALostVoteAgainInANetworkOfFour` timed out after 90 s, and now passes in about 5 s. `TestAStartOnAFullDiskFailsAndLosesNothing` covers the full disk, on a simulated one.
+
+## Attempts to break the fix
+
+With one validator of four down, the others lost every precommit, every proposal and part, or four messages in five, for 7 s. Three more blocks came within 3 s of the end of each.
+A real validator was started with from nothing to 4 MiB free, and had its disk filled as it ran. It never hung, and came back with nothing set aside once there was room. Three times it ended with Pebble's panic and not with a code, as the guide now says.

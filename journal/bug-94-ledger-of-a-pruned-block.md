@@ -29,3 +29,8 @@ A jump begins half a second later. No format or message has changed.
 ## Tests
 
 `TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump` in `internal/recovery`, in virtual time. Without the fix two of its cases find no ledger in ten minutes. The test that first showed the bug is unchanged, and passed 24 runs of 24 on the same busy cores.
+
+## Attempts to break the fix
+
+The wait of 0.75 s is too short for a ledger that takes a second to write, and a liar's offer then came first every time. That is [bug 123](bug-123-liar-offers-its-ledger-first.md), which is fixed.
+With `keep_blocks = 64` everywhere, a real validator had its power cut 27 times and its disk wiped before most of those, and caught up whenever it was left to.

@@ -28,3 +28,5 @@ A script must know one more status.
 
 The commands that trade were read for a status of 1 after a change, and none was found. The screen called a replacement of a stop dropped, and did not say that the old stop may have ended.
 It now says so (`web/test/dropped-stop.spec.ts`, which gives it made-up outcomes).
+
+On a real devnet, an order, a transfer, a withdrawal and a cancel each had their output go to a full device, and exited with 4. Six transfers that were interrupted took effect, and exited with 3 or 0.
