@@ -148,3 +148,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 123 | [A liar that offered its ledger first kept an empty disk from ever catching up](bug-123-liar-offers-its-ledger-first.md) | fixed |
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
+| 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |

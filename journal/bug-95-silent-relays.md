@@ -27,3 +27,7 @@ Lying relays can still fail one honest proposer's round in each minute in which 
 ## Tests
 
 `TestAfterAFailedRoundABlockDoesNotDependOnRelays`. With only this fix added, seed 10120 passes, and each honest proposer's block commits in its own round.
+
+## Attempts to break the fix
+
+On uplinks too thin for the direct copies, those failed each round and so renewed the minute for ever. That was [bug 128](bug-128-thin-uplinks.md).

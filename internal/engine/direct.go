@@ -26,6 +26,9 @@ const (
 	maxDirectBytes = 4 << 20
 	// doubtRelaysFor is how long after a failed round a proposer does not rely on relays alone.
 	doubtRelaysFor = time.Minute
+	// doubtUplinkFor is how long a proposer sends no direct copies once its block has failed in spite of them.
+	// It must outlast a rotation of the turns, or the proposers' failures would keep each other doubting.
+	doubtUplinkFor = 10 * time.Minute
 )
 
 // direct wraps CometBFT's consensus reactor. A validator sends
@@ -39,11 +42,19 @@ type direct struct {
 	repair  *repair
 	sent    position // of our last proposal; belongs to the consensus goroutine
 
-	lastFailure atomic.Pointer[time.Time] // see doubtsRelays
+	lastFailure  atomic.Pointer[time.Time] // see doubtsRelays
+	lastLarge    largeBlock                // like the next, it belongs to the consensus goroutine
+	uplinkFailed time.Time                 // see noteRound
 
 	// See wish.go.
 	streak   streak
 	withheld withheld
+}
+
+// A largeBlock is a proposal of ours that went through relays.
+type largeBlock struct {
+	at           position
+	alsoDirectly bool
 }
 
 // A link is all that concerns one peer. It outlives the connection.
@@ -210,6 +221,9 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 	}
 	throughRelays := set.ByteSize()*int64(len(d.indexes)-len(spared)) > maxDirectBytes
 	onlyThroughRelays := throughRelays && !d.doubtsRelays(time.Now())
+	if throughRelays {
+		d.lastLarge = largeBlock{at: at, alsoDirectly: !onlyThroughRelays}
+	}
 	for v := range d.links {
 		if spared[v] || !onlyThroughRelays {
 			d.links[v].send(head)
@@ -234,7 +248,21 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 // Relays may have been the cause: what a liar does not pass on comes through repair, later than the proposer's deadline.
 func (d *direct) doubtsRelays(now time.Time) bool {
 	last := d.lastFailure.Load()
-	return last != nil && now.Sub(*last) < doubtRelaysFor
+	return last != nil && now.Sub(*last) < doubtRelaysFor && now.Sub(d.uplinkFailed) >= doubtUplinkFor
+}
+
+// noteRound is told where consensus is. If the round of our large block has failed, the next goes the other way.
+// On a thin uplink the direct copies themselves fail the round, and every failure would call for more of them.
+func (d *direct) noteRound(at position, now time.Time) {
+	hasFailed := at.height == d.lastLarge.at.height && at.after(d.lastLarge.at)
+	if !hasFailed {
+		return
+	}
+	d.uplinkFailed = time.Time{}
+	if d.lastLarge.alsoDirectly {
+		d.uplinkFailed = now
+	}
+	d.lastLarge = largeBlock{}
 }
 
 // noteFailure is told that a round of the open height has been waited for in vain.

@@ -183,6 +183,35 @@ func TestAfterAFailedRoundABlockDoesNotDependOnRelays(t *testing.T) {
 	}
 }
 
+// On a thin uplink the direct copies fail the round, and that failure must not call for more of them.
+func TestAProposerWhoseBlockFailsSendsTheNextTheOtherWay(t *testing.T) {
+	const n, parts = 14, 6
+	mesh, received := fakeMesh(t, n)
+	d, peer := mesh[0], n-1
+	for _, other := range mesh[1:] {
+		other.links = make([]link, n) // It passes nothing on.
+	}
+	for i, turn := range []struct{ wantsDirect, fails bool }{
+		{true, false}, {true, true}, {false, false}, {false, true}, {true, false},
+	} {
+		proposal, txs, set := fakeBlock(parts)
+		proposal.Round = int32(i)
+		received[peer] = nil
+		d.noteFailure(time.Now())
+		d.sendBlock(proposal, txs, set)
+		direct := slices.DeleteFunc(received[peer], func(m message) bool { return m.ChannelID == relayChannel })
+		if got := len(direct) > parts; got != turn.wantsDirect {
+			t.Errorf("in turn %d, the block went directly: %v", i, got)
+		}
+		next := position{height: proposal.Height + 1}
+		if turn.fails {
+			next = position{proposal.Height, proposal.Round + 1}
+		}
+		d.noteRound(position{proposal.Height, proposal.Round}, time.Now())
+		d.noteRound(next, time.Now())
+	}
+}
+
 func TestRelayServesOnlyTheProposerAndOnlyOneBlock(t *testing.T) {
 	mesh, received := fakeMesh(t, 9)
 	proposer := mesh[0].engine.schedule.proposer(position{height: 1})
