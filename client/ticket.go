@@ -479,10 +479,10 @@ func (k *tracker) isTooOld(t *Ticket, b *Block) bool {
 	return b.Header.Time > t.newestID().Time()+k.rules.NonceBehind
 }
 
-// mayHaveActedInSilence reports whether t is a cancel of many orders that has been signed again under a later ID.
-// The older copy still cancels when it is too old to have an outcome.
+// mayHaveActedInSilence reports whether t is a cancel of many orders. Such a cancel still acts, and has no outcome,
+// when it is too old, or when its account has gone past its rate under a higher ID.
 func (t *Ticket) mayHaveActedInSilence() bool {
-	return t.cancels() && t.Action.Kind != envelope.Cancel && t.newestID() > t.ID
+	return t.cancels() && t.Action.Kind != envelope.Cancel
 }
 
 // unseen is the error of a doubtful ticket.
@@ -509,7 +509,7 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 	case t.Action.Kind.IsCancel() && outcome.Reason == refusal.NonceTooOld: // a cancel is never too old to act
 		k.finish(t, Result{}, fmt.Errorf("%w: no block took cancel %d in time; send another", ErrNoOutcome, t.ID))
 	case t.mayHaveActedInSilence():
-		k.finish(t, Result{}, fmt.Errorf("%w: an old copy of cancel %d may have acted without an outcome", ErrNoOutcome, t.ID))
+		k.finish(t, Result{}, fmt.Errorf("%w: cancel %d may have acted without an outcome", ErrNoOutcome, t.ID))
 	case t.Action.Kind == envelope.Deposit:
 		k.finish(t, Result{}, t.depositInDoubt(fmt.Sprint("no block took action ", t.ID)))
 	default:

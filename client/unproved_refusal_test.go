@@ -4,9 +4,13 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -92,6 +96,35 @@ func TestAResetDoesNotRefuseAWideCancelThatMayHaveActed(t *testing.T) {
 	k.addCopy(ticket, again, again.Nonce)
 	k.apply(&Outcomes{Block: Block{Height: 1, Header: block.Header{Time: late}}})
 	k.apply(&Outcomes{Block: Block{Height: 2, Header: block.Header{Time: late + 1, Reset: true}}})
+	if r, err := ticket.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
+		t.Errorf("it ends as %v (%v), with the error %v", r.Status, r.Reason, err)
+	}
+}
+
+// Once an account is past its rate, all its lower IDs count as used. A cancel under one of those still acts, and has no outcome.
+func TestAResetDoesNotRefuseAWideCancelThatActedBeyondTheRate(t *testing.T) {
+	g := testkit.Genesis(1, 1, "ana")
+	g.Rules.EquityPerMessage = 10_000_000 * unit.USD
+	g.Rules.NonceBehind = 600 * unit.Second // however slow the machine
+	c := solo.New(t, g)
+	ana, now := testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now()))
+	c.Commit(testkit.Sign(ana, now, Place(envelope.Order{Price: 99_000, Size: 100, Expiry: 100})))
+	cancel := testkit.Sign(ana, now+1, CancelAll())
+	var flood []*envelope.Envelope
+	for i := range genesis.MinMessageRate * unit.ID(g.Rules.NonceBehind/unit.Second) {
+		flood = append(flood, testkit.Sign(ana, now+2+i, CancelByClientID(unit.ClientID{1})))
+	}
+	c.Commit(flood...)
+
+	k := newTracker(g.Rules)
+	ticket := k.issue(cancel)[0]
+	r := c.Commit(cancel)
+	outcomes := r.Statements[0].Outcomes
+	if len(outcomes) != 1 || outcomes[0].ID != now || outcomes[0].Status != block.Cancelled {
+		t.Fatalf("the cancel should have ended the order in silence, but the outcomes are %+v", outcomes)
+	}
+	k.apply(&Outcomes{Block: Block{Height: 3}, Outcomes: []Outcome{{Outcome: outcomes[0]}}})
+	k.apply(&Outcomes{Block: Block{Height: 4, Header: block.Header{Time: r.Header.Time + 1, Reset: true}}})
 	if r, err := ticket.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
 		t.Errorf("it ends as %v (%v), with the error %v", r.Status, r.Reason, err)
 	}

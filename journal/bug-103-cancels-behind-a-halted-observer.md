@@ -35,6 +35,6 @@ A request with a cancel is now put in line, and its verdict is awaited apart (`T
 Each order still held the socket until an upstream had it, so a cancel behind forty orders waited for forty calls. So did a cancel that had no room to wait for its block.
 Now none holds it (`TestACancelDoesNotWaitForAnUpstreamsVerdictsOnOrders`), and a cancel may go ahead of orders that wait, which the book allows for.
 The forwarder keeps an account's other requests in order. For that it holds up the socket only when the account moves to another upstream while one of them has no verdict (`TestAnAccountsOrdersStayInOrderWhenItsUpstreamFails`).
-A native stream still waits for the verdicts on one lot before it takes the next, but all that has come meanwhile goes together.
+A native stream still waits for the verdicts on one lot before it takes the next, but all that has come meanwhile goes together. The cost in speed was not measured.
 
 The two lots of a stream that is turned away could take orders, which is [bug 121](bug-121-stream-turned-away-takes-orders.md).

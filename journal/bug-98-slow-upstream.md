@@ -26,3 +26,5 @@ An honest upstream that alone is slow loses its share of the observer's orders f
 
 In an overload a liar that does no work is the one prompt upstream, so it had every honest one shunned. For 30 s it could then drop all orders, and delay blocks, with no other left to compare it with.
 A slow upstream now has a standing of its own, above that of one that has lied or lost orders, and so takes the orders back within 5 s (`TestALiarThatAloneIsPromptCannotKeepTheOrdersOrTheBlocks`).
+
+The rule for lost orders could be turned against honest upstreams in the same way, which is [bug 120](bug-120-honest-upstreams-shunned.md).

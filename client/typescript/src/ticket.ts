@@ -306,9 +306,9 @@ export class Tracker {
       this.#fail(entry, unseen(entry));
     } else if (isCancel(action) && ending.reason === "nonce_too_old") {
       this.#fail(entry, new HalyardError("no_outcome", `no block took cancel ${id} in time; send another`));
-    } else if (cancels(entry) && action.kind !== "cancel" && entry.copies.some((copy) => copy.id > id)) {
-      // A cancel of many orders still acts when it is too old to have an outcome.
-      this.#fail(entry, new HalyardError("no_outcome", `an old copy of cancel ${id} may have acted without an outcome`));
+    } else if (cancels(entry) && action.kind !== "cancel") {
+      // A cancel of many orders still acts, and has no outcome, when it is too old or its account has gone past its rate.
+      this.#fail(entry, new HalyardError("no_outcome", `cancel ${id} may have acted without an outcome`));
     } else if (action.kind === "deposit") {
       this.#fail(entry, depositInDoubt(action.number, `no block took action ${id}`));
     } else {

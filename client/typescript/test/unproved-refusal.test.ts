@@ -55,3 +55,11 @@ test("a reset does not refuse a cancel of everything whose old copy may have act
   tracker.apply({ ...blockOf(1, late, false), header: { height: 1, time: late, reset: true } as Header });
   await assert.rejects(entries[0]!.final.promise, { code: "no_outcome" });
 });
+
+test("nor one that was signed once, which acts in silence if its account has gone past its rate", async () => {
+  const tracker = new Tracker(rules);
+  const [entry] = tracker.issue(envelopeOf(id, { kind: "cancel_all" }));
+  tracker.apply(blockOf(1, id, false, { id: 5, envelope: "", status: "cancelled", reason: "", filled: 0n } as Outcome));
+  tracker.apply({ ...blockOf(2, id + 1, false), header: { height: 2, time: id + 1, reset: true } as Header });
+  await assert.rejects(entry!.final.promise, { code: "no_outcome" });
+});
