@@ -31,7 +31,22 @@ fetches a ledger, does that work again and gets the same plan. The rules of who 
 
 ## Cost
 
-A million bankrupt pools take 57 blocks where they took 31, and the slowest takes 2.5 s where it took 15. The ledger's format changed, and data is of format 3.
+The ledger alone, on three cores of a busy machine, once each (`BenchmarkManyPools`). No network was run with so many pools.
+
+| | Slowest block before | and after | Blocks before | and after | All of them before | and after |
+|---|---|---|---|---|---|---|
+| 100,000 bankrupt | 1.1 s | 0.8 s | 4 | 6 | 2.5 s | 3.5 s |
+| 1,000,000 bankrupt | 15.4 s | 2.5 s | 31 | 57 | 192 s | 88 s |
+| 100,000 due, with no bids | 0.8 s | 1.0 s | 7 | 12 | 3.6 s | 4.9 s |
+| 1,000,000 due, with no bids | 8.8 s | 3.9 s in the first 13 | 21 | 96, by the rule | 95 s | not measured |
+
+- **Trading stops for more blocks.** An exchange with over a million open positions is settling for at least two blocks after any bankruptcy.
+- **Liquidation is slower when over 65,536 pools are due.** Each 65,536 get their own grace, one after another, and a pool that drops off the list starts its grace again.
+- **A validator that restarts during a plan** repeats it so far in one block. Late in the plan for a million pools that took 11 s, and copying and loading that ledger took 12 s. The planner held 1 GB.
+- The ledger's format changed, and data is of format 3.
+
+A block's plan, fills and writes are bounded, though the bound on refunds is an amortised one. But it still reads every account that may be due, which is most of the time that remains above.
+That is part of [bug 129](bug-129-passes-over-all-accounts.md).
 
 ## Tests
 

@@ -34,8 +34,8 @@ validators have books, every empty block would take longer than the last, which 
 - **An exit is armed** from its tag and its trailer, with no decoding.
 - **The crew** grows with the orders that are due to end, and not only with the envelopes.
 
-A review takes an account whole, so its bound can be passed by one account's 200,000 orders. A bankruptcy's plan is made in one block, and so is the work for each account whose switch fires.
-Those grow in proportion to positions and accounts, and rest on overtime. [Bug 100](bug-100-unbounded-plans-and-counts.md) was the work that grew faster.
+A review takes an account whole, so its bound can be passed by one account's 200,000 orders. The work for each account whose switch fires is done in one block.
+It grows in proportion to the accounts, and rests on overtime ([bug 129](bug-129-passes-over-all-accounts.md)). [Bug 100](bug-100-unbounded-plans-and-counts.md) was the work that grew faster.
 
 ## Cost
 

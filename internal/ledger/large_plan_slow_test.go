@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -113,9 +114,7 @@ func dueCrowd(pools int) *genesis.Genesis {
 	g := testkit.Genesis(1, 2)
 	g.Accounts = append(g.Accounts, holding("whale", 1_000_000*unit.USD, unit.Lots(-pools)))
 	for i := range pools {
-		a := holding("", unit.USD, 1)
-		a.Address = numbered(i)
-		g.Accounts = append(g.Accounts, a)
+		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(i), Collateral: unit.USD, Positions: []genesis.Position{{Size: 1}}})
 	}
 	return g
 }
@@ -155,4 +154,21 @@ func TestADuePoolThatIsNotListedIsClosedInTheBlockThatBankruptsIt(t *testing.T) 
 		t.Errorf("the block opens with %+v", fills)
 	}
 	c.commit(c.seal())
+}
+
+// The size of a block's notes stands for its work: every voter makes and hashes them.
+func TestABlocksWorkIsBoundedHoweverManyAccountsPayFunding(t *testing.T) {
+	if knownbug.Open(t, 129, "the block that pays funding has") {
+		return
+	}
+	notesBytes := func(accounts int) int {
+		g := longsAndShorts(accounts, 2*unit.USD)
+		w := stopwatch{state: ledger.New(g)}
+		w.block(0, nil)
+		return len(w.block(g.Rules.FundingInterval, nil, block.Impact{Bid: start + start/200}).ProvenNotes)
+	}
+	const fullBlock = 2 * block.MaxMatches // That many accounts can have a fill.
+	if few, many := notesBytes(fullBlock), notesBytes(2*fullBlock); many > few*3/2 {
+		t.Errorf("the block that pays funding has %d KiB of notes for %d accounts, and %d KiB for twice as many", few>>10, fullBlock, many>>10)
+	}
 }

@@ -49,9 +49,8 @@ func (w *stopwatch) report(b *testing.B) {
 func longsAndShorts(accounts int, collateral unit.Micros) *genesis.Genesis {
 	g := testkit.Genesis(1, 1)
 	for i := range accounts {
-		a := holding("", collateral, unit.Lots(1-i%2*2))
-		a.Address = numbered(i)
-		g.Accounts = append(g.Accounts, a)
+		position := genesis.Position{Size: unit.Lots(1 - i%2*2)}
+		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(i), Collateral: collateral, Positions: []genesis.Position{position}})
 	}
 	return g
 }
