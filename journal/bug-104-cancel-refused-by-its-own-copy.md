@@ -29,7 +29,5 @@ Both trackers were read against cancels with and without copies, lost blocks and
 
 The Go tracker was then run through 59 combinations of a kind of cancel, up to two copies, a lost block before or between them, and an end by a late copy, a reset, age or the order's expiry. Each ended with `no_outcome`.
 
-Both trackers were read against cancels with and without copies, lost blocks and IDs that others had used. No further false refusal was found. No new test was run.
-
-A later test, with the real book, found one. A cancel of many orders also acts in silence if its account has gone past its rate under a higher ID, and a reset then had it called refused
+A later test, with the real book, found a false refusal. A cancel of many orders also acts in silence if its account has gone past its rate under a higher ID, and a reset then had it called refused
 (`TestAResetDoesNotRefuseAWideCancelThatActedBeyondTheRate`). In both clients such a cancel now ends with `no_outcome` at any reset, even if it had done nothing. Its orders are gone either way.
