@@ -26,3 +26,7 @@ None.
 
 `TestLedgerAgreesWithModelOnAnOrderOlderThanItsAccount` replays three of the seeds that failed. `TestLedgerAgreesWithModelOnAnOrderInAFoldedSpan` replays the later four.
 Since then `make model` has passed from seed 1799152181000, and so have the 100,000 blocks of the run that failed.
+
+## Attempts to break the fix
+
+`make model` was run again with new seeds, from 1799173363000, and passed its 100,000 blocks.

@@ -103,3 +103,4 @@ The first try at 63 found nothing, because the referee let a stop end with `matc
 waited in a full block after its first had used the account's share.
 
 With every fix in, `make thief` passed 100,000 blocks from seed 1799162619000. The ledger's model passed 100,000 from seed 1799162200000.
+After the later changes for bugs 69, 70, 79, 116 and 119, they each passed 100,000 blocks again: the thief from seed 1799173606000, and the model from 1799173363000.
