@@ -77,6 +77,8 @@ type process struct {
 	meshes map[forge.Link]mesh.Network
 	parts  *node.Parts // nil until it has loaded its disk
 
+	monitor engine.Monitor // its own, without the tap
+
 	lastVotes map[p2p.ID]signrecord.Step // by peer
 
 	work      uint64 // the bytes that it has allocated

@@ -39,6 +39,7 @@ var (
 	debug    = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
 	only     = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
+	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
 	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
@@ -134,7 +135,7 @@ func replayCommand(seed uint64) string {
 		command += " UNDO=" + planted
 	}
 	if *rowAmong > 0 {
-		command += fmt.Sprint(" ARGS=-row=", *rowAmong)
+		command += fmt.Sprintf(" ARGS='-row=%d -spoil=%v'", *rowAmong, *spoiling)
 	}
 	return command
 }
@@ -165,7 +166,8 @@ func spawn(seed uint64) (r result, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, self, "-child",
-		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-row=", *rowAmong))
+		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-row=", *rowAmong),
+		fmt.Sprint("-spoil=", *spoiling))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/skip"
 )
@@ -15,7 +17,18 @@ type pardoner struct {
 	plot *plot
 }
 
-func (p *process) tapMonitor(monitor engine.Monitor) engine.Monitor { return pardoner{monitor, p.plot} }
+func (p *process) tapMonitor(monitor engine.Monitor) engine.Monitor {
+	p.monitor = monitor
+	return pardoner{monitor, p.plot}
+}
+
+// Awaiting lets spoilers know whose turn it is.
+func (p pardoner) Awaiting(proposer int, height uint64, waited time.Duration) time.Duration {
+	if r := p.plot.row; r != nil && r.spoilers != nil {
+		r.spoilers.awaiting(proposer)
+	}
+	return p.Monitor.Awaiting(proposer, height, waited)
+}
 
 func (p pardoner) Tally(proposer int, left func(validator int) bool) skip.Tally {
 	tally := p.Monitor.Tally(proposer, left)

@@ -46,6 +46,8 @@ type row struct {
 	first *machine   // the liar whose turn comes first
 	few   []*machine // the honest validators that are shown a split block
 
+	spoilers *spoilers // or nil
+
 	proposer int       // the last liar whose turn has begun, or -1
 	sendAt   time.Time // the last moment for its block
 }
@@ -54,6 +56,9 @@ type row struct {
 func (w *world) runRow(seed uint64) {
 	turns := w.genesis.Turns()
 	first := max(len(turns)/honestFirst, 2)
+	if *spoiling {
+		first = len(turns) / 2 // There are then enough honest turns before theirs to double the deadline.
+	}
 	last := first + int(w.f()) - 1
 	for i, v := range turns {
 		w.machines[v].distance = farthest
@@ -68,19 +73,34 @@ func (w *world) runRow(seed uint64) {
 	if w.row.waste == malinger {
 		go w.row.malinger(turns[first : last+1])
 	}
+	tactic := string(w.row.waste)
+	if *spoiling {
+		w.row.spoilers = &spoilers{row: w.row, spoil: spoils[seed%uint64(len(spoils))]}
+		tactic += ", and " + string(w.row.spoilers.spoil)
+	}
 	w.begin()
+	if *spoiling {
+		// The first honest turn after a fresh cut is the easiest to spoil, so some seeds keep that for just before the row.
+		w.row.spoilers.spoilFrom(first - oneOf(1, 2, int(w.f())))
+	}
 
+	if *spoiling {
+		last += 2 * suspectedBlocks
+	}
 	var longest time.Duration
-	for read, lastRead := w.honestTips(), time.Now(); w.judge.lastMaker(turns) <= last; time.Sleep(10 * time.Millisecond) {
+	for read, lastRead := w.honestTips(), time.Now(); w.judge.lastMaker(turns) <= min(last, len(turns)-2); time.Sleep(10 * time.Millisecond) {
 		longest = max(longest, time.Since(lastRead))
 		if longest > longestGap {
-			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), w.row.waste, longestGap)
+			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), tactic, longestGap)
 		}
 		if tips := w.honestTips(); !slices.Equal(tips, read) {
 			read, lastRead = tips, time.Now()
+			if *spoiling {
+				w.row.spoilers.requireNoneIsPassedOver()
+			}
 		}
 	}
-	w.counts["milliseconds of stall, if liars in a row "+string(w.row.waste)] = int(longest.Milliseconds())
+	w.counts["milliseconds of stall, if liars in a row "+tactic] = int(longest.Milliseconds())
 }
 
 // honestTips is how far blocks have read the honest lanes.
@@ -103,6 +123,8 @@ func (j *judge) lastMaker(turns []int) int {
 // withholds reports whether the liars keep a message from a validator.
 func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	switch {
+	case r.spoilers != nil && r.spoilers.withholds(to, m):
+		return true
 	case m.Kind.Name == mesh.KindBorrow.String():
 		return true // An honest lender's cut would end the stall.
 	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
@@ -152,6 +174,7 @@ func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs []
 	restoreClock := useClock(nil)
 	due := latest(time.Now(), a.parts.Head.Load().Earliest().Clock())
 	a.proposer = int(a.liar.id)
+	a.note("%v has a deadline of %v", a.liar, a.parts.Deadline())
 	a.sendAt = due.Add(a.parts.Deadline() - journey)
 	restoreClock()
 	if a.waste == lateCut || a.waste == postdated {
