@@ -21,10 +21,38 @@ A later liar of the same height can then still commit it. Asking for a quorum's 
 Nor would ending an endorsement at a quorum for nil: they can lock one honest validator, which prevents such a quorum. A voter cannot tell
 that from an honest lock, for which it must vote, so we did not change the rules of locks for it.
 
-**No rule for voters can close that.** Let the liars show a quorum's prevotes for the fresh block to 19 honest validators, which lock, while the other 22 precommit nil. If the liars now prevote nil, the locks
-are released and the block is dropped. If they fall silent, no other block can get a quorum, so every honest validator must vote for this one however old it is, or the chain halts. One of the 22 sees
-the same in both cases until the liars have chosen. So they can choose until an honest proposer's turn comes. Having validators lock on such a block late, so as to force it through, fails too: the liars can keep
-a later quorum for nil to themselves, and show it when it suits them. To refuse the weaker endorsement of the test would only make them show the block to more validators, so we did not.
+To refuse the weaker endorsement of the test would only make them show the block to more validators, so we did not.
+
+## Why no fix can close it
+
+The liars' gain is an *option*: for some time after the cut, they can still choose whether its fills happen. Every protocol that decides without chance leaves them one, whatever its rules for voters,
+its order of turns, or the way in which it executes a late block. Only two things are assumed of it. Honest validators agree on whether the fills happen. And they do happen if nobody is faulty, and do not if the proposer never sends its cut.
+
+Let every message take the longest time that the protocol must allow for, and call that a *step*. The liars need only fall silent, at most one in each step, and perhaps after reaching just some of their peers.
+Call a run *open* if they can still go on to either result. It is open at the start, by the second assumption. We show that a run which is open after k steps, with at most k silent and k+2 ≤ f, can be kept open for another.
+
+1. Suppose that it cannot. Then every next step settles the result. The step in which nobody falls silent settles it one way, say for the fills.
+2. The run is open, so some step settles it the other way. In that step a validator p falls silent, and some of its peers do not hear it.
+3. Let those peers hear p, one more at a time. When all do, nobody can tell this from the step of point 1 with p falling silent just after it, so the fills happen.
+4. So two steps on the way settle the result differently, and differ only in whether one validator q has heard p.
+5. Let q fall silent just after either. That makes at most k+2. The other validators see the same in both runs for ever, and so reach the same result, which contradicts point 4.
+
+So the option can be kept for f-1 steps, by liars who are the validators that the protocol happens to depend on. This is the known bound on the rounds of agreement, in the form that Aguilera and Toueg gave it in 1999.
+For 19 liars that is 1.8 s on links of 100 ms. On links of 250 ms, which the promise about cancels allows for, it is 4.5 s, and so over the 3 s at which a cut is outdated.
+
+With chance, the option can be made short *most often*, and never always: it lasts while the turns that are drawn are liars'. The genesis's `draw` does that once. Among 19 of 60 the longest row is most often 3, and over 4 in one network of ten.
+
+**What this does not show.** It gives a least time, and Halyard's is longer: a turn of about 0.7 s for each liar of the row, and not one step. An earlier version of this file said that no rule could shorten that, which was too much.
+These ways to shorten it, or to take away its worth, were thought through and not built:
+
+| Idea | Why not |
+|---|---|
+| A block that commits in a later round is executed as an empty one | Validators may decide one block in different rounds, so their ledgers would differ |
+| The next block says whether the fills of a late one stand | The option moves to that block. And a fill with a quorum's signatures would no longer be final |
+| Commit the cut first, and its fills in the next block, with the cancels since | The liars keep the second block instead |
+| Vote for an old block with a quorum's prevotes at once, without waiting for a proposer | Liars lock one honest validator, and show some others a quorum of nil precommits. Each round gives them new prevotes with which to do that again. To end it takes relayed chains of signatures, which is another consensus protocol |
+| Draw the turns afresh at each height | It needs a number that liars can neither foresee nor choose, and so threshold signatures. A block's hash can be chosen |
+| Punish whoever keeps a cut | An honest proposer whose block was slow looks the same, and validators have no stake |
 
 The option is shorter for [bug 44](bug-44-turns-in-a-row.md): it lasts for the liars' turns in a row, at about 0.7 s each, which is under 15 s for 19 of them. Liars can also still propose
 a fresh cut of old batches, as [the guarantees](../docs/guarantees.md#lies-that-gain-something) describe.
