@@ -67,7 +67,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 41 | [Padded votes run every validator out of memory](bug-41-padded-votes.md) | fixed |
 | 42 | [Streams of old blocks took a node's memory and processor](bug-42-streams-hold-old-blocks.md) | fixed |
 | 43 | [A backlog that came in conflicting orders blocks every cut](bug-43-crossed-backlog.md) | fixed |
-| 44 | [Liars in a row stop trading for minutes, and can have honest proposers passed over](bug-44-turns-in-a-row.md) | **partly fixed** |
+| 44 | [Liars in a row stop trading for minutes, and can have honest proposers passed over](bug-44-turns-in-a-row.md) | fixed |
 | 45 | [Memory grows without bound while no cut commits](bug-45-heard-orders.md) | fixed |
 | 46 | [An observer that read slowly held gigabytes at its upstream](bug-46-slow-observer-holds-ledgers.md) | fixed |
 | 47 | [The disk fills although `keep_blocks` is set](bug-47-disk-fills.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 44: liars in a row stop trading for minutes, and can have honest proposers passed over
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -33,10 +33,26 @@ With only the first three, 19 liars of 60 in a row still stopped trading for ove
 | Commit empty blocks in second rounds, so that each height began by skipping the last liar | That liar is skipped without waiting for the others' reports, and up to 100 ms of the skip counts against the next turn |
 | Date such a cut ahead, so that the next turn began later | In a row a cut gets no vote before its time. Having witnesses refuse it did not work, since one witness is enough |
 
-**What is left.** A liar can spoil the first honest turn after a fresh cut, and its proposer is then passed over. To prevent that, every cut would have to wait about half a second for adverts.
-And adverts name places, not hashes. A liar can give the next proposer one branch of its lane and the others another, or a last batch from before a restart, and that seems to have spread.
-By our reading f liars can spoil turn after turn so, until the deadline has doubled, which takes over 15 s. Hashes in adverts would not be enough: the proposer also needs a proof
-of the fork, or witnesses refuse a cut that leaves the lane out, and a restart has no such proof.
+That left liars' lanes. Adverts named places and not hashes, so a fork or a last batch from before a restart seemed to have spread. And the first honest turn after a fresh cut could always be spoiled, which had its proposer passed over.
+
+| What liars could still do | What now stops it |
+|---|---|
+| Give the next proposer one branch, and the others another | Adverts name each branch's tip by hash, and only that branch counts as spread |
+| Restart, and give the proposer alone a last batch from before | That batch and the restart now prove a fork, which the proposer sends ahead of its cut. Witnesses then do not insist on the lane |
+| Advertise a batch and not serve it, so that it is still rare when the proposer has long held it | A tip that is missing is pulled from each peer that names it, up to a few honest copies (`gossip/branches.go`). While turns are being wasted, tips go out every 100 ms |
+| Give each lane to another half of the witnesses | Only adverts that are two adverts old count, by when the other half has pulled. Only one forked lane is read |
+| Give the proposer more than it can pass on | Of what most validators do not advertise, it reads one batch's worth |
+| Spoil a cut that reads everything, and have its proposer passed over | That earns only a warning (`conduct/warning.go`). A warned proposer reads only what has spread, so it has no such excuse twice in two minutes |
+| Keep a batch from a few, who find the proposer overdue though its block commits | That penalty is taken back too |
+
+Running these liars against whole validators showed three more holes in the rules for a row, which are closed too:
+
+- By not voting, liars made the median block wait 200 ms, and so had deadlines of 600 ms. The earlier runs were too early in the first lap to show it. In a row the median now counts for half as much.
+- A liar's cut that read nothing ended the row, since a careful honest cut may be as old. Such a cut is still not blamed, but the row goes on.
+- After five of the liars' empty blocks, the first honest proposer gave the cut that only renews the credit, and was blamed for it. It now gives a real cut, and a renewal is never blamed.
+
+**What stays.** Liars can still cost each honest proposer one turn in two minutes, of about 0.8 s. To prevent that, every cut would have to wait for adverts.
+A cut that reads what has spread rests on time: a batch must reach every honest validator within about 0.6 s of reaching one. That was tested on links of 100 ms.
 
 The bound on a row is also one for light blocks. Each liar gets as long as an honest proposer needs, so the time to match its cut comes on top, as does a deadline that slow blocks have raised.
 
@@ -45,6 +61,10 @@ The bound on a row is also one for light blocks. Each liar gets as long as an ho
 If the deadline really is too short, with every validator well and no validator's own work to show it, a network of 60 now loses 20 turns before it grows, and not 5. That is about 10 s in place of 3.
 Networks of up to 13 are as before. A lane that has had to be pulled may be read about half a second late for two minutes, in the turns of those who pulled it. After a wasted turn, the next block leaves the last 0.4 to 1 s of orders and cancels to the one after it.
 From the third turn of a row, honest proposers get no longer for there being validators down or behind, unless those are a third. None of that was measured on 60 real validators.
+
+Adverts have a new field, and are about 4 KB for 60 lanes where they were 1 KB. Proofs of forks have a third form. Validators of older versions cannot join in.
+For two minutes after a warning, and during a row, a validator of 60 sends 600 adverts a second and not 200, and the warned proposer's blocks leave about half a second of orders to the next. A batch that has to be chased may come up to about 2f times.
+Each liar can waste one turn in two minutes without a penalty, if that turn is one of the first two of a row. The processor's share of all that was not measured.
 
 ## Tests
 
@@ -56,7 +76,11 @@ From the third turn of a row, honest proposers get no longer for there being val
 - `TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds` adds up the deadlines and the failed rounds of ten plans, and the longest is 14.2 s. Also `TestLiarsCannotSetTheDeadlineInTheFirstLap` and `TestInARowACutGetsNoVoteBeforeItsTime`.
 - `make adversary SEEDS=7 ARGS=-row=60` runs 60 whole validators on a simulated clock, each 100 ms from every other. The 19 liars never vote, and their turns come in the first lap.
   Before the fix it failed at 15 s, when they split the votes. The longest wait for a block that reads an honest lane is now 12.7 to 13.7 s, by their tactic. It is too slow for CI.
-- `TestALiarCannotSpoilACutByAForkThatNobodyHasSeen` shows what is left, and is expected to fail.
+- `TestALiarCannotSpoilACutByAForkThatNobodyHasSeen`, which was an expected failure, `TestALiarCannotSpoilACutByARestart` and `TestARestartedLaneIsReadOnceItHasSpread`.
+- `TestLiarsCannotSpoilAWaryCutWheneverTheyStrike` runs the gossip of ten validators on a fake clock. After each of ten kinds of strike it takes a cut every 100 ms, which f+2 honest witnesses must be able to sign without a pull.
+  Three of the kinds broke earlier versions of this fix.
+- The tests in `conduct/warning_test.go`, `TestAProposerWhoseOwnTurnWasWastedWaitsForBatchesToSpread` and `TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing`.
+- `make adversary ARGS='-row=22 -spoil'` adds liars' lanes that fork, restart, confide, exclude and scatter, against the honest turns around the row. Before the fix, four seeds of six had an honest proposer suspected by enough to pass it over. With it none of 15 has, and with `-row=60` the longest stalls of two seeds were 13.4 and 14.6 s.
 
 ## Attempts to break the fix
 

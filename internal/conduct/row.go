@@ -65,6 +65,16 @@ func (s *Standing) VoteGrace() time.Duration {
 	return voteGrace
 }
 
+// allowedWait is the multiple of the median proposer's wait that a turn may take. In a row it is half as much. Liars
+// can raise the median by not voting or witnessing, so that every honest block waits for the farthest validator.
+func (s *Standing) allowedWait() time.Duration {
+	wait := lateFactor * s.medianWait()
+	if s.row.turns > 0 && s.liarsMayBeToBlame() {
+		return wait / 2
+	}
+	return wait
+}
+
 // hasJustWasted reports whether v wasted its turn on the last block, and the others' suspicions may still be on their way.
 // If that was not its height's first round, v may have the next turn too.
 func (s *Standing) hasJustWasted(v unit.Validator, now time.Time) bool {
@@ -72,7 +82,7 @@ func (s *Standing) hasJustWasted(v unit.Validator, now time.Time) bool {
 	defer s.mu.Unlock()
 	r := &s.records[v]
 	isNews := v == s.lastMaker && now.Sub(s.decidedAt) < leastDeadline
-	return isNews && r.isInRow && now.Before(r.overdueUntil) && s.liarsMayBeToBlame()
+	return isNews && r.isInRow && s.liarsMayBeToBlame()
 }
 
 // skipTime is how much of the awaited turn went by while earlier rounds were skipped. In a row, each height may begin with

@@ -33,6 +33,7 @@ type Standing struct {
 	mu        sync.Mutex
 	records   []record
 	turn      turn
+	own       ownTurn
 	decided   unit.Height
 	decidedAt time.Time
 	lastMaker unit.Validator
@@ -62,10 +63,18 @@ type record struct {
 	hasWasted bool // it has been penalised for a wasted turn
 	wasUnfit  bool // it has been unfit
 
-	penalty      time.Duration // the length of its last
-	overdueUntil time.Time     // the end of that
-	forgiven     bool          // that was cut short
-	liarUntil    time.Time
+	sentence
+	earlier     sentence // the one before
+	isPardoned  bool     // the earlier sentence returns when trading resumes; see warning.go
+	warnedUntil time.Time
+	liarUntil   time.Time
+}
+
+// A sentence is a validator's last penalty.
+type sentence struct {
+	penalty      time.Duration // its length
+	overdueUntil time.Time     // its end
+	forgiven     bool          // it was cut short
 }
 
 // NewStanding trusts everyone.
@@ -110,6 +119,10 @@ func (s *Standing) penalize(v unit.Validator, now time.Time) {
 	if s.turn.height != 0 && s.turn.proposer == v {
 		sameTurn = s.turn.penalized
 		s.turn.penalized = true
+	}
+	if !sameTurn {
+		r.earlier = r.sentence
+		r.isPardoned = false
 	}
 	switch {
 	case sameTurn, now.Before(r.overdueUntil):

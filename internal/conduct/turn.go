@@ -138,7 +138,7 @@ func (s *Standing) Deadline(down, trailing int64) time.Duration {
 		doublings = 0
 	}
 
-	needed := max(lateFactor*s.medianWait(), travelTime+workFactor*s.medianWork())
+	needed := max(s.allowedWait(), travelTime+workFactor*s.medianWork())
 	deadline := max(needed, leastDeadline<<doublings)
 	extra := time.Duration(s.partOfAThird(max(down, trailing)) * float64(deadline))
 	if s.row.turns >= lengthenedTurns && s.liarsMayBeToBlame() {
@@ -237,6 +237,8 @@ type Decision struct {
 	CutTime time.Time
 	// LeftWaiting is how long the batches that the cut left out, though it had room, have been waiting here.
 	LeftWaiting time.Duration
+	// Renews says that the block was due to renew the lanes' credit, so its cut need not have read anything.
+	Renews bool
 }
 
 // isPostdated reports whether the next cut has to wait for this one's time.
@@ -247,37 +249,46 @@ func (d Decision) isPostdated(now time.Time) bool { return d.CutTime.After(now) 
 func (s *Standing) Decided(d Decision, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stale := s.isStale(d, now)
+	stale := s.staleness(d, now) > staleAfter
 	if s.turn.height == d.Height {
-		s.judgeTurn(d, stale, now)
+		s.judgeTurn(d, now)
+	}
+	s.judgeOwnTurn(d, now)
+	if !d.Empty {
+		s.noteTrading(now)
 	}
 	if stale || d.isPostdated(now) {
 		s.extendRow(d.Maker)
 	} else if !d.Empty {
 		s.endRow()
+		s.grantPardons()
 	}
 	s.turn = turn{}
 	s.decided = d.Height
 	s.decidedAt = now
 	s.lastMaker = d.Maker
-	if !d.Empty {
-		s.noteTrading(now)
-	}
 }
 
-// isStale reports whether a block's cut left out what had long been waiting when its turn began.
-func (s *Standing) isStale(d Decision, now time.Time) bool {
-	allowed := staleAfter
+// staleness is how long the batches that a block's cut left out had been waiting when its turn began.
+func (s *Standing) staleness(d Decision, now time.Time) time.Duration {
 	if s.turn.height == d.Height {
-		allowed += now.Sub(s.turn.began)
+		return d.LeftWaiting - now.Sub(s.turn.began)
 	}
-	if s.row.turns > 0 {
-		allowed += staleAfter // The proposer has left out what it could not be sure that the witnesses have.
-	}
-	return d.LeftWaiting > allowed
+	return d.LeftWaiting
 }
 
-func (s *Standing) judgeTurn(d Decision, stale bool, now time.Time) {
+// isBlamedForStaleness allows for a proposer that has left out what it could not be sure that the witnesses have. Its cut
+// may still be too stale to end a row, or a liar could begin the count afresh with one that reads nothing.
+func (s *Standing) isBlamedForStaleness(d Decision, now time.Time) bool {
+	allowed := staleAfter
+	if s.row.turns > 0 || now.Before(s.records[d.Maker].warnedUntil) {
+		allowed += staleAfter
+	}
+	return s.staleness(d, now) > allowed && !d.Renews
+}
+
+func (s *Standing) judgeTurn(d Decision, now time.Time) {
+	stale := s.isBlamedForStaleness(d, now)
 	v := s.turn.proposer
 	switch {
 	case d.Maker != v, d.Empty:
@@ -286,6 +297,8 @@ func (s *Standing) judgeTurn(d Decision, stale bool, now time.Time) {
 		s.penalize(v, now)
 	default:
 		s.records[v].wasted = 0
+		// It may have been overdue here for a batch that a liar kept from a few. A quorum had its block in time.
+		s.records[v].isPardoned = s.records[v].isPardoned || s.turn.penalized
 	}
 }
 
@@ -297,6 +310,7 @@ func (s *Standing) wasteTurn(now time.Time) {
 		return
 	}
 	s.penalize(s.turn.proposer, now)
+	s.warnIfSpoiled(now)
 	r.hasWasted = true
 	s.wastedInARow++
 	s.wastedPower += s.validators[s.turn.proposer].Power

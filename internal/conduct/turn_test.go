@@ -163,6 +163,7 @@ func TestALiarCannotHideBehindTheLongPenaltiesOfOthers(t *testing.T) {
 	}
 	for _, pause := range []time.Duration{firstPenalty, 2 * time.Minute, 0} {
 		for honest := range unit.Validator(19) {
+			wasteTurn(honest) // which earns only a warning
 			wasteTurn(honest)
 		}
 		clock = clock.Add(pause)
@@ -170,13 +171,21 @@ func TestALiarCannotHideBehindTheLongPenaltiesOfOthers(t *testing.T) {
 
 	const liar = 30
 	passedOver := func() bool { return s.suspects(clock)[liar/8]>>(liar%8)&1 == 1 }
-	wasted := 0
+	wasted, warnings := 0, 0
 	for range 30 {
 		clock = clock.Add(16 * time.Second) // about one turn of every validator's
-		if !passedOver() {
-			wasteTurn(liar)
-			wasted++
+		if passedOver() {
+			continue
 		}
+		if s.IsWarned(liar, clock) {
+			wasted++
+		} else {
+			warnings++
+		}
+		wasteTurn(liar)
+	}
+	if warnings != 1 {
+		t.Errorf("the liar was warned %d times, and not once", warnings)
 	}
 	if wasted != 3 {
 		t.Errorf("the liar wasted %d turns of 30, where its penalty should have grown in 3", wasted)

@@ -19,14 +19,16 @@ type advert struct {
 	oldest   unit.Height // the first block whose batches it keeps
 	book     unit.Height
 	restored unit.Height // the last block whose batches it may have read back from its disk, or 0
-	heads    []place     // by lane
+	heads    []place     // by lane; an advert without them tells only of the tips
+	tips     []block.Tip // of its branches, by lane; see branches.go
 }
 
 func (a *advert) Append(b []byte) []byte {
 	b = wire.AppendUint(b, a.oldest)
 	b = wire.AppendUint(b, a.book)
 	b = wire.AppendUint(b, a.restored)
-	return wire.AppendList(b, a.heads)
+	b = wire.AppendList(b, a.heads)
+	return wire.AppendList(b, a.tips)
 }
 
 func (a *advert) Read(r *wire.Reader) {
@@ -34,6 +36,7 @@ func (a *advert) Read(r *wire.Reader) {
 	a.book = wire.Uint[unit.Height](r)
 	a.restored = wire.Uint[unit.Height](r)
 	a.heads = wire.List[place](r, genesis.MaxValidators)
+	a.tips = wire.List[block.Tip](r, genesis.MaxValidators)
 }
 
 // hasBlock reports whether the advert claims the batches of the block at height.
@@ -46,7 +49,7 @@ func (a *advert) reaches(origin unit.Validator, tip block.Tip) bool {
 	return int(origin) < len(a.heads) && !a.heads[origin].tip().Before(tip)
 }
 
-// A place is a tip without its hash, which would make adverts four times the size.
+// A place is a tip without its hash.
 type place struct{ incarnation, number uint64 }
 
 func (p place) tip() block.Tip { return block.Tip{Incarnation: p.incarnation, Number: p.number} }

@@ -33,6 +33,8 @@ type peer struct {
 	ripe, ripening []place
 	ripeningSince  unit.Time
 
+	branches branches
+
 	ignoredUntil    unit.Time // it sent a forged batch
 	suspectUntil    unit.Time // its lane had a void batch
 	shunnedUntil    unit.Time // it did not deliver what it advertised
@@ -72,7 +74,7 @@ func newPeers(n int) []peer {
 }
 
 func (g *Gossip) ownAdvert() advert {
-	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
+	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers)), tips: g.ownTips()}
 	a.oldest, a.book, _ = g.store.Heights()
 	if g.bookGivenUp {
 		a.book = 0 // or other books would count it as waiting with them
@@ -94,14 +96,20 @@ func (g *Gossip) advertise(tick int) {
 	for offset := 1 + tick%advertTicks; offset < n; offset += advertTicks {
 		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
 	}
+	if g.cfg.Wary != nil && g.cfg.Wary() {
+		g.advertiseTips(tick, a.tips)
+	}
 }
 
 func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(a.tips) == len(g.peers) {
+		g.onTips(from, a.tips)
+	}
 	if len(a.heads) != len(g.peers) {
 		return
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	p := &g.peers[from]
 	p.earlier, p.previous = p.previous, p.heads
 	if p.earlier == nil {

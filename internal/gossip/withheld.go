@@ -5,9 +5,10 @@ package gossip
 // only as far as others say that they have it.
 //
 // Other lanes are read as soon as they arrive, since waiting for adverts would delay their cancels. But each liar has a
-// lane to spend, so after a wasted turn a proposer treats all lanes in that way.
+// lane to spend, so after a wasted turn a proposer treats all lanes in that way. So does one whose own turn was wasted lately.
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -42,47 +43,101 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 
 // holdBack lowers the credits of the lanes that have spoiled a cut, to what enough witnesses have.
 func (g *Gossip) holdBack(from block.Cut, credits lane.Credits) lane.Credits {
-	credits = slices.Clone(credits)
-	for origin := range unit.Validator(len(credits)) {
-		if g.now() < g.peers[origin].withholdsUntil {
-			credits[origin] = min(credits[origin], g.spreadWork(origin, from[origin]))
-		}
-	}
-	return credits
+	return g.limitToSpread(from, credits, func(p *peer) bool { return g.now() < p.withholdsUntil })
 }
 
 // OnlySpread lowers every lane's credit to what enough witnesses have, so that they need pull nothing for the cut.
-// Nobody can tell which branch of a forked lane they have, and none insists on it, so such a lane gets no credit.
 func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	credits = slices.Clone(credits)
-	for origin := range unit.Validator(len(credits)) {
-		credits[origin] = min(credits[origin], g.spreadWork(origin, from[origin]))
-		if g.store.Forked(origin) {
-			credits[origin] = 0
+	return g.limitToSpread(from, credits, func(*peer) bool { return true })
+}
+
+// limitToSpread lowers the credit of each distrusted origin's lane to what is widely held, or has been here for so
+// long that it should be. The second part keeps the cut level when some validators lag.
+//
+// No witness insists on a lane that has forked or restarted, once it has the proof. Each such lane may be held by
+// other witnesses than the next, so only one is read, which is drawn by lot.
+func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts func(*peer) bool) lane.Credits {
+	spread := slices.Clone(credits)
+	var rare []rareLane
+	readsAFork := false
+	for _, i := range rand.Perm(len(credits)) {
+		origin := unit.Validator(i)
+		if !distrusts(&g.peers[origin]) {
+			continue
+		}
+		g.store.NoteRestart(origin, from[origin])
+		widely, byMost := g.heldWork(origin, from[origin])
+		old := g.store.WorkHeldSince(origin, from[origin], g.now()-spreadTime)
+		switch {
+		case !g.store.ForkedAfter(origin, from[origin]):
+			spread[origin] = max(widely, min(old, byMost))
+			if old > spread[origin] {
+				rare = append(rare, rareLane{origin, old - spread[origin]})
+			}
+		case readsAFork:
+			spread[origin] = 0
+		default:
+			spread[origin] = widely
+			readsAFork = widely > 0
 		}
 	}
-	return credits
+	for _, l := range g.worthReading(rare) {
+		spread[l.origin] += l.work
+	}
+	for origin := range spread {
+		spread[origin] = min(spread[origin], credits[origin])
+	}
+	return spread
 }
 
-// spreadWork is how much of a lane after from is widely held, or has been here for so long that it should be. The second
-// part keeps the cut level when liars do not advertise: it covers all that a witness is about to insist on.
-func (g *Gossip) spreadWork(origin unit.Validator, from block.Tip) lane.Work {
-	isWidelyHeld := func(tip block.Tip) bool { return g.isWidelyHeld(origin, tip) }
-	return max(g.store.WorkWhile(origin, from, isWidelyHeld), g.store.WorkHeldSince(origin, from, g.now()-spreadTime))
+// A rareLane has so much work that has long been here, though most validators do not say that they have it.
+type rareLane struct {
+	origin unit.Validator
+	work   lane.Work
 }
 
-// isWidelyHeld reports whether so many have that much of a lane that they are enough to witness it, even if f of them lie.
-// The origin counts, as it either has its own batches or is one of the liars.
-func (g *Gossip) isWidelyHeld(origin unit.Validator, tip block.Tip) bool {
+// worthReading picks the rare lanes whose old batches the witnesses should have all the same. Liars can give this
+// validator more than it can pass on in time, so that is one batch's worth in all. If the lanes are too many to be
+// liars', it is the peers that lag, and all are read.
+func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 	validators := g.cfg.Genesis.Validators
 	var power int64
-	for v := range unit.Validator(len(g.peers)) {
-		if v == g.cfg.Self || v == origin || g.peers[v].reaches(origin, tip) {
-			power += validators[v].Power
+	room := lane.MaxBatchWork
+	for _, l := range rare {
+		power += validators[l.origin].Power
+		if l.work <= room {
+			room -= l.work
+			picked = append(picked, l)
 		}
 	}
+	if power >= validators.OneHonest() {
+		return rare
+	}
+	return picked
+}
+
+// heldWork is how much of this validator's branch after from is widely held, and how much most validators hold. Widely is
+// by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its own
+// batches or is one of the liars.
+//
+// It does not go by the newest adverts, or liars could give each of their lanes to different validators, and leave
+// none that has them all.
+func (g *Gossip) heldWork(origin unit.Validator, from block.Tip) (widely, byMost lane.Work) {
+	validators := g.cfg.Genesis.Validators
+	through := g.store.WorkThrough(origin, from)
+	var all lane.Work
+	for _, work := range through {
+		all = max(all, work)
+	}
+	held := make([]lane.Work, len(g.peers))
+	for v := range held {
+		held[v] = g.peers[v].branches.workHeld(origin, through)
+	}
+	held[g.cfg.Self] = all
+	held[origin] = all
+	heldBy := func(v int) lane.Work { return held[v] }
 	mostFaulty := validators.OneHonest() - 1
-	return power-mostFaulty >= validators.OneHonest()
+	return reachedBy(mostFaulty+validators.OneHonest(), validators, heldBy), reachedBy(validators.Power()/2+1, validators, heldBy)
 }

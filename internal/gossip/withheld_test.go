@@ -7,7 +7,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -20,11 +19,7 @@ func readsLiarsBatch(t *testing.T, pulled []unit.Validator, advertisers ...unit.
 	origin := lanetest.Origin{Self: liar, Key: testkit.ValidatorKey(liar), Tip: block.Tip{Incarnation: 1}}
 	g.store.Add(lane.Checked{Batch: origin.Next(0), Verdict: lane.Sound}, lane.Direct, g.now())
 	g.noteWithheld(pulled, slowPull)
-	claim := advert{heads: make([]place, size)}
-	claim.heads[liar] = place{1, 1}
-	for _, v := range advertisers {
-		g.onAdvert(v, &claim)
-	}
+	g.hearOf(g.ownAdvert(), advertisers)
 	credits := slices.Repeat(lane.Credits{lane.MaxBlockWork}, size)
 	return g.Choose(make(block.Cut, size), credits, lane.MaxBlockWork)[liar] == origin.Tip
 }
@@ -70,9 +65,13 @@ func (s *spoiler) readsItAfterAWastedTurn() bool {
 
 // hearFrom has the peers advertise what another validator holds.
 func (s *spoiler) hearFrom(holder *spoiler, peers ...unit.Validator) {
-	claim := holder.ownAdvert()
-	for _, v := range peers {
-		s.onAdvert(v, &claim)
+	s.hearOf(holder.ownAdvert(), peers)
+}
+
+// hearOf has the peers send an advert three times, so that it counts.
+func (g *Gossip) hearOf(claim advert, peers []unit.Validator) {
+	for _, v := range slices.Repeat(peers, 3) {
+		g.onAdvert(v, &claim)
 	}
 }
 
@@ -101,13 +100,44 @@ func TestAfterAWastedTurnACutReadsOnlyWhatHasSpread(t *testing.T) {
 
 // The liar signs one batch for the next proposer, and another in the same place for everyone else.
 func TestALiarCannotSpoilACutByAForkThatNobodyHasSeen(t *testing.T) {
-	if knownbug.Open(t, 44, "no other validator has") {
-		return
-	}
 	const young = -3600 * unit.Second
 	proposer, others := newSpoiler(t, 0, young), newSpoiler(t, 1, young)
 	proposer.hearFrom(others, 1, 2, 3, 4, 5, 6)
 	if proposer.readsItAfterAWastedTurn() {
 		t.Error("the cut names a batch that no other validator has")
+	}
+}
+
+// The liar restarts its lane, and gives the next proposer alone a last batch from before.
+func TestALiarCannotSpoilACutByARestart(t *testing.T) {
+	const young = -3600 * unit.Second
+	for _, age := range []unit.Time{young, spreadTime} {
+		proposer, others := newSpoiler(t, 0, age), &spoiler{Gossip: told(t)}
+		restarted := lanetest.Origin{Self: 6, Key: testkit.ValidatorKey(6), Tip: block.Tip{Incarnation: 2}}
+		start := lane.Checked{Batch: restarted.Next(1), Verdict: lane.Sound}
+		proposer.store.Add(start, lane.Direct, proposer.now())
+		others.store.Add(start, lane.Direct, others.now())
+		proposer.hearFrom(others, 1, 2, 3, 4, 5, 6)
+		if proposer.readsItAfterAWastedTurn() {
+			t.Errorf("the cut names a batch that no other validator has, when it is %v old", age.Duration())
+		}
+	}
+}
+
+// A validator that has restarted is honest as a rule, so its lane must not wait for liars to give up.
+func TestARestartedLaneIsReadOnceItHasSpread(t *testing.T) {
+	s := newSpoiler(t, 0, 0)
+	restarted := lanetest.Origin{Self: 6, Key: testkit.ValidatorKey(6), Tip: block.Tip{Incarnation: 2}}
+	s.store.Add(lane.Checked{Batch: restarted.Next(1), Verdict: lane.Sound}, lane.Direct, s.now()-spreadTime)
+	s.hearFrom(s, 1, 2, 3)
+	if !s.readsItAfterAWastedTurn() {
+		t.Error("its last batch from before is left out")
+	}
+	// The next cut is taken before that one has committed, and witnesses insist on the lane again.
+	from := make(block.Cut, len(s.peers))
+	from[6] = s.origin.Tip
+	credits := s.OnlySpread(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(s.peers)))
+	if s.Choose(from, credits, lane.MaxBlockWork)[6] != restarted.Tip {
+		t.Error("its first batch since is left out of the next cut")
 	}
 }

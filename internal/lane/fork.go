@@ -35,8 +35,8 @@ func (h *SignedHeader) Read(r *wire.Reader) {
 }
 
 // A Fork proves that a lane can go on in two ways, so that validators may hold
-// different branches of it. It is either two batches with one parent, or the
-// first batches of two incarnations.
+// different branches of it. It is either two batches with one parent, or a batch
+// and then the start of a later incarnation, which a cut may read with that batch or without it.
 //
 // A fork is open until a cut has reached it, and so picked a branch. While it is
 // open, proposers read little of the lane, and witnesses do not insist on it.
@@ -62,7 +62,8 @@ func (f *Fork) Verify(g *genesis.Genesis) bool {
 		return false
 	}
 	bothBeginIncarnations := first.Number == 1 && second.Number == 1
-	if !f.IsLie() && !bothBeginIncarnations {
+	mayBeSkipped := first.Incarnation < second.Incarnation && second.Number == 1
+	if !f.IsLie() && !bothBeginIncarnations && !mayBeSkipped {
 		return false
 	}
 	key := g.Validators[first.Origin].Node()
@@ -92,10 +93,28 @@ func (s *Store) IsNews(f *Fork) bool {
 // NoteFork records a fork that has been verified.
 func (s *Store) NoteFork(f *Fork) { s.lanes[f.Origin()].noteFork(f) }
 
+// NoteRestart records a fork if a lane has restarted, and batches from before that are still to be read after from.
+// Others may hold the restart without them. That is usual after a crash, so only a proposer that has to be sure takes it for a fork.
+func (s *Store) NoteRestart(origin unit.Validator, from block.Tip) {
+	l := s.lanes[origin]
+	next := l.successor(from)
+	if next == nil || len(l.starts) == 0 {
+		return
+	}
+	if start := l.starts[len(l.starts)-1]; next.Incarnation < start.Incarnation {
+		l.noteFork(&Fork{next.SignedHeader(), start.SignedHeader()})
+	}
+}
+
 // Forked reports whether a lane has a fork that no committed cut has reached.
 func (s *Store) Forked(origin unit.Validator) bool {
 	l := s.lanes[origin]
 	return l.forkedAfter(l.committed)
+}
+
+// ForkedAfter reports whether a lane has a fork that is still open at tip, which may be that of a cut yet to commit.
+func (s *Store) ForkedAfter(origin unit.Validator, tip block.Tip) bool {
+	return s.lanes[origin].forkedAfter(tip)
 }
 
 // Forks lists the forks that no committed cut has reached, at most one for each lane.

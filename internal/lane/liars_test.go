@@ -63,18 +63,23 @@ func TestAForkProofMustProveAFork(t *testing.T) {
 	left, right, restarted := w.origins[0], w.origins[0], w.origins[0]
 	restarted.Tip = block.Tip{Incarnation: 2}
 	first, second, rival := left.Next(1), left.Next(2), right.Next(3)
+	restart, afterRestart := restarted.Next(4), restarted.Next(5)
 	unsigned := first.SignedHeader()
 	unsigned.Stamp++
 	for name, c := range map[string]struct {
 		fork       lane.Fork
 		valid, lie bool
 	}{
-		"two batches for one place": {lane.Fork{first.SignedHeader(), rival.SignedHeader()}, true, true},
-		"two incarnations":          {lane.Fork{first.SignedHeader(), restarted.Next(4).SignedHeader()}, true, false},
-		"one batch twice":           {fork: lane.Fork{first.SignedHeader(), first.SignedHeader()}},
-		"a batch and its child":     {fork: lane.Fork{first.SignedHeader(), second.SignedHeader()}},
-		"two lanes":                 {fork: lane.Fork{first.SignedHeader(), w.origins[1].Next(1).SignedHeader()}},
-		"an altered header":         {fork: lane.Fork{first.SignedHeader(), unsigned}},
+		"two batches for one place":         {lane.Fork{first.SignedHeader(), rival.SignedHeader()}, true, true},
+		"two incarnations":                  {lane.Fork{first.SignedHeader(), restart.SignedHeader()}, true, false},
+		"a restart":                         {lane.Fork{second.SignedHeader(), restart.SignedHeader()}, true, false},
+		"a restart and its child":           {fork: lane.Fork{restart.SignedHeader(), afterRestart.SignedHeader()}},
+		"no start of the later incarnation": {fork: lane.Fork{second.SignedHeader(), afterRestart.SignedHeader()}},
+		"an old start and a batch since":    {fork: lane.Fork{afterRestart.SignedHeader(), first.SignedHeader()}},
+		"one batch twice":                   {fork: lane.Fork{first.SignedHeader(), first.SignedHeader()}},
+		"a batch and its child":             {fork: lane.Fork{first.SignedHeader(), second.SignedHeader()}},
+		"two lanes":                         {fork: lane.Fork{first.SignedHeader(), w.origins[1].Next(1).SignedHeader()}},
+		"an altered header":                 {fork: lane.Fork{first.SignedHeader(), unsigned}},
 	} {
 		fork, err := wire.Decode[lane.Fork](c.fork.Append(nil))
 		if err != nil {

@@ -113,7 +113,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
 	}
-	parent := a.voter.Head.Load().State
+	parent := a.voter.Head.Load()
 	a.witness.Committing(proposer, d.Txs, time.Now())
 	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State
@@ -128,17 +128,18 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 }
 
 // decision describes a committed block to package conduct, which judges whether its turn was well used.
-func (a *app) decision(d engine.Decided, parent *ledger.State, result *ledger.Result) conduct.Decision {
+func (a *app) decision(d engine.Decided, parent voter.Head, result *ledger.Result) conduct.Decision {
 	decision := conduct.Decision{Height: unit.Height(d.Height), Maker: unit.Validator(d.Proposer), Empty: result == nil}
 	if result == nil || result.Header.Reset {
 		return decision
 	}
 	decision.CutTime = result.Header.Time.Clock()
+	decision.Renews = witness.IsDueForRenewal(parent)
 	var work lane.Work
 	for _, usage := range result.Witnessed() {
 		work += usage.Work
 	}
-	hadRoom := work < min(parent.Budget().BlockWork(), lane.MaxBlockWork)/2
+	hadRoom := work < min(parent.State.Budget().BlockWork(), lane.MaxBlockWork)/2
 	if hadRoom && !a.witness.WaitsForLaggards() {
 		decision.LeftWaiting = a.gossip.LeftWaiting(result.State.Cut())
 	}

@@ -148,7 +148,9 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	s.proposing.Lock()
 	defer s.proposing.Unlock()
 	defer s.abandon()
-	txs, err := s.blockAfter(ctx, s.Head.Load())
+	head := s.Head.Load()
+	s.Standing.Proposing(s.Self, head.Height+1)
+	txs, err := s.blockAfter(ctx, head)
 	s.noteProposal(txs)
 	return txs, err
 }

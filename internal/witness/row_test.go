@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -37,6 +38,21 @@ func TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread(t *testing.T) {
 	}
 }
 
+func TestAProposerWhoseOwnTurnWasWastedWaitsForBatchesToSpread(t *testing.T) {
+	v := newNetwork(t).validators[0]
+	v.Lanes = nothingHasSpread{v.Lanes}
+	head := v.Head.Load()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := v.Propose(ended); err == nil {
+		t.Fatal("it made a block in no time")
+	}
+	v.Standing.Decided(conduct.Decision{Height: head.Height + 1, Maker: 1}, time.Now())
+	if v.choose(head)[1] != head.State.Cut()[1] {
+		t.Error("its cut still names what only its proposer may have")
+	}
+}
+
 // Each liar of a row could otherwise date a cut that reads nothing ahead, and the next one's turn would begin that much later.
 func TestInARowACutGetsNoVoteBeforeItsTime(t *testing.T) {
 	v := newNetwork(t).validators[1]
@@ -52,3 +68,22 @@ func TestInARowACutGetsNoVoteBeforeItsTime(t *testing.T) {
 		t.Error("in a row, a cut does not wait for exactly its time")
 	}
 }
+
+func TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing(t *testing.T) {
+	v := newNetwork(t).validators[0]
+	v.Lanes = allHasSpread{v.Lanes}
+	head := v.Head.Load()
+	head.Idle = emptyBlocksPerRenewal - 1
+	if v.firstCut(head)[1] != head.State.Cut()[1] {
+		t.Error("a stall that liars cannot explain does not renew the credit")
+	}
+	v.wasteATurn()
+	if v.firstCut(head)[1] == head.State.Cut()[1] {
+		t.Error("in a row, the cut reads nothing")
+	}
+}
+
+// allHasSpread is gossip whose every batch is widely held.
+type allHasSpread struct{ Lanes }
+
+func (allHasSpread) OnlySpread(_ block.Cut, credits lane.Credits) lane.Credits { return credits }

@@ -205,14 +205,20 @@ const (
 	emptyBlocksPerRenewal = maxShrink + 2
 )
 
+// IsDueForRenewal reports whether an honest proposer may follow head with a cut that reads nothing.
+func IsDueForRenewal(head voter.Head) bool {
+	stalled := time.Since(head.State.Time().Clock()) >= longStall
+	return stalled && (head.Idle+1)%emptyBlocksPerRenewal == 0
+}
+
 // firstCut is the cut with which this validator begins its turn. It changes as turns fail, so that whatever made one
 // cut fail does not make every later one fail.
 func (s *Service) firstCut(head voter.Head) block.Cut {
-	stalled := time.Since(head.State.Time().Clock()) >= longStall
 	wasted := s.Standing.WastedInARow()
 	switch {
-	case stalled && (head.Idle+1)%emptyBlocksPerRenewal == 0:
+	case IsDueForRenewal(head) && !s.Standing.IsInARow():
 		// A cut that reads nothing is always level, and its block gives the lanes new credit.
+		// In a row the empty blocks may all be liars', who could so make the first honest turn useless.
 		return head.State.Cut()
 	case wasted > likelyLiars && wasted%2 == 1:
 		// The deadline may be ending each turn before its fallback is tried.
@@ -243,12 +249,13 @@ func (s *Service) fallback(head voter.Head) block.Cut {
 
 // credits is how much of each lane this validator's cuts may read. After a wasted turn that is only what the witnesses
 // have already, or liars could spoil one honest cut after another with batches that they give to its proposer alone.
+// The same goes while this validator is warned, since another spoiled cut would have it passed over.
 func (s *Service) credits(head voter.Head) lane.Credits {
 	credits := head.State.Budget().Credits()
 	if s.WaitsForLaggards() {
 		credits = s.Lanes.OnlyHeld(head.State.Cut(), credits, lagLimit(head))
 	}
-	if s.Standing.IsInARow() {
+	if s.Standing.IsInARow() || s.Standing.IsWarned(s.Self, time.Now()) {
 		return s.Lanes.OnlySpread(head.State.Cut(), credits)
 	}
 	return credits

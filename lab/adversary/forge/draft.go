@@ -122,6 +122,7 @@ func (d *Draft) NameBatches(tips map[unit.Validator]block.Tip) {
 		cut = value.Cut
 	case *advert:
 		heads = value.Heads
+		cut = value.Tips
 	}
 	for origin, tip := range tips {
 		if int(origin) < len(cut) {

@@ -19,6 +19,7 @@ type (
 	advert struct {
 		Oldest, Book, Restored unit.Height
 		Heads                  []place
+		Tips                   block.Cut
 	}
 	entrusted struct {
 		Recipients []unit.Validator

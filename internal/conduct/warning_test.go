@@ -1,0 +1,106 @@
+package conduct
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// loseTurns has the proposers ask for witnesses and miss their deadlines, after which validator 59 gives a fresh cut.
+func loseTurns(s *Standing, at time.Time, proposers ...unit.Validator) {
+	height := s.decided + 1
+	for _, v := range proposers {
+		s.Asked(v, height)
+		s.Awaiting(v, height, leastDeadline, at)
+		s.Overdue(v, at)
+	}
+	s.Awaiting(59, height, 0, at)
+	s.Decided(Decision{Height: height, Maker: 59}, at)
+}
+
+func (s *Standing) isSuspect(v unit.Validator, at time.Time) bool {
+	return s.suspects(at)[v/8]>>(v%8)&1 == 1
+}
+
+func TestASpoiledTurnDoesNotHaveItsProposerPassedOver(t *testing.T) {
+	s := newStanding()
+	if s.IsWary(now) {
+		t.Error("gossip hurries while all is well")
+	}
+	// Its first cut can be spoiled again as soon as it has stopped being careful.
+	for at := now; at.Before(now.Add(2 * probation)); at = at.Add(warningLife + warningMargin) {
+		loseTurns(s, at, 7)
+		if s.isSuspect(7, at) || !s.IsWarned(7, at) || !s.IsWary(at) {
+			t.Fatalf("after %v, a spoiled turn is not just a warning", at.Sub(now))
+		}
+	}
+}
+
+func TestAWarningIsOnlyForACutThatLiarsCouldSpoil(t *testing.T) {
+	s := newStanding()
+	loseTurns(s, now, 1, 2, 3)
+	if s.isSuspect(1, now) || s.isSuspect(2, now) || !s.isSuspect(3, now) {
+		t.Error("the warnings of a row are not for exactly its first two turns")
+	}
+	loseTurns(s, now, 1)
+	if !s.isSuspect(1, now) {
+		t.Error("a proposer that has been warned wastes another turn for nothing")
+	}
+	loseTurns(s, now, 4, 5, 4)
+	if !s.isSuspect(4, now) {
+		t.Error("a proposer wastes two turns of one row for nothing")
+	}
+
+	height := s.decided + 1
+	s.Awaiting(6, height, leastDeadline, now)
+	s.Decided(Decision{Height: height, Maker: 59}, now)
+	if !s.isSuspect(6, now) {
+		t.Error("a proposer that named no cut is only warned")
+	}
+}
+
+// A liar can keep a batch from a few validators. Their suspicions and the liars' would then be enough.
+func TestAProposerWhoseBlockCommitsIsNotBlamedByThoseWhoLackedIt(t *testing.T) {
+	s := newStanding()
+	s.Asked(7, 1)
+	s.Awaiting(7, 1, leastDeadline, now)
+	s.Overdue(7, now)
+	s.Decided(Decision{Height: 1, Maker: 7}, now)
+	if s.isSuspect(7, now) || s.IsWarned(7, now) {
+		t.Error("it is suspected, or has used up its warning without knowing")
+	}
+}
+
+// Liars that neither vote nor witness make every honest block wait for the farthest validator.
+func TestLiarsCannotLengthenARowBySlowingHonestBlocks(t *testing.T) {
+	s := newStanding()
+	giveBlocks(s, 1, 60, func(unit.Validator) time.Duration { return 3 * journey })
+	s.Awaiting(1, 61, leastDeadline, now)
+	s.Awaiting(2, 61, 0, now)
+	if got := s.Deadline(0, 0); got != leastDeadline {
+		t.Errorf("the second liar of a row gets %v", got)
+	}
+}
+
+func TestACutThatIsTooOldToBlameDoesNotEndARow(t *testing.T) {
+	s := newStanding()
+	s.Awaiting(1, 1, leastDeadline, now)
+	s.Awaiting(2, 1, 0, now)
+	s.Decided(Decision{Height: 1, Maker: 2, LeftWaiting: staleAfter * 3 / 2}, now)
+	if s.isSuspect(2, now) || !s.IsInARow() || !s.hasJustWasted(2, now) {
+		t.Error("its proposer is blamed, or has begun the count afresh, or has the next turn too")
+	}
+}
+
+// Liars choose how many empty blocks there are, and so whose turn it is to renew the credit.
+func TestAProposerIsNotBlamedForRenewingTheCredit(t *testing.T) {
+	for _, renews := range []bool{false, true} {
+		s := newStanding()
+		s.Awaiting(1, 1, 0, now)
+		s.Decided(Decision{Height: 1, Maker: 1, LeftWaiting: time.Minute, Renews: renews}, now)
+		if s.isSuspect(1, now) == renews {
+			t.Errorf("whether a cut renews the credit is %v, and so is whether its proposer is suspected", renews)
+		}
+	}
+}
