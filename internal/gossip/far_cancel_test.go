@@ -73,6 +73,7 @@ func newFarNetwork(t *testing.T, delay time.Duration, liars ...int) *farNetwork 
 // runFar runs the gossip of so many validators until the test ends.
 func runFar(t *testing.T, size int, delay time.Duration, configure func(*Config, *farMesh)) (nodes []*Gossip) {
 	const queued = 10_000
+	useOneCore(t)
 	meshes, keys := make([]*instantMesh, size), make([]ed25519.PrivateKey, size)
 	for i := range size {
 		keys[i] = lanetest.Key("validator", i)

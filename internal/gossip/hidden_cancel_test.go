@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -65,8 +66,16 @@ const (
 	lyingRelay  = 4
 )
 
+// useOneCore lasts until the test ends. Under the race detector, Go 1.26 can crash when two goroutines of one synctest
+// bubble find expired timers at once, since it runs both in one context. Many validators in step often do that.
+func useOneCore(t *testing.T) {
+	cores := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(cores) })
+}
+
 // runRelayed runs the validators' gossip until the test ends. The liar sends no message of the given kinds.
 func runRelayed(t *testing.T, drops ...mesh.Kind) []*Gossip {
+	useOneCore(t)
 	meshes, nodes := make([]*instantMesh, relayedSize), make([]*Gossip, relayedSize)
 	for i := range nodes {
 		meshes[i] = &instantMesh{self: i, all: meshes, handlers: map[mesh.Kind]func(int, []byte){}, inbox: make(chan func(), 1000)}
