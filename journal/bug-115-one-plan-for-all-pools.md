@@ -55,3 +55,9 @@ That is part of [bug 129](bug-129-passes-over-all-accounts.md).
 - `TestABlockChangesABoundedNumberOfAccountsHoweverManyAreDue` and `TestADuePoolThatIsNotListedIsClosedInTheBlockThatBankruptsIt`.
 - `TestTheCheckerFollowsMorePoolsThanOneBlockCanDealWith` holds the matcher against `lab/checker` on both sides of the largest plan of one block, and with a full list.
 - Once, the code before and after made the same 230,000 fills and fees for each of three random webs of 70,000 hedged pools. The ledger's model and the thief are unchanged, and have too few accounts to meet the new bounds.
+
+## Attempts to break the fix
+
+The random storms and 20 of the thief's games were run with room for about one fill's planning and two due pools in a block. Money added up, and no pool was below zero except while settling.
+The thief's referee knows nothing of settling, so it objected to stops that waited and to depth that could not fill. It also found one volatility margin that rested on an index over ten minutes old.
+By reading, that is because no period begins while the exchange is settling, which was so before and is now in the rules.
