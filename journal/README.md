@@ -135,7 +135,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 110 | [Outcomes went with their blocks, sooner than a node said](bug-110-outcomes-pruned-with-blocks.md) | fixed |
 | 111 | [Where all prune, replacing disks erased payments that were to be kept](bug-111-history-outlasts-blocks.md) | fixed |
 | 112 | [A poorer taker dropped a richer maker's quotes](bug-112-poorer-taker-drops-quotes.md) | fixed |
-| 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | open |
+| 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | fixed |
 | 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | fixed |
 | 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | fixed |
 | 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | partly fixed |
@@ -148,5 +148,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 123 | [A liar that offered its ledger first kept an empty disk from ever catching up](bug-123-liar-offers-its-ledger-first.md) | fixed |
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
+| 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **partly fixed** |
 | 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |
 | 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | open |

@@ -1,6 +1,8 @@
 # Bug 113: Blocks that keep taking over 5 s stay cancel-only
 
-**Status: open.**
+**Status: fixed.**
+
+Slow blocks that also leave a backlog in the lanes are still cancel-only until it has drained. That is what is left of [bug 127](bug-127-starved-hosts.md).
 
 ## How it showed
 
@@ -10,20 +12,33 @@ That breaks P53 and P40. Liquidations and stops waited too. No answer was wrong,
 
 ## Cause
 
-A gap of over `halt_gap_us` between cuts counts as a halt, and starts the 20 s of cancel-only blocks afresh (`Mode.Next` in `internal/budget`).
-The next block can end the stretch only if it comes sooner than that, and brings a quorum's newer reports. The rule cannot tell slow blocks from one halt after another.
+A gap of over `halt_gap_us` between cuts counted as a halt, and started the 20 s of cancel-only blocks afresh (`Mode.Next` in `internal/budget`). The rule could not tell slow blocks from one halt after another.
 
-Why those blocks were so slow, although the validators shed most placements, was not traced. It may be [bug 61](bug-61-stays-slow.md).
+Two more rules would each have kept slow blocks from trading. A block that was cancel-only for backed-up cancels counted as at most 1.25 s, so at a pace of 12.5 s the allowance never ran out.
+And a lane took no orders while its oldest batch was over 5 s old, which is always if a block commits that long after its cut.
 
 ## Fix
 
-None was tried. To let the 20 s run on through a second gap would be one line. But the first block after a real second halt could then take quotes whose cancels are still on their way, which breaks P52 and costs makers money.
-As they are worded, P52 and P53 cannot both hold while every gap is over 5 s. A fix needs evidence that cancels flowed during the gap, such as a quorum's word of it in their reports. That changes the protocol.
+A long gap on its own is a halt, as before. A further one, which begins within 20 s of the last, is only a slow block if that block shows that cancels flowed meanwhile.
+It must carry a quorum's reports from the last 2 s before its cut, and none of those may say *unsettled*. A validator says that for 3 s after its start or after a quorum has been silent for 1.5 s,
+and for up to 15 s while cancels from then still come. A report follows the cancels that entered its lane before it, and a block applies cancels first.
+
+So if a third of the validators are killed, paused or cut off, trading still waits until a quorum has been back for 3 s and its lanes have been read. After a first halt it waits for 1 s.
+A validator that restarts among slow blocks witnesses no cut that reports from before its start could make ordinary.
+
+Cancel-only blocks now count for their real length, but for the first after a halt. A block that takes all of a lane's batches opens the lane for another 5 s.
+After a long gap a lane spends a fifth of its rate, so that what it takes fits in the next block, whose reports are then fresh.
 
 ## Cost
 
-None.
+A report's last byte is now a set of flags, and the ledger's state has one more time. So validators of different versions cannot share a chain.
+
+A slow block is an ordinary one: it may fill a quote whose cancel came in the last 2 s before its cut, or is in a lane outside the quorum, within what P51 allows.
+If every long gap were called a halt, P52 and P53 could not both hold. Backed-up cancels now protect slow blocks for 20 s, where they had longer.
 
 ## Tests
 
-`TestSlowBlocksAreNotCancelOnlyForEver` in `internal/budget` is an expected failure. Its control, with blocks 4 s apart, passes.
+- `TestSlowBlocksAreNotCancelOnlyForEver` passes. `TestOnlyAQuorumsFreshAndSettledReportsTellASlowBlockFromAHalt` shows each condition, and `TestBackedUpCancelsHoldSlowBlocksNoLongerThanPromptOnes` the allowance.
+- `internal/admission/slow_blocks_test.go` has the lane's part, and `TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore` the witness's.
+- `make adversary ARGS=-extra=crawl` runs whole validators whose every match takes over 5 s, and requires fills in each 30 s. Six seeds passed.
+- The lab, the audit and the storm let a block trade after a long gap only if they find those reports in its body. The lab did not check such blocks at all before.

@@ -2,7 +2,7 @@
 
 **Status: partly fixed.**
 
-One way to stay slow was found in a model of slow hosts, and removed. The bug has not been reproduced on real nodes, so nothing shows that it was that one.
+Four ways to stay slow were found in a model of slow hosts, and removed. The collapse itself has not been reproduced, on real nodes or in virtual time, so nothing shows that it was one of them.
 
 ## How it showed
 
@@ -33,7 +33,14 @@ The 7.9 s were not seen again. See [bug 84](bug-84-false-alarms.md).
 
 Caution ends after 30 s of overload or full cores, and can begin again after 10 s with neither. Slow blocks still hold the budget down for as long as they last. None of the 486 then stays slow.
 
-What is left is in hosts for which refusing work costs as much as carrying it. A few of those, with slow blocks or full cores even in calm, climb back too slowly.
+Three more were then found, two of them in hosts for which refusing work costs as much as carrying it:
+
+- **The climb could be endless.** Their cores stay equally busy as the budget rises. If that was just under what the budget allows, it rose by under 1% a second. Cores with any room now raise it by about 3% a second.
+- **A lane could fall below the budget's floor.** If its cores stayed full whatever it shed, its own estimate went down to nothing. That now has the same floor as the budget.
+- **A steady load could bring relapses.** At the edge of an overload, each dip began another 30 s of caution, which halved the work carried about every 70 s with no fault in force.
+  That is the nearest thing to the collapse that has been seen. Once caution has had to be ended, it now needs five minutes of rest before it can begin again.
+
+What is left is in hosts for which refusing work and its resends costs *more* than carrying it. With a fifth more, 17 of 243 kinds stayed slow. Shedding is itself their overload, and their cores cannot tell them so.
 
 ## What was tried
 
@@ -44,16 +51,19 @@ Both times they made 3.9 to 4.0 blocks a second in each 10 s from 60 s after the
 Without the fix, four validators on one or two cores, with round trips of 230 and 560 ms, were also given an overload or had their cores taken away for 20 s.
 In all four runs they stopped shedding within 15 s of its end. Their matches are so short once the budget has fallen that the caution does not apply.
 
-No run had 60 hosts, slow hosts at the peak, or a lossy network. The bug needs a run at its own size.
+The adversary's `relapse` ran 60 whole validators in virtual time, with matches of about 200 ms, round trips of up to 240 ms and 0.5% of writes lost. All were killed or lost power, and restarted.
+They made 29 blocks in 10 s before, and 27 to 33 in each 10 s from 10 to 120 s after. That is one seed, and it clears only consensus, gossip and the timing of turns:
+its load is light, and other computing takes no time there. No run has had 60 real hosts at the peak.
 
 ## Cost
 
 Cancels are slower in an overload that lasts. Four validators on one core were offered nearly four times what they carried. From 30 to 70 s into that, cancels took a median of 1.7 s and a p99 of 3.2 s,
-against 1.3 s and 2.7 s without the fix. That is one run of each, on a busy machine. A host whose cores are always full has no caution when an overload begins. No format changed.
+against 1.3 s and 2.7 s without the fix. That is one run of each, on a busy machine. A host whose cores are always full has no caution when an overload begins. Nor has an overload that comes within five minutes of a long one. No format changed.
 
 ## Tests
 
-- `TestTheBudgetKeepsNoMemoryOfTrouble` is the model. It fails without the fix. `TestTheBudgetRecoversThoughSheddingSavesNothing` shows what is left, and is expected to fail.
+- `TestTheBudgetKeepsNoMemoryOfTrouble` is the model. It fails without the fix. `TestTheBudgetRecoversThoughSheddingSavesNothing` and `TestASteadyLoadAtTheEdgeOfAnOverloadBringsNoRelapses` show the other three.
+  `TestTheBudgetRecoversThoughSheddingCostsMoreThanCarrying` shows what is left, and is expected to fail.
 - `TestThePaceReturnsAfterOverloadHaltsAndARestartOfAll` is the first run above, with the larger burst.
 - The lab's `recovers` now judges every 10 s from 60 s after the last fault of any kind, so any run that meets the collapse fails. `TestTheUsualPaceMustReturnAndLast` shows that on a record that collapses after 80 s.
 - `TestAPrecommitOfAnotherRoundThatIsQueuedAtACommitIsOnlyLogged` brings about the log line, and shows that the validator goes on voting.

@@ -9,6 +9,8 @@ import (
 // The bounds of docs/trading.md#overload-and-cancel-only-blocks, in microseconds of block time.
 const (
 	longestAfterHalt = 20 * wire.Million
+	longestRespite   = 20 * wire.Million // between two long gaps of one series
+	freshReportAge   = 2 * wire.Million
 	longestStretch   = 20 * wire.Million // under overload
 	overloadShare    = 10                // overload may have one part in so many of all time
 	reopeningTime    = 5 * wire.Million  // for which triggers wait for quotes, from the first ordinary block
@@ -18,6 +20,7 @@ const (
 type cancelOnlyTime struct {
 	firstCut, lastCut int64
 	resumed           int64 // the time of the first cut after a halt, while blocks are cancel-only for that halt
+	lastGap           int64 // the time of the first cut after the last long gap, whether or not that was a halt
 	stretch, total    int64 // how long they have been so for no halt: without a break, and in all
 
 	wasCancelOnly  bool // the last block was, leaving resets aside
@@ -25,7 +28,7 @@ type cancelOnlyTime struct {
 }
 
 // checkCancelOnly holds a block's kind to the rules: the first after a halt is cancel-only, such blocks stay within
-// their bounds, and no guest trades in one. A client cannot see the validators' reports, so it cannot tell
+// their bounds, and no guest trades in one. The audit fetches few blocks' reports, so it cannot tell
 // whether a cancel-only block that keeps those bounds was needed.
 func (c *checker) checkCancelOnly(b *block) {
 	t := &c.cancelOnly
@@ -35,7 +38,14 @@ func (c *checker) checkCancelOnly(b *block) {
 	}
 	gap := b.Time - t.lastCut
 	t.lastCut = b.Time
-	if gap > c.genesis.Rules.HaltGap {
+	isLongGap := gap > c.genesis.Rules.HaltGap
+	isSlow := isLongGap && !b.CancelOnly && c.isSlowBlock(b, gap)
+	if isLongGap {
+		t.lastGap = b.Time
+	}
+	if isSlow {
+		c.saw("blocks: ordinary, though slow")
+	} else if isLongGap {
 		t.resumed = b.Time
 		// A reset has a kind of its own, and leaves no quote to take.
 		c.expect(CancelOnly, b.CancelOnly || b.Reset,
@@ -57,6 +67,16 @@ func (c *checker) checkCancelOnly(b *block) {
 	withinShare := t.total <= longestStretch+(b.Time-t.firstCut)/overloadShare
 	c.expect(CancelOnly, t.stretch <= longestStretch+gap && withinShare,
 		"height %d is cancel-only after %d µs of that at a stretch, and %d in all", b.Height, t.stretch, t.total)
+}
+
+// isSlowBlock reports whether the long gap before b is one of a series, and b's proved body shows that cancels flowed in it.
+func (c *checker) isSlowBlock(b *block, gap int64) bool {
+	lastGap := c.cancelOnly.lastGap
+	if lastGap == 0 || b.Time-gap-lastGap > longestRespite {
+		return false
+	}
+	freshSince := b.Time - min(freshReportAge, c.genesis.Rules.HaltGap/2)
+	return c.genesis.IsQuorum(c.genesis.SettledPower(c.bodyOf(b), freshSince))
 }
 
 func (c *checker) endCancelOnly(b *block) {

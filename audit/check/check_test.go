@@ -315,6 +315,7 @@ func TestCancelOnlyTimeIsBounded(t *testing.T) {
 	// Each character is one second: an ordinary block (o), a cancel-only one (c), or none (-).
 	for seconds, kept := range map[string]bool{
 		"o" + halt + "cco":                                    true,
+		"o" + halt + "c" + halt + "o":                         false, // Nothing shows that the second gap was no halt.
 		"o" + halt + "o":                                      false,
 		"o" + halt + repeat("c", 21) + "o":                    true,
 		"o" + halt + repeat("c", 45) + "o":                    false,

@@ -97,7 +97,7 @@ func (s *session) proves(ctx context.Context, c *record.Call) bool {
 	}
 	if c.Method == "StreamFills" {
 		got, err := s.verifier.ProveFills(page, c.Height)
-		if err == nil && got.CancelOnly && got.Block.Fills.Count > 0 {
+		if err == nil && s.needsBody(got.Block) {
 			s.tasks.Go(func() { s.askWholeBlock(ctx, c.Height) })
 		}
 		return err == nil
@@ -107,6 +107,17 @@ func (s *session) proves(ctx context.Context, c *record.Call) bool {
 		raise(&s.followed, c.Height)
 	}
 	return err == nil
+}
+
+// needsBody reports whether a block can be judged only with its body: one that is
+// cancel-only and has fills, or one that follows a long gap and is not cancel-only.
+func (s *session) needsBody(b *wire.Block) bool {
+	lastCut := s.lastCut.Load()
+	raise(&s.lastCut, b.Time)
+	if b.CancelOnly {
+		return b.Fills.Count > 0
+	}
+	return lastCut != 0 && b.Time-lastCut > s.genesis.Rules.HaltGap
 }
 
 func (s *session) askStatus(ctx context.Context) {

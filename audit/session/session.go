@@ -50,6 +50,7 @@ type session struct {
 
 	height, index atomic.Int64 // the newest height heard of, and the index in ticks
 	followed      atomic.Int64 // the newest height whose outcomes were proved
+	lastCut       atomic.Int64 // the time of the newest block whose fills were proved
 	signed        atomic.Int64
 	deposits      atomic.Int64
 

@@ -1,12 +1,19 @@
 // The storm's verdict, as a pure function of its record. The numbers are those of the list of promises.
 import { floor, lotValue, share } from "./judge.mjs";
 import { answers } from "./answers.mjs";
-import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, STOP, micros } from "./wire.mjs";
+import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, STOP, micros, settledSince } from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"],
   MONEY = ["transfer", "open_subaccount", "withdrawal", "deposit"];
 const abs = (n) => (n < 0n ? -n : n),
   isCancel = (a) => a.kind.startsWith("cancel") && a.kind !== "cancel_after";
+
+// cancelsHaveFlowed says whether a block's body has a quorum's fresh reports that they are settled, so that a long gap was no halt.
+function cancelsHaveFlowed({ validators, rules }, body, time) {
+  const power = (list) => list.reduce((sum, v) => sum + Number(v.power), 0),
+    settled = settledSince(body, time - Math.min(2e6, rules.halt_gap_us / 2));
+  return 3 * power(settled.map((v) => validators[v])) > 2 * power(validators);
+}
 
 export function verdict(record) {
   const cases = {},
@@ -175,6 +182,7 @@ function replay(j) {
     dark = false,
     withdrawals = 0,
     lastTime = 0,
+    lastGap = 0,
     reopened = 0,
     cancelOnlySince = 0,
     custody = [...j.accounts.values()].reduce((sum, a) => sum + a.balance, 0n);
@@ -213,6 +221,7 @@ function replay(j) {
         "outcomes that were served are gone from every node",
         () => `${at}: ${outcomes.length} outcomes`,
       );
+    const followsGap = lastTime && time - lastTime > rules.halt_gap_us;
     if (header.cancelOnly) {
       cancelOnlySince ||= time;
       check(
@@ -222,13 +231,15 @@ function replay(j) {
         () => `${at}: ${fills.length} fills, ${(time - cancelOnlySince) / 1e6} s into the stretch`,
       );
     } else if (!header.reset) {
-      if (lastTime && time - lastTime > rules.halt_gap_us)
+      const inSeries = lastGap && lastTime - lastGap <= 20e6;
+      if (followsGap && !(inSeries && body && cancelsHaveFlowed(record.genesis, body, time)))
         check(52, false, "no cancel-only block after a halt", () => `${at}, ${(time - lastTime) / 1e6} s after the last cut`);
       if (cancelOnlySince) {
         check(52, true);
         [reopened, cancelOnlySince] = [time, 0];
       }
     }
+    if (followsGap) lastGap = time;
     lastTime = time;
 
     // Account actions. A block's body carries the signatures of those that succeeded.

@@ -337,3 +337,18 @@ export function micros(decimal) {
   need(part.length <= 6, `${decimal} is not a whole number of millionths`);
   return (decimal.startsWith("-") ? -1n : 1n) * BigInt(whole + part.padEnd(6, "0"));
 }
+
+// settledSince lists the validators whose reports in a block's body are no older than that, and do not say that they are unsettled.
+export function settledSince(body, since) {
+  const UNSETTLED = 2,
+    r = new Reader(body),
+    settled = new Set();
+  for (let tips = r.uint(); tips > 0; tips--) [r.uint(), r.uint(), r.take(32)];
+  for (let reports = r.uint(); reports > 0; reports--) {
+    const [validator, time] = [r.uint(), Number(r.int())];
+    for (let prices = r.uint(); prices > 0; prices--) r.int();
+    const [, , , flags] = [r.uint(), r.uint(), r.uint(), r.uint(), r.take(64)];
+    if (time >= since && !(flags & UNSETTLED)) settled.add(validator);
+  }
+  return [...settled];
+}

@@ -23,6 +23,10 @@ const (
 	maxLeftBehind   = unit.Second
 	backlogSpending = 50
 
+	// After a long gap between cuts the lane spends only slowSpending percent. If the next gap is as long, what it takes until
+	// it stalls then fits in one block. A block that left a backlog would lack fresh reports, and so be cancel-only.
+	slowSpending = 20
+
 	// leastSpending keeps some orders coming, from which to learn that blocks are short again.
 	leastSpending = 10
 
@@ -45,6 +49,8 @@ type pace struct {
 	offered unit.Work
 	// ahead is how far all lanes together have run ahead of what may be spent.
 	ahead cost
+	// blocksAreSlow says that the last two cuts were further apart than the halt gap.
+	blocksAreSlow bool
 
 	// These have been seen since the last update.
 	newlyOffered, newlyCarried cost
@@ -77,6 +83,9 @@ func (p *pace) spending(terms Terms) unit.Work {
 	}
 	if terms.leftBehind() > maxLeftBehind {
 		percent = backlogSpending
+	}
+	if p.blocksAreSlow {
+		percent = slowSpending
 	}
 	if terms.Affordable > 0 {
 		percent = min(percent, 100*terms.Affordable/max(terms.Total, 1))

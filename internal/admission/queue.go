@@ -256,7 +256,13 @@ func (q *Queue) Tick(now unit.Time) {
 }
 
 // SetTerms follows every committed block, and every batch that the lane seals.
-func (q *Queue) SetTerms(terms Terms) { q.terms = terms }
+func (q *Queue) SetTerms(terms Terms) {
+	if terms.CutTime != q.terms.CutTime {
+		q.trouble.lastBlock = q.lastTick
+		q.pace.blocksAreSlow = q.isLongAgo(q.terms.CutTime, terms.CutTime)
+	}
+	q.terms = terms
+}
 
 // Load describes the lane for the validator's next report. It leaves the capacity to the caller.
 func (q *Queue) Load(now unit.Time) block.Load {
@@ -265,6 +271,7 @@ func (q *Queue) Load(now unit.Time) block.Load {
 	load.CancelDemand = min(load.CancelDemand+q.urgent.cost.work(), unit.MaxWork)
 	load.Demand = min(load.Demand+max(q.allowance.debt(), 0).work(), unit.MaxWork)
 	load.BackedUp = q.backedUp(now)
+	load.Unsettled = q.unsettled(now)
 	clear(q.trouble.cameLate)
 	return load
 }

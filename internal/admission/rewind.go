@@ -26,6 +26,7 @@ func (q *Queue) rewind(now unit.Time) {
 
 	t := &q.trouble
 	limit(&t.until, &t.cancelOnlyUntil, &t.haltedUntil, &t.quorumHeard, &t.silentUntil, &t.lastHaltCancel)
+	limit(&t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel)
 	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.forgivenAt)
 
 	limitAll(q.ordinary.items)

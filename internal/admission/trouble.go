@@ -3,6 +3,7 @@ package admission
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,6 +25,11 @@ const (
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond
 
+	// A validator is unsettled for settleTime after it has started, or has been out of touch with a quorum. That is for
+	// the others to come back, and for all to read their sockets. Cancels from that time prolong it, to longestSettling.
+	settleTime      = 3 * unit.Second
+	longestSettling = 15 * unit.Second
+
 	// Useful cancels that are lateCancelAge old when they come have waited somewhere. They count as backed up if
 	// that is so for most accounts and for leastLateAccounts, since a few may just have slow clocks, or be lying.
 	lateCancelAge     = 1500 * unit.Millisecond
@@ -43,12 +49,18 @@ type trouble struct {
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
 	haltedUntil unit.Time
+	// lastBlock is when this validator learnt of the newest block with a cut.
+	lastBlock unit.Time
 	// quorumHeard is the time since which a quorum has been heard from, or 0 if none ever has.
 	quorumHeard unit.Time
 	// silentUntil is the last moment at which the chain was halted for want of a quorum, or 0.
 	silentUntil unit.Time
 	// lastHaltCancel is when a useful cancel last came that had been signed by then.
 	lastHaltCancel unit.Time
+	// outOfTouchUntil is the last moment at which a quorum was silent, or had yet to be heard from for the first time.
+	outOfTouchUntil unit.Time
+	// lastOutOfTouchCancel is when a useful cancel last came that had been signed by then.
+	lastOutOfTouchCancel unit.Time
 
 	// cameLate says, of each account that has sent a useful cancel since the last report, whether its last was late.
 	cameLate map[unit.Address]bool
@@ -57,8 +69,22 @@ type trouble struct {
 // isLongAgo reports whether a time is further back than the gap between two cuts that counts as a halt.
 func (q *Queue) isLongAgo(t, now unit.Time) bool { return q.haltGap > 0 && t != 0 && now-t > q.haltGap }
 
-// stalled reports whether blocks have long taken nothing of what this lane has sealed.
-func (q *Queue) stalled(now unit.Time) bool { return q.isLongAgo(q.terms.Pending, now) }
+// stalled reports whether blocks have long taken nothing of what this lane has sealed, or have left old batches behind.
+// A block that was slow to commit, but took all that it could have, ends a stall. Otherwise slow blocks would carry no orders.
+func (q *Queue) stalled(now unit.Time) bool {
+	if !q.isLongAgo(q.terms.Pending, now) {
+		return false
+	}
+	return q.terms.leftBehind() > budget.FreshReportAge || now-q.trouble.lastBlock > q.haltGap
+}
+
+// unsettled reports whether cancels from a time when this validator was out of touch may still be on their way.
+func (q *Queue) unsettled(now unit.Time) bool {
+	q.noteTrouble(now)
+	inTouchFor := now - q.trouble.outOfTouchUntil
+	cancelsStillCome := now-q.trouble.lastOutOfTouchCancel < drainedAfter
+	return inTouchFor < settleTime || cancelsStillCome && inTouchFor < longestSettling
+}
 
 // Overloaded reports whether the lane is offered far more than its share, and the network has no room for that.
 func (q *Queue) Overloaded() bool { return q.pace.overloaded(q.terms) && q.pace.networkIsFull(q.terms) }
@@ -90,6 +116,9 @@ func (q *Queue) noteTrouble(now unit.Time) {
 	silent := q.quorumIsSilent(now)
 	if silent {
 		q.trouble.silentUntil = now
+	}
+	if silent || q.trouble.quorumHeard == 0 {
+		q.trouble.outOfTouchUntil = now
 	}
 	halted := silent || q.isLongAgo(q.terms.CutTime, now)
 	if halted {
@@ -123,6 +152,9 @@ func (t *trouble) noteUsefulCancel(e *envelope.Envelope, now unit.Time) {
 	signed := e.Nonce.Time()
 	if signed <= t.haltedUntil {
 		t.lastHaltCancel = now
+	}
+	if signed <= t.outOfTouchUntil {
+		t.lastOutOfTouchCancel = now
 	}
 	if len(t.cameLate) < maxTimedAccounts {
 		t.cameLate[e.Account] = now-signed > lateCancelAge

@@ -179,6 +179,9 @@ type modeChain struct {
 	Mode
 	now     unit.Time
 	reports []*block.Report
+
+	unsettled int       // how many validators say so
+	reportAge unit.Time // of all reports, at their cut
 }
 
 func newModeChain() *modeChain {
@@ -191,10 +194,13 @@ func (c *modeChain) block(after unit.Time, reporting, backedUp int) bool {
 	g.Rules.HaltGap = 5 * unit.Second
 	last := c.now
 	c.now += after
+	var carried []block.Report
 	for v := range reporting {
-		c.reports[v] = &block.Report{Time: c.now, Load: block.Load{BackedUp: v < backedUp}}
+		load := block.Load{BackedUp: v < backedUp, Unsettled: v < c.unsettled}
+		c.reports[v] = &block.Report{Validator: unit.Validator(v), Time: c.now - c.reportAge, Load: load}
+		carried = append(carried, *c.reports[v])
 	}
-	c.Mode = c.Next(&g, c.reports, last, c.now)
+	c.Mode = c.Next(&g, c.reports, carried, last, c.now)
 	return c.CancelOnly
 }
 

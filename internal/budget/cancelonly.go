@@ -12,6 +12,9 @@ const (
 	// waited in their sockets and to say whether those are backed up.
 	resumeGrace = unit.Second
 
+	// FreshReportAge is how much older than a cut a report may be, and still show that the gap before the cut was no halt.
+	FreshReportAge = 2 * unit.Second
+
 	// Backed-up cancels can keep blocks cancel-only for maxSpell at a stretch, and for one
 	// part in spellShare of all time. Whoever keeps them backed up, trading goes on.
 	maxSpell   = 20 * unit.Second
@@ -29,6 +32,8 @@ type Mode struct {
 
 	// resumed is the time of the first block after a halt, until a quorum has been heard from since.
 	resumed unit.Time
+	// lastGap is the time of the last block that came more than the halt gap after the one before, or 0.
+	lastGap unit.Time
 	// spellsUntil is when the cancel-only time so far will have been made up for by trading.
 	spellsUntil unit.Time
 	// reopeningUntil is when makers will have had their time to quote again, after the last cancel-only blocks.
@@ -40,11 +45,17 @@ type Mode struct {
 func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.reopeningUntil }
 
 // Next is the mode of a block that has the time now, and follows one of the time last.
-// Reports holds each validator's recent report, or nil if it has none.
-func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, last, now unit.Time) Mode {
+// Reports holds each validator's recent report, or nil if it has none. Carried holds those that are in this block.
+func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.Report, last, now unit.Time) Mode {
 	isFirstBlock := last == unit.TimeOf(g.Time)
-	if halt := g.Rules.HaltGap; halt > 0 && now-last > halt && !isFirstBlock {
+	isLongGap := g.Rules.HaltGap > 0 && now-last > g.Rules.HaltGap && !isFirstBlock
+	isInSeries := m.MayBeSlow(last)
+	isOnlySlow := isInSeries && cancelsHaveFlowed(g, carried, now)
+	if isLongGap && !isOnlySlow {
 		m.resumed = now
+	}
+	if isLongGap {
+		m.lastGap = now
 	}
 	var heardSinceHalt, backedUp int64
 	for i, report := range reports {
@@ -59,7 +70,10 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, last, now unit.T
 	if heardSinceHalt >= g.Validators.Quorum() || now-m.resumed > maxSpell {
 		m.resumed = 0
 	}
-	spell := min(now-last, blockTime)
+	spell := now - last
+	if isLongGap && !isInSeries || isFirstBlock {
+		spell = min(spell, blockTime) // A halt must not use up the protection that is needed after it.
+	}
 	spellsUntil := max(m.spellsUntil, now) + spellShare*spell
 	protecting := backedUp >= g.Validators.OneHonest() && spellsUntil <= now+spellShare*maxSpell
 	if protecting {
@@ -73,10 +87,31 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, last, now unit.T
 	return m
 }
 
+// MayBeSlow reports whether a long gap that begins at that time could count as a slow block, and not as a halt.
+// A gap on its own is always a halt. But if each of a series were one, nothing would ever trade.
+func (m Mode) MayBeSlow(gapBegins unit.Time) bool {
+	return m.lastGap != 0 && gapBegins-m.lastGap <= maxSpell
+}
+
+// cancelsHaveFlowed reports whether a cut of the time now has read a quorum's lanes up to its last moments, and
+// those validators had been running and in touch for a while. A report follows the cancels that entered its
+// lane before it. So such a cut has what cancel-only blocks would wait for, and its block applies cancels first.
+func cancelsHaveFlowed(g *genesis.Genesis, carried []block.Report, now unit.Time) bool {
+	freshSince := now - min(FreshReportAge, g.Rules.HaltGap/2)
+	var settled int64
+	for _, report := range carried {
+		if report.Time >= freshSince && !report.Load.Unsettled {
+			settled += g.Validators[report.Validator].Power
+		}
+	}
+	return settled >= g.Validators.Quorum()
+}
+
 // Append encodes m.
 func (m Mode) Append(b []byte) []byte {
 	b = wire.AppendBool(b, m.CancelOnly)
 	b = wire.AppendInt(b, m.resumed)
+	b = wire.AppendInt(b, m.lastGap)
 	b = wire.AppendInt(b, m.spellsUntil)
 	return wire.AppendInt(b, m.reopeningUntil)
 }
@@ -86,6 +121,7 @@ func ReadMode(r *wire.Reader) Mode {
 	var m Mode
 	m.CancelOnly = r.Bool()
 	m.resumed = wire.Int[unit.Time](r)
+	m.lastGap = wire.Int[unit.Time](r)
 	m.spellsUntil = wire.Int[unit.Time](r)
 	m.reopeningUntil = wire.Int[unit.Time](r)
 	return m

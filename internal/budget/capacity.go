@@ -21,6 +21,10 @@ const (
 	// provenBusyPercent busy, which leaves the budget a quarter above what is being carried.
 	provenBusyPercent = utilisationPercent * 100 / 125
 
+	// Cores that are only just less busy than the budget allows would raise it very slowly. If refusing work costs
+	// about as much as carrying it, they stay that busy all the way up. So they count as at most climbingBusyPercent busy.
+	climbingBusyPercent = utilisationPercent * 100 / 110
+
 	// The cores are full when they are fullPercent busy. The matcher is full when a
 	// match takes matcherFullPercent of the time that its block's work took to arrive.
 	fullPercent        = 95
@@ -46,6 +50,9 @@ const (
 	// its cause has gone. It therefore ends after longestCaution, and can begin again once restTime has passed with neither.
 	longestCaution = 30 * unit.Second
 	restTime       = 10 * unit.Second
+	// If caution had to be ended, the load may be just at the edge of an overload. Caution would then begin again
+	// whenever the budget dipped, and pull it down each time. So it next needs longRestTime.
+	longRestTime = 300 * unit.Second
 )
 
 // Capacity measures what one validator could carry: as much as its slowest stage. The stages
@@ -55,6 +62,7 @@ type Capacity struct {
 
 	blockInterval unit.Time
 	slowBlock     unit.Time
+	lanes         int
 	// These describe the latest blocks, oldest first.
 	intervals [recentBlocks]unit.Time
 	matches   [recentBlocks]match
@@ -96,6 +104,7 @@ func (c *Capacity) Committed(b Budget, cutTime unit.Time, work unit.Work, cancel
 			m.capacity = b.Total * 100 / utilisationPercent
 		}
 		c.lastCut = cutTime
+		c.lanes = len(b.Lanes)
 	}
 	interval := cutTime - c.lastCut
 	if interval <= 0 {
@@ -140,6 +149,9 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	}
 	beyondFixed := (100*busy - fixedPercent*elapsed) / (100 - fixedPercent)
 	busy = max(beyondFixed, busy/2) * machineWeight / 100
+	if 100*busy < utilisationPercent*elapsed {
+		busy = min(busy, elapsed*climbingBusyPercent/100)
+	}
 	// In an overload the test is stricter, since fuller cores would only trade the cancels' speed for more orders.
 	passesInOverload := c.MaySpendAll() || c.medianMatch() < c.lightMatch()
 	if !c.isStrained() && (!overloaded || passesInOverload) {
@@ -160,7 +172,11 @@ func (c *Capacity) notePressure(isPressed bool, elapsed unit.Time) {
 	if isPressed {
 		c.restedFor = 0
 	}
-	if c.restedFor >= restTime {
+	needed := restTime
+	if !c.isCautious() {
+		needed = longRestTime
+	}
+	if c.restedFor >= needed {
 		c.pressedFor = 0
 	}
 }
@@ -227,8 +243,9 @@ func (c *Capacity) Affordable(now unit.Time) unit.Work {
 	}
 	matchPercent := max(unit.Work(100*c.matchTime()/interval), leastMatchPercent)
 	forShortBlocks := total.work.PerSecond(total.took) * matchPercent / 100
-	// The reports that would lower the budget may be waiting in a backlog.
-	ownBudget := c.Measure(now) * utilisationPercent / 100
+	// The reports that would lower the budget may be waiting in a backlog. This has the budget's floor too,
+	// since cores that stay full whatever is shed would otherwise walk it down to nothing.
+	ownBudget := bounded(c.Measure(now), c.lanes)
 	return max(min(forShortBlocks, ownBudget), c.evidentlyAffordable(interval), 1)
 }
 

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
@@ -76,10 +77,14 @@ func hosts(sheddingCosts ...float64) []host {
 func TestTheBudgetKeepsNoMemoryOfTrouble(t *testing.T) { expectRecovery(t, hosts(0.2, 0.6)) }
 
 func TestTheBudgetRecoversThoughSheddingSavesNothing(t *testing.T) {
+	expectRecovery(t, hosts(1))
+}
+
+func TestTheBudgetRecoversThoughSheddingCostsMoreThanCarrying(t *testing.T) {
 	if knownbug.Open(t, 61, "stayed slow") {
 		return
 	}
-	expectRecovery(t, hosts(1))
+	expectRecovery(t, hosts(1.2))
 }
 
 // expectRecovery requires that a minute after trouble has ended, each network carries what it did before, and as quickly.
@@ -112,5 +117,23 @@ func expectRecovery(t *testing.T, hosts []host) {
 		if stuck > 0 {
 			t.Errorf("after %s, %d of %d kinds of host stayed slow", name, stuck, len(hosts))
 		}
+	}
+}
+
+// These hosts carry about two thirds of the peak, which is where a lane begins to count as overloaded.
+func TestASteadyLoadAtTheEdgeOfAnOverloadBringsNoRelapses(t *testing.T) {
+	h := host{
+		consensus: 250 * unit.Millisecond, idleMatch: 80 * unit.Millisecond,
+		fixedShare: 0.3, workShare: 0.6, matchShare: 0.5, sheddingCost: 0.6,
+	}
+	l := &loop{machine: newMachine(New(validators)), host: h, total: New(validators).Total, interval: h.consensus}
+	l.run(120*unit.Second, peak, 1)
+	var carried []float64
+	for range 60 {
+		work, _ := l.run(10*unit.Second, peak, 1)
+		carried = append(carried, work)
+	}
+	if least, most := slices.Min(carried), slices.Max(carried); least < 0.8*most {
+		t.Errorf("with nothing changing, it carried from %.0f to %.0f a second", least, most)
 	}
 }

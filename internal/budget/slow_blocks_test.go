@@ -13,9 +13,6 @@ func TestSlowBlocksAreNotCancelOnlyForEver(t *testing.T) {
 		expectShortSpells(t, 4*unit.Second)
 	})
 	t.Run("they come 6 s apart", func(t *testing.T) {
-		if knownbug.Open(t, 113, "cancel-only for") {
-			return
-		}
 		expectShortSpells(t, 6*unit.Second)
 	})
 }
@@ -37,5 +34,75 @@ func expectShortSpells(t *testing.T, pace unit.Time) {
 	}
 	if longest > maxSpell+pace {
 		t.Errorf("blocks were cancel-only for %v at a stretch", longest.Duration())
+	}
+}
+
+func TestOnlyAQuorumsFreshAndSettledReportsTellASlowBlockFromAHalt(t *testing.T) {
+	const gap = 6 * unit.Second
+	for name, x := range map[string]struct {
+		reporting, unsettled int
+		reportAge            unit.Time
+		promptBefore         unit.Time // for so long after the first gap, blocks are prompt
+		isHalt               bool
+	}{
+		"all report":                    {reporting: validators},
+		"f are silent":                  {reporting: validators - faulty},
+		"f+1 are silent":                {reporting: validators - faulty - 1, isHalt: true},
+		"f say they were out of touch":  {reporting: validators, unsettled: faulty},
+		"f+1 were out of touch":         {reporting: validators, unsettled: faulty + 1, isHalt: true},
+		"the reports are 2 s old":       {reporting: validators, reportAge: 2 * unit.Second},
+		"the cut reads old batches":     {reporting: validators, reportAge: 2*unit.Second + 1, isHalt: true},
+		"some blocks were prompt":       {reporting: validators, promptBefore: 20 * unit.Second},
+		"the last gap is long gone now": {reporting: validators, promptBefore: 21 * unit.Second, isHalt: true},
+	} {
+		c := newModeChain()
+		if !c.block(gap, validators, 0) {
+			t.Fatal("a gap on its own did not count as a halt")
+		}
+		for range x.promptBefore / interval {
+			c.block(interval, validators, 0)
+		}
+		c.unsettled, c.reportAge = x.unsettled, x.reportAge
+		if got := c.block(gap, x.reporting, 0); got != x.isHalt {
+			t.Errorf("if %s, cancel-only is %v after a second gap", name, got)
+		}
+	}
+}
+
+func TestBackedUpCancelsHoldSlowBlocksNoLongerThanPromptOnes(t *testing.T) {
+	for _, pace := range []unit.Time{2 * unit.Second, 4 * unit.Second, 6 * unit.Second, 15 * unit.Second} {
+		c := newModeChain()
+		var spell, longest, total unit.Time
+		const blocks = 500
+		for range blocks {
+			if c.block(pace, validators, validators) {
+				spell += pace
+				total += pace
+			} else {
+				spell = 0
+			}
+			longest = max(longest, spell)
+		}
+		if longest > 23*unit.Second+pace || total > blocks*pace*13/100 {
+			t.Errorf("blocks %v apart were cancel-only for %v at a stretch, and %v in all",
+				pace.Duration(), longest.Duration(), total.Duration())
+		}
+	}
+}
+
+// The lanes hold more than blocks can carry, so no cut reaches a fresh report.
+func TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong(t *testing.T) {
+	if knownbug.Open(t, 127, "cancel-only for") {
+		return
+	}
+	const pace = 6 * unit.Second
+	c := newModeChain()
+	c.reportAge = 4 * unit.Second
+	var spell unit.Time
+	for c.block(pace, validators, 0) {
+		spell += pace
+		if spell > maxSpell+pace {
+			t.Fatalf("blocks were cancel-only for %v at a stretch", spell.Duration())
+		}
 	}
 }

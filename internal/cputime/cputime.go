@@ -13,15 +13,18 @@ func Used() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// A Reading holds counters that only grow.
+// A Reading holds counters since the start.
 type Reading struct {
 	// Used is the processor time of the whole process.
 	Used time.Duration
 	// Spare is the time that its cores had left over, or 0 if that is not known.
 	Spare time.Duration
+	// Waited is the time for which its threads were ready to run but had no core, or 0 if that is not known.
+	// It can fall, since the wait of a thread that has ended is forgotten.
+	Waited time.Duration
 }
 
 // Read takes a Reading.
 func Read() Reading {
-	return Reading{Used: Used(), Spare: spare()}
+	return Reading{Used: Used(), Spare: spare(), Waited: waited()}
 }

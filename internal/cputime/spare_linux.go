@@ -1,6 +1,7 @@
 package cputime
 
 import (
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -30,4 +31,18 @@ func spare() time.Duration {
 		}
 	}
 	return time.Duration(seconds * float64(time.Second))
+}
+
+// waited is the time so far that this process's threads have spent in the kernel's queues for a core.
+func waited() (total time.Duration) {
+	threads, err := procfs.AllThreads(os.Getpid())
+	if err != nil {
+		return 0
+	}
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			total += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return total
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// However busy other programs keep the machine, the validator can count on one part in leastCoreShare of its cores.
+// A validator that uses little of a busy machine could have more. So it counts on one part in
+// leastCoreShare of its cores, unless it gets less than that of the time for which it wants them.
 const leastCoreShare = 4
 
 // capacity tells budget.Capacity what the validator has done, and how much of its cores that took.
@@ -38,7 +39,7 @@ func (c *capacity) noteCPU(cpu cputime.Reading, overloaded bool, now unit.Time) 
 		used := cpu.Used - c.cpu.Used
 		available := elapsed * time.Duration(runtime.GOMAXPROCS(0))
 		if cpu.Spare > 0 {
-			available = min(available, max(used+cpu.Spare-c.cpu.Spare, available/leastCoreShare))
+			available = min(available, max(used+cpu.Spare-c.cpu.Spare, countedOn(available, used, cpu.Waited-c.cpu.Waited)))
 		}
 		// Verifying is timed by the clock, which overstates it when cores are short.
 		used -= min(c.unmetered, used*3/4)
@@ -46,6 +47,15 @@ func (c *capacity) noteCPU(cpu cputime.Reading, overloaded bool, now unit.Time) 
 		c.Ran(c.work+c.vouched, unit.Time(busyShare*float64(span(elapsed))), span(elapsed), overloaded)
 	}
 	*c = capacity{Capacity: c.Capacity, cpu: cpu, readAt: now}
+}
+
+// countedOn is how much of all its cores' time a validator could have had on a busy machine,
+// given how long it ran and how long it waited for a core.
+func countedOn(all, used, waited time.Duration) time.Duration {
+	if used <= 0 || waited <= (leastCoreShare-1)*used {
+		return all / leastCoreShare
+	}
+	return time.Duration(float64(all) * float64(used) / float64(used+waited))
 }
 
 // setShares says how much of what each peer sends counts in the capacity, and how much

@@ -72,3 +72,26 @@ func TestCoresThatOtherProgramsUseDoNotCountAsRoom(t *testing.T) {
 		t.Errorf("the capacity is %d, and %d when the other cores are taken", alone, shared)
 	}
 }
+
+func TestAValidatorThatWaitsForItsCoresKnowsThatTheyAreFull(t *testing.T) {
+	all := 2 * halfOfTheCores()
+	for name, x := range map[string]struct {
+		used, waited time.Duration
+		full         bool
+	}{
+		"it wants a tenth of them, and gets that":    {used: all / 10, waited: all / 100},
+		"it wants all of them, and gets a tenth":     {used: all / 10, waited: all * 9 / 10, full: true},
+		"it wants a tenth, and gets a tenth of that": {used: all / 100, waited: all * 9 / 100},
+	} {
+		c := capacity{Capacity: budget.NewCapacity(0)}
+		cpu := cputime.Reading{Spare: time.Hour} // Other programs take all the rest from now on.
+		for second := range unit.Time(3) {
+			cpu.Used += x.used
+			cpu.Waited += x.waited
+			c.noteCPU(cpu, false, (1+second)*unit.Second)
+		}
+		if c.CoresAreFull() != x.full {
+			t.Errorf("if %s, that its cores are full is %v", name, c.CoresAreFull())
+		}
+	}
+}

@@ -14,6 +14,9 @@ func (h *head) Budget() budget.Budget { return h.budget }
 // CancelOnly reports whether nothing may take liquidity in this block.
 func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
 
+// NextGapMayBeSlow reports whether a long gap after this block could count as a slow block, and not as a halt.
+func (h *head) NextGapMayBeSlow() bool { return h.mode.MayBeSlow(h.time) }
+
 // Reopening reports whether this block comes so soon after cancel-only ones that makers may not have quoted again.
 func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
 
@@ -41,7 +44,7 @@ func (d *Draft) recentReports() []*block.Report {
 
 // chooseMode decides, from the reports, whether the block is cancel-only.
 func (d *Draft) chooseMode() {
-	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.parent.time, d.time)
+	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.body.Reports, d.parent.time, d.time)
 }
 
 // Charge records what each lane carried in this block. It must come before Seal.

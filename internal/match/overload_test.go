@@ -153,6 +153,7 @@ func TestCancelOnlyBlocksDoNotUseUpTheGraceBeforeDeleveraging(t *testing.T) {
 	v.commit()
 
 	v.index = 96_000
+	v.unsettled = true // Each gap is a halt.
 	for range g.Rules.LiquidationGrace {
 		v.time += 2 * g.Rules.HaltGap
 		v.commit()

@@ -7,8 +7,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -23,6 +25,8 @@ type venue struct {
 	time    unit.Time
 	nonce   unit.ID
 	index   unit.Ticks // of M0
+	// unsettled has the validators report that they have just been out of touch, as after a halt.
+	unsettled bool
 }
 
 func newVenue(t testing.TB, g *genesis.Genesis) *venue {
@@ -50,7 +54,7 @@ func (v *venue) commit(envelopes ...*envelope.Envelope) *match.Result {
 // commitPastTheGate is commit for envelopes that a lying validator has put in its lane.
 func (v *venue) commitPastTheGate(envelopes ...*envelope.Envelope) *match.Result {
 	v.t.Helper()
-	r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: testkit.Reports(v.g, v.time, v.index), Envelopes: envelopes})
+	r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: v.reports(), Envelopes: envelopes})
 	if _, err := v.state.Check(v.height, testkit.Certify(v.g, r.Header, r.Body)); err != nil {
 		v.t.Fatal(err)
 	}
@@ -60,6 +64,18 @@ func (v *venue) commitPastTheGate(envelopes ...*envelope.Envelope) *match.Result
 	v.matcher.Commit()
 	v.state, v.height, v.time = r.State, v.height+1, v.time+v.g.Rules.BlockInterval
 	return r
+}
+
+func (v *venue) reports() []block.Report {
+	reports := testkit.Reports(v.g, v.time, v.index)
+	if !v.unsettled {
+		return reports
+	}
+	for i := range reports {
+		reports[i].Load.Unsettled = true
+		reports[i].Signature = signature.Sign(testkit.ValidatorKey(i), reports[i].Message(v.g.ChainID))
+	}
+	return reports
 }
 
 func (v *venue) equity(names ...string) (sum unit.Micros) {

@@ -53,6 +53,20 @@ func (r *Replica) Lag() time.Duration {
 	return 0
 }
 
+// MatchingLag is Lag without a block that the book has matched already. Following that takes no work, but
+// must wait for a match of the next block to end. A book that is so busy is as far ahead as any can be.
+func (r *Replica) MatchingLag() time.Duration {
+	at := r.Position.Load()
+	next, isCommitted := r.backlog.get(at.Height + 1)
+	if !isCommitted || next.after == nil || !at.Expects(at.Height+1, next.after.Root()) {
+		return r.Lag()
+	}
+	if afterNext, ok := r.backlog.get(at.Height + 2); ok {
+		return time.Since(afterNext.committed)
+	}
+	return 0
+}
+
 func (r *Replica) reset(height unit.Height, after *ledger.State) {
 	r.cfg.Logger.Warn("the book was reset: no resting order survived", "height", height)
 	r.startEmpty(height, after)

@@ -61,6 +61,32 @@ func TestLagIsTheAgeOfTheOldestBlockNotFollowed(t *testing.T) {
 	})
 }
 
+func TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := stalled(0)
+		parent := r.state
+		matched, err := r.Try(parent.Root(), match.Input{Height: 1, Time: parent.Time() + unit.Second, Cut: parent.Cut()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Committed(1, 0, matched.Result, matched.State)
+		time.Sleep(3 * time.Second) // The match of the next block keeps it from following.
+		if lag := r.MatchingLag(); lag != 0 {
+			t.Errorf("it lags by %v, though it has matched all that has committed", lag)
+		}
+		r.Committed(2, 0, nil, matched.State)
+		time.Sleep(time.Second)
+		if lag := r.MatchingLag(); lag != time.Second {
+			t.Errorf("a second after another block, it lags by %v", lag)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		if lag := stalled(3).MatchingLag(); lag != 3*time.Second {
+			t.Errorf("a book that has matched nothing for 3 s lags by %v", lag)
+		}
+	})
+}
+
 func TestACheckpointMovesABookOnlyForwards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := stalled(5)

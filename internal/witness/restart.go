@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -40,7 +41,9 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	isFirstCut := parent.Time() == unit.TimeOf(g.Time)
 	chainWentOn := parent.Time() >= r.since()
 	isHalt := cutTime-parent.Time() > g.Rules.HaltGap
-	return !isFirstCut && !chainWentOn && !isHalt
+	// Among slow blocks, reports from before the restart could make the gap pass for another of those.
+	mayPassForSlow := parent.NextGapMayBeSlow() && cutTime <= unit.Time(r.startedAt.Load())+budget.FreshReportAge
+	return !isFirstCut && !chainWentOn && (!isHalt || mayPassForSlow)
 }
 
 // witnessed notes that this validator has signed for a cut of that time.

@@ -194,7 +194,7 @@ type takenUp struct {
 // slot, or one for another slot. Two heights can be under way at once.
 func (s *Service) lastMatched(of slot) *atomic.Pointer[takenUp] { return &s.matched[of.Height%2] }
 
-// maxShrink bounds how often empty blocks halve the size of the first cut, and double that of the fallback.
+// maxShrink bounds how often empty blocks halve the size of the first cut.
 const maxShrink = 4
 
 const (
@@ -237,14 +237,11 @@ func (s *Service) choose(head voter.Head) block.Cut {
 	return s.Lanes.Choose(head.State.Cut(), s.credits(head), room)
 }
 
-// fallback is the cut that this validator tries when another has failed. It grows
-// as turns fail, where the first cut shrinks: after a partition, witnesses
-// may have got a backlog in such different orders that only a large cut is level.
+// fallback is the cut that this validator tries when another has failed. It is not held to one block's part of the
+// budget. After a partition, or on starved hosts, witnesses may have got a backlog in such different
+// orders that no part of it is level for enough of them. Those orders never change, so waiting does not help.
 func (s *Service) fallback(head voter.Head) block.Cut {
-	budget := head.State.Budget()
-	failures := max(head.Idle, s.Standing.WastedInARow()-likelyLiars)
-	room := budget.BlockWork() << min(failures, maxShrink)
-	return s.Lanes.Fallback(head.State.Cut(), s.credits(head), room)
+	return s.Lanes.Fallback(head.State.Cut(), s.credits(head), lane.MaxBlockWork)
 }
 
 // credits is how much of each lane this validator's cuts may read. After a wasted turn that is only what the witnesses

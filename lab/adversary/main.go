@@ -40,6 +40,8 @@ var (
 	only     = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
+	extra    = flag.String("extra", "", "run only this scenario, which is not in the rota: crawl or relapse")
+	size     = flag.Int("validators", 0, "with -extra, the size of the network, if it is not to be drawn")
 	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
@@ -57,6 +59,9 @@ func main() {
 		os.Exit(2)
 	case slices.ContainsFunc(strings.FieldsFunc(*only, isComma), isNoScenario):
 		fmt.Fprintf(os.Stderr, "-only=%s names a scenario that docs/adversary.md does not list.\n", *only)
+		os.Exit(2)
+	case *extra != "" && extras[*extra] == nil:
+		fmt.Fprintf(os.Stderr, "-extra=%s names a scenario that docs/adversary.md does not list.\n", *extra)
 		os.Exit(2)
 	case *child:
 		runChild()
@@ -137,6 +142,9 @@ func replayCommand(seed uint64) string {
 	if *rowAmong > 0 {
 		command += fmt.Sprintf(" ARGS='-row=%d -spoil=%v'", *rowAmong, *spoiling)
 	}
+	if *extra != "" {
+		command += fmt.Sprintf(" ARGS='-extra=%s -validators=%d'", *extra, *size)
+	}
 	return command
 }
 
@@ -167,11 +175,12 @@ func spawn(seed uint64) (r result, err error) {
 	defer cancel()
 	cmd := exec.CommandContext(ctx, self, "-child",
 		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-row=", *rowAmong),
-		fmt.Sprint("-spoil=", *spoiling))
+		fmt.Sprint("-spoil=", *spoiling),
+		fmt.Sprint("-extra=", *extra), fmt.Sprint("-validators=", *size))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}
-	if *rowAmong > 0 {
+	if *rowAmong > 0 || *size > 0 {
 		cmd.Env = cmd.Env[:2] // A large network needs more than the limit.
 	}
 	var complaint strings.Builder

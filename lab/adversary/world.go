@@ -82,6 +82,9 @@ func drawGenesis(validators int) *genesis.Genesis {
 	}
 	g := testkit.Genesis(validators, markets, traderNames...)
 	g.Time = time.Now().UTC()
+	if *extra != "" {
+		g.Rules.HaltGap = genesis.DefaultRules().HaltGap
+	}
 	g.Draw = fmt.Sprint(rand.Uint64())
 	if chance(0.15) && *rowAmong == 0 {
 		for v := range g.Validators {
@@ -117,9 +120,15 @@ var rota = []scenario{
 	disaster, storm, storm, lies,
 }
 
+// extras are the scenarios that run only when they are asked for.
+var extras = map[string]func(*world){"crawl": (*world).runCrawl, "relapse": (*world).runRelapse}
+
 func scenarioOf(seed uint64) scenario {
 	if *rowAmong > 0 {
 		return scenario{name: "row", play: func(w *world) { w.runRow(seed) }, validators: *rowAmong}
+	}
+	if *extra != "" {
+		return scenario{name: *extra, play: extras[*extra], validators: *size}
 	}
 	return rota[(seed-1)%uint64(len(rota))]
 }

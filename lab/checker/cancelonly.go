@@ -9,9 +9,10 @@ import (
 const (
 	longestAfterHalt = 20 * unit.Second
 	longestSpell     = 20 * unit.Second
-	longestCharge    = 1250 * unit.Millisecond // the most for which one block counts
-	spellShare       = 10                      // spells may take one part in so many of all time
-	reopeningTime    = 5 * unit.Second         // for which triggers wait for quotes, from the first ordinary block
+	longestRespite   = 20 * unit.Second // between two long gaps of one series
+	freshReportAge   = 2 * unit.Second
+	spellShare       = 10              // spells may take one part in so many of all time
+	reopeningTime    = 5 * unit.Second // for which triggers wait for quotes, from the first ordinary block
 )
 
 // cancelOnlyTime follows how long blocks have been cancel-only. The other rules excuse such a block from
@@ -19,6 +20,8 @@ const (
 type cancelOnlyTime struct {
 	lastCut unit.Time
 	resumed unit.Time // the time of the first cut after the last halt
+	lastGap unit.Time // the time of the first cut after the last long gap, whether or not that was a halt
+	isSlow  bool      // the block at hand follows a long gap that was no halt
 	// spent is the cancel-only time that no halt explains, less the share of time that has passed since.
 	spent unit.Time
 
@@ -39,6 +42,29 @@ func (t *cancelOnlyTime) followReopening(header *block.Header) bool {
 	return !header.CancelOnly && header.Time < t.reopeningUntil
 }
 
+// checkLongGap requires a block after a long gap to be cancel-only, unless it is one of a series
+// and shows that cancels have flowed. It must come before checkCancelOnly.
+func (r *replay) checkLongGap(b *block.Block) {
+	t := &r.cancelOnly
+	t.isSlow = false
+	haltGap := r.Genesis.Rules.HaltGap
+	if haltGap == 0 || t.lastCut == 0 || b.Header.Time-t.lastCut <= haltGap {
+		return
+	}
+	var settled int64
+	for _, report := range b.Body.Reports {
+		isFresh := b.Header.Time-report.Time <= min(freshReportAge, haltGap/2)
+		if isFresh && !report.Load.Unsettled && int(report.Validator) < len(r.Genesis.Validators) {
+			settled += r.Genesis.Validators[report.Validator].Power
+		}
+	}
+	isInSeries := t.lastGap != 0 && t.lastCut-t.lastGap <= longestRespite
+	t.isSlow = isInSeries && settled >= r.Genesis.Validators.Quorum()
+	t.lastGap = b.Header.Time
+	r.expect(CancelsFirst, t.isSlow || b.Header.CancelOnly || b.Header.Reset, b.Header.Height,
+		"it follows a halt of %v, and is not cancel-only", (b.Header.Time - t.lastCut).Duration())
+}
+
 // checkCancelOnly takes the header of each block that has a cut, in order.
 func (r *replay) checkCancelOnly(header *block.Header) {
 	t := &r.cancelOnly
@@ -47,7 +73,7 @@ func (r *replay) checkCancelOnly(header *block.Header) {
 		gap = header.Time - t.lastCut
 	}
 	t.lastCut = header.Time
-	if haltGap := r.Genesis.Rules.HaltGap; haltGap > 0 && gap > haltGap {
+	if haltGap := r.Genesis.Rules.HaltGap; haltGap > 0 && gap > haltGap && !t.isSlow {
 		t.resumed = header.Time
 	}
 	t.spent = max(0, t.spent-gap/spellShare)
@@ -57,7 +83,7 @@ func (r *replay) checkCancelOnly(header *block.Header) {
 		return
 	}
 	wasWithinBound := t.spent <= longestSpell
-	t.spent += min(gap, longestCharge)
+	t.spent += gap
 	r.expect(Trading, wasWithinBound, header.Height,
 		"blocks have been cancel-only for %v more than their share of time, with no halt to explain it",
 		t.spent.Duration())

@@ -21,8 +21,8 @@ func TestBlocksThatStayCancelOnlyAreNotTrading(t *testing.T) {
 		"o" + halt + repeat("c", 46):                    false,
 		repeat("o"+repeat("c", 15), 2):                  false,
 		repeat("o"+repeat("c", 15)+repeat("o", 150), 3): true,
-		"o" + repeat("-c", 19):                          true,
-		"o" + repeat("-c", 22):                          false,
+		"o" + repeat("-c", 11):                          true,
+		"o" + repeat("-c", 14):                          false,
 	} {
 		g := &genesis.Genesis{Rules: genesis.DefaultRules()}
 		r := &replay{checker: &checker{Run: &record.Run{Genesis: g}, Verdict: new(Verdict)}}
@@ -33,6 +33,40 @@ func TestBlocksThatStayCancelOnlyAreNotTrading(t *testing.T) {
 		}
 		if got := r.Findings[Trading].Violations == 0; got != kept {
 			t.Errorf("%s: kept is %v, not %v", seconds, got, kept)
+		}
+	}
+}
+
+func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
+	// Blocks come 6 s apart. Each is ordinary (o) or cancel-only (c).
+	for _, x := range []struct {
+		blocks    string
+		reporting int
+		load      block.Load
+		reportAge unit.Time
+		broken    Promise
+	}{
+		{blocks: "ocooo", reporting: 3},
+		{blocks: "oo", reporting: 4, broken: CancelsFirst},
+		{blocks: "oco", reporting: 2, broken: CancelsFirst},
+		{blocks: "oco", reporting: 4, load: block.Load{Unsettled: true}, broken: CancelsFirst},
+		{blocks: "oco", reporting: 4, reportAge: 3 * unit.Second, broken: CancelsFirst},
+		{blocks: "o" + strings.Repeat("c", 12), reporting: 4, broken: Trading},
+	} {
+		g := &genesis.Genesis{Rules: genesis.DefaultRules(), Validators: genesis.Validators{{Power: 1}, {Power: 1}, {Power: 1}, {Power: 1}}}
+		r := &replay{checker: &checker{Run: &record.Run{Genesis: g}, Verdict: new(Verdict)}}
+		for i, kind := range x.blocks {
+			b := &block.Block{Header: block.Header{Time: unit.Time(1000+6*i) * unit.Second, CancelOnly: kind == 'c'}}
+			for v := range unit.Validator(x.reporting) {
+				b.Body.Reports = append(b.Body.Reports, block.Report{Validator: v, Time: b.Header.Time - x.reportAge, Load: x.load})
+			}
+			r.checkLongGap(b)
+			r.checkCancelOnly(&b.Header)
+		}
+		for _, promise := range []Promise{CancelsFirst, Trading} {
+			if isBroken := r.Findings[promise].Violations > 0; isBroken != (promise == x.broken) {
+				t.Errorf("%+v: %v is broken: %v", x, promise, isBroken)
+			}
 		}
 	}
 }

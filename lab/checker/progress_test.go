@@ -25,6 +25,7 @@ func faultOfOne(kind workload.FaultKind, from, to float64) record.Fault {
 func judgeTimeline(seconds string, faults ...record.Fault) *Verdict {
 	file := fmt.Appendf(nil, "scale = 0.002\nphase = [{ duration_s = %d }]", len(seconds))
 	run := &record.Run{Genesis: testkit.Genesis(validators, 1), Workload: must(workload.Parse(file, workload.Overrides{}))}
+	run.Genesis.Rules.HaltGap = 5 * unit.Second
 	run.Zero = timelineZero
 	c := &checker{Run: run, Verdict: new(Verdict), network: &record.Network{Faults: faults}, liar: make([]bool, validators)}
 	c.chain = newChain(run.Genesis, c.liar, c.Verdict)

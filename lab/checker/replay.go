@@ -104,6 +104,7 @@ func (r *replay) apply(b *contents) {
 		reopening := r.cancelOnly.followReopening(&b.Header)
 		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor, reopening)
 		r.checkTerms(b, reopening)
+		r.checkLongGap(b.Block)
 		r.checkCancelOnly(&b.Header)
 		r.noteLots(b)
 		r.Fills += len(b.fills)

@@ -15,14 +15,30 @@ type Load struct {
 	CancelDemand unit.Work
 	// BackedUp says that cancels of open orders are waiting for room in its lane.
 	BackedUp bool
+	// Unsettled says that the validator has just started or been out of touch with
+	// a quorum, so cancels from that time may still be on their way into the lanes.
+	Unsettled bool
 }
+
+// A load's flags encode BackedUp and Unsettled together.
+const (
+	backedUpFlag uint8 = 1 << iota
+	unsettledFlag
+)
 
 // Append encodes l.
 func (l *Load) Append(b []byte) []byte {
 	b = wire.AppendUint(b, uint64(l.Capacity))
 	b = wire.AppendUint(b, uint64(l.Demand))
 	b = wire.AppendUint(b, uint64(l.CancelDemand))
-	return wire.AppendBool(b, l.BackedUp)
+	var flags uint8
+	if l.BackedUp {
+		flags |= backedUpFlag
+	}
+	if l.Unsettled {
+		flags |= unsettledFlag
+	}
+	return wire.AppendUint(b, flags)
 }
 
 // Read decodes l.
@@ -30,7 +46,9 @@ func (l *Load) Read(r *wire.Reader) {
 	l.Capacity = ReadWork(r)
 	l.Demand = ReadWork(r)
 	l.CancelDemand = ReadWork(r)
-	l.BackedUp = r.Bool()
+	flags := wire.UpTo(r, backedUpFlag|unsettledFlag)
+	l.BackedUp = flags&backedUpFlag != 0
+	l.Unsettled = flags&unsettledFlag != 0
 }
 
 // Usage is what one lane carried in one block. Only the witnesses vouch for it.

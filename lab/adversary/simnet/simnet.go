@@ -7,6 +7,7 @@ package simnet
 import (
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -27,6 +28,9 @@ const (
 
 // A Network connects hosts. The zero value has none.
 type Network struct {
+	// Loss is the chance that a write has to be sent again, which holds up all that follows it on its connection.
+	Loss float64
+
 	listeners map[netip.AddrPort]*listener
 }
 
@@ -194,7 +198,12 @@ func (s *stream) arrival(bytes int) time.Time {
 	}
 	candidates := []time.Time{leaves, s.busyTill, s.hosts[0].StalledUntil, s.hosts[1].StalledUntil}
 	s.busyTill = slices.MaxFunc(candidates, time.Time.Compare).Add(time.Duration(bytes) * byteTime)
-	return s.busyTill.Add(s.hosts[0].distance + s.hosts[1].distance)
+	journey := s.hosts[0].distance + s.hosts[1].distance
+	if loss := s.hosts[0].network.Loss; loss > 0 && rand.Float64() < loss {
+		const leastTimeout = 200 * time.Millisecond // of Linux's TCP
+		s.busyTill = s.busyTill.Add(2*journey + leastTimeout)
+	}
+	return s.busyTill.Add(journey)
 }
 
 // A waiter is where a reader or a writer sleeps until something changes.

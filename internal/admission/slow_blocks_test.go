@@ -1,0 +1,88 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// hearQuorum lets time pass while a quorum is in touch.
+func (r *rig) hearQuorum(d unit.Time) {
+	for end := r.now + d; r.now < end; r.wait(tick) {
+		r.HeardQuorum(r.now, r.now)
+	}
+}
+
+func TestAValidatorIsUnsettledAfterItsStartAndAfterASilence(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	expect := func(unsettled bool, when string) {
+		t.Helper()
+		if got := r.Load(r.now).Unsettled; got != unsettled {
+			t.Errorf("%s, unsettled is %v", when, got)
+		}
+	}
+	expect(true, "before a quorum has been heard")
+	r.hearQuorum(2 * unit.Second)
+	expect(true, "2 s after a quorum was first heard")
+	r.hearQuorum(2 * unit.Second)
+	expect(false, "4 s after a quorum was first heard")
+
+	r.halt()
+	r.hearQuorum(10 * unit.Second)
+	expect(false, "while blocks are only slow")
+
+	r.now += 6 * unit.Second // The process is frozen.
+	fromTheSilence := r.envelope(1, cancel(7))
+	expect(true, "on waking")
+	r.hearQuorum(2 * unit.Second)
+	expect(true, "2 s after waking")
+	r.hearQuorum(2 * unit.Second)
+	expect(false, "4 s after waking")
+	if err := r.offer(fromTheSilence); err != nil {
+		t.Fatal(err)
+	}
+	expect(true, "while its sockets still hold cancels from the silence")
+}
+
+// Each block commits 6 s after its cut, so the lane's oldest batch is always older than the halt gap.
+func TestALaneTakesOrdersBetweenSlowBlocks(t *testing.T) {
+	r := newRig(t)
+	r.halt()
+	r.hearQuorum(unit.Second)
+	commit := func(leftBehind unit.Time) {
+		cut := r.now
+		r.hearQuorum(6 * unit.Second)
+		if r.offer(r.envelope(1, place)) == nil {
+			t.Error("an order was taken although no block had come for 6 s")
+		}
+		r.SetTerms(Terms{Rate: rate, CutTime: cut, Pending: cut - leftBehind})
+		r.hearQuorum(unit.Second)
+	}
+	commit(0)
+	if err := r.offer(r.envelope(1, place)); err != nil {
+		t.Errorf("a block has just taken all that it could, yet an order got: %v", err)
+	}
+	commit(3 * unit.Second)
+	if r.offer(r.envelope(1, place)) == nil {
+		t.Error("an order was taken although the block left a backlog")
+	}
+}
+
+func TestWhatALaneTakesBetweenSlowBlocksFitsInOne(t *testing.T) {
+	const rate = 10 * rate // so that its savings are small beside it
+	r := newRig(t)
+	r.halt()
+	r.hearQuorum(6 * unit.Second)
+	r.SetTerms(Terms{Rate: rate, CutTime: r.now, Pending: r.now})
+	for end := r.now + 6*unit.Second; r.now < end; r.hearQuorum(tick) {
+		r.fill()
+	}
+	var taken cost
+	for _, e := range r.carried {
+		taken += costOf(e)
+	}
+	if most := rate.During(1250 * unit.Millisecond); taken == 0 || taken.work() > most {
+		t.Errorf("the lane took %d, and its part of a block is %d", taken.work(), most)
+	}
+}

@@ -1,0 +1,46 @@
+# Bug 127: On starved hosts an overload stops blocks, and then trading, for too long
+
+**Status: partly fixed.**
+
+## How it showed
+
+In [the check of the promises](../audit/results.md), blocks took up to 25 s on starved hosts, although the validators shed most placements. That breaks P39 and P49.
+
+It comes back with `overload` (seed 159471) if the four validators share one core with eight busy loops. Each then gets a tenth of a core, which the calm load nearly fills,
+and is offered fifteen times that load. In two runs the longest waits for a block were 21.6 and 13.1 s, and nothing could fill from 25 s to the end at 70 s.
+
+## Cause
+
+1. **The validator did not know that it was starved.** It counted on a quarter of its cores, however busy the machine. With a tenth it seemed 40% busy, so no rule for full cores applied.
+   The budget stayed too high, and the lanes took in more than half a minute of blocks could carry.
+2. **No cut was level.** The validators verified that backlog in orders that differed by 2 to 3 s, so each refused any cut that read only a part of it. The fallback could have read all,
+   but it grew only with empty blocks. The same batches were refused for 27 s.
+3. **The proposer was skipped for matching.** A book cannot follow a committed block while it matches the next. After a second of that, every validator said that its book trailed.
+   Those who heard the proposer say so first skipped it, and the match was wasted. With matches of 5.5 s in the adversary, two seeds of four had no block for 15 s.
+
+Refusing orders also took about 60% of the validators' processor time.
+
+## Fix
+
+1. A validator reads how long its threads have waited for a core. If it gets under a quarter of the time that it wants, it counts only on what it gets (`gossip/capacity.go`).
+2. The fallback always has room for every lane's quota (`witness/service.go`).
+3. A block that the book has matched already does not count in the lag for which a validator stands aside (`Replica.MatchingLag`).
+
+In the same case the longest wait for a block was then 10.9 s, no useful cancel was refused, and trading resumed at 65 s. That is one run, on a busy machine.
+
+**What is left.** The overload's first block can still take over 10 s. And while the lanes hold more cancels than slow blocks carry, each long gap counts as a halt, so blocks stay cancel-only for over 20 s (P53, P40).
+To trade then would take quotes whose cancels validators received during those gaps, which is what P52 forbids. Only faster blocks could keep both.
+
+## What was tried
+
+The gate was made to screen one connection at a time while a block was overdue, and to rest for three times as long as each turn took. With the first fix or its like, the longest waits were then 5.4 and 9.4 s.
+But cancels stayed in the sockets until they were too old for their accounts' allowance, so about a thousand were refused, and 8 to 16% of the last phase's fills were stale. That is worse than a slow block, so it was dropped.
+
+## Cost
+
+A validator that gets under a quarter of its cores sheds sooner. A fallback can be a block of up to 6 s of the budget, where it began at 1.25 s. No format changed. Only Linux says how long threads wait.
+
+## Tests
+
+`TestAValidatorThatWaitsForItsCoresKnowsThatTheyAreFull`, `TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall` and `TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching` show the three fixes.
+`TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` shows the long spell, and is an expected failure.
