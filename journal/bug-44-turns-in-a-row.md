@@ -41,7 +41,7 @@ That left liars' lanes. Adverts named places and not hashes, so a fork or a last
 | Restart, and give the proposer alone a last batch from before | That batch and the restart now prove a fork, which the proposer sends ahead of its cut. Witnesses then do not insist on the lane |
 | Advertise a batch and not serve it, so that it is still rare when the proposer has long held it | A tip that is missing is pulled from each peer that names it, up to a few honest copies (`gossip/branches.go`). While turns are being wasted, tips go out every 100 ms |
 | Give each lane to another half of the witnesses | Only adverts that are two adverts old count, by when the other half has pulled. Only one forked lane is read |
-| Give the proposer more than it can pass on | Of what most validators do not advertise, it reads one batch's worth |
+| Give the proposer more than it can pass on | Of what most validators have not advertised for a while, it reads one batch's worth |
 | Spoil a cut that reads everything, and have its proposer passed over | That earns only a warning (`conduct/warning.go`). A warned proposer reads only what has spread, so it has no such excuse twice in two minutes |
 | Keep a batch from a few, who find the proposer overdue though its block commits | That penalty is taken back too |
 

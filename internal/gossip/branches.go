@@ -45,10 +45,10 @@ type branches struct {
 // ripe is the tips that have had the time of an advert to come unasked, or nil.
 func (b *branches) ripe() []block.Tip { return b.tips[1] }
 
-// workHeld is the most of a branch that the peer had named two adverts ago. By now those who lacked it have chased it.
-// The branch is given as the work through each of its batches.
-func (b *branches) workHeld(origin unit.Validator, through map[block.Tip]lane.Work) (work lane.Work) {
-	for _, tips := range b.tips[2:] {
+// workHeld is the most of a branch that the peer had named that many adverts ago. The branch is given as the work
+// through each of its batches.
+func (b *branches) workHeld(origin unit.Validator, through map[block.Tip]lane.Work, ago int) (work lane.Work) {
+	for _, tips := range b.tips[ago:] {
 		if tips != nil {
 			work = max(work, through[tips[origin]])
 		}

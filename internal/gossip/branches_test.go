@@ -103,6 +103,7 @@ var (
 )
 
 func newSiege(t *testing.T) *siege {
+	useOneCore(t)
 	s := &siege{t: t, claim: advert{heads: make([]place, siegeSize), tips: make([]block.Tip, siegeSize)}}
 	chain := testkit.Genesis(siegeSize, 1)
 	chain.ChainID = lanetest.ChainID

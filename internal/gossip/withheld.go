@@ -118,26 +118,28 @@ func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 	return picked
 }
 
-// heldWork is how much of this validator's branch after from is widely held, and how much most validators hold. Widely is
-// by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its own
-// batches or is one of the liars.
+// heldWork is how much of this validator's branch after from is widely held, and how much most validators have long held.
+// Widely is by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its
+// own batches or is one of the liars.
 //
-// It does not go by the newest adverts, or liars could give each of their lanes to different validators, and leave
-// none that has them all.
+// Neither goes by the newest adverts, so that the rest have had time to chase the batches. Otherwise liars could give
+// each of their lanes to different validators, and leave none that has them all.
 func (g *Gossip) heldWork(origin unit.Validator, from block.Tip) (widely, byMost lane.Work) {
+	const recently, longAgo = 2, keptTips - 1 // in adverts
 	validators := g.cfg.Genesis.Validators
 	through := g.store.WorkThrough(origin, from)
 	var all lane.Work
 	for _, work := range through {
 		all = max(all, work)
 	}
-	held := make([]lane.Work, len(g.peers))
-	for v := range held {
-		held[v] = g.peers[v].branches.workHeld(origin, through)
+	heldBy := func(power int64, ago int) lane.Work {
+		return reachedBy(power, validators, func(v int) lane.Work {
+			if v == int(g.cfg.Self) || v == int(origin) {
+				return all
+			}
+			return g.peers[v].branches.workHeld(origin, through, ago)
+		})
 	}
-	held[g.cfg.Self] = all
-	held[origin] = all
-	heldBy := func(v int) lane.Work { return held[v] }
 	mostFaulty := validators.OneHonest() - 1
-	return reachedBy(mostFaulty+validators.OneHonest(), validators, heldBy), reachedBy(validators.Power()/2+1, validators, heldBy)
+	return heldBy(mostFaulty+validators.OneHonest(), recently), heldBy(validators.Power()/2+1, longAgo)
 }
