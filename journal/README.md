@@ -147,6 +147,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 122 | [A lock whose block had gone with the disk halted the chain for good](bug-122-lock-without-its-block.md) | fixed |
 | 123 | [A liar that offered its ledger first kept an empty disk from ever catching up](bug-123-liar-offers-its-ledger-first.md) | fixed |
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |
+| 125 | [A restarted validator threw away the cancels that waited in its sockets](bug-125-restart-drops-waiting-cancels.md) | fixed |
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
 | 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **partly fixed** |
 | 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |

@@ -94,7 +94,9 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	start(func() error {
 		var refused streak
 		for first := range queue {
-			if !x.awaitCurrent(ctx) {
+			isCurrent := x.awaitCurrent(ctx)
+			mayHaveBacklog := x.patience.mayHaveBacklog(time.Now())
+			if !isCurrent && !mayHaveBacklog {
 				// The client should move, and send all that is unanswered again. The cancels are taken all the same.
 				// An observer can take seconds to pass a lot on, so they go together, and so do those that come meanwhile.
 				x.gate.AdmitCancels(ctx, envelopesOf(append([]submission{first}, takeAll(queue)...)))
@@ -110,7 +112,10 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 			responses := make([]*pb.SubmitResponse, len(lot))
 			for i, a := range x.answer(ctx, lot...) {
 				responses[i] = a.response()
-				refused.count(a.verdicts)
+				// A pause would hold up the cancels in a backlog, whose orders are all refused.
+				if !mayHaveBacklog {
+					refused.count(a.verdicts)
+				}
 			}
 			if err := from.reply(responses); err != nil {
 				return err

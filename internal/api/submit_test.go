@@ -143,7 +143,8 @@ func TestSubmitStreamEndsWhileCatchingUp(t *testing.T) {
 	}
 }
 
-func TestAValidatorThatHasJustStartedTurnsStreamsAwayAtOnce(t *testing.T) {
+func TestAValidatorThatHasJustStartedSendsTradersToAnotherAtOnce(t *testing.T) {
+	t.Parallel()
 	v := start(t, nil)
 	_ = v.server.Close()
 	v.Behind.Store(true)
@@ -151,11 +152,18 @@ func TestAValidatorThatHasJustStartedTurnsStreamsAwayAtOnce(t *testing.T) {
 	began := time.Now()
 	stream := v.client().SubmitStream(t.Context())
 	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
-	_, err := stream.Receive()
-	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+	equal(t, "the receipt", verdicts(must(stream.Receive())), "unknown_outcome")
 	if took := time.Since(began); took >= catchUpPatience {
 		t.Errorf("it held the cancel for %v", took)
 	}
+
+	var err error
+	for err == nil && time.Since(began) < time.Minute {
+		time.Sleep(backlogTime / 50)
+		_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
+		_, err = stream.Receive()
+	}
+	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
 }
 
 // A validator may get no stream between its start and a freeze that comes much later.
