@@ -28,4 +28,7 @@ The liars then forked the chain in 27 runs of 27 on busy cores, against 16 of 18
 ## Attempts to break the fix
 
 The excuse was read for a way in which a liar could earn it. It begins only when the judging validator itself sits out, which takes a restart, or a signature of its own that its record lacks.
-The fix was not put under any new run of its own, but for joint restarts of real validators, after each of which the chain went on.
+
+Four real validators were then killed and started together ten times. Whenever that came within 5 s of the last cut, proposers were found overdue, and twice one was passed over: [nobody witnesses](bug-09-restart-drops-orders.md) so soon after a restart.
+A validator now holds no turn against its proposer until the next cut, or for at most 10 s after the last. So a liar's late turn in that time goes unpunished by those that have restarted, though its deadline still holds.
+`TestTheWaitForWitnessesAfterARestartIsNotHeldAgainstProposers` failed in three runs of three, and passes.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"io"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,8 @@ func dripJunk(t *testing.T, liar, seeker *Ledgers) {
 // Bug 123. Honest peers need a second to write out their ledger, and discard it when nobody has asked for a minute.
 // A liar offers one at once, so it is the only donor whenever the seeker comes to choose.
 func TestALiarThatOffersItsLedgerFirstDoesNotHoldUpAJump(t *testing.T) {
+	// Go's race detector can crash if two goroutines of one bubble wake from their timers on different cores.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, test := range map[string]struct {
 		honest int
 		lies   bool
