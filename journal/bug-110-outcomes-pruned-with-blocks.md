@@ -26,3 +26,8 @@ An observer that prunes must keep 21,600 blocks for the default hour, where 64 w
 
 `TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory` in `internal/config`, and `TestOutcomesAreNotSaidToOutlastTheirBlocks` in `internal/archive`.
 With `--keep-blocks`, the storm holds the nodes to the time that their status gives.
+
+## Attempts to break the fix
+
+The rule was read for ways in which blocks could come faster than it allows, with liars and with validators down, and none was found.
+On a devnet that kept 64 blocks, the storm's `rolling` wiped seven disks, and every node served the outcomes that its status claimed.

@@ -31,3 +31,8 @@ The default, which keeps all blocks, has not changed.
 ## Tests
 
 `TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory` in `internal/config`. `TestReplacingDisksOneAtATimeLosesNoCommittedBlock` shows that payments come back from the blocks that are kept.
+
+## Attempts to break the fix
+
+A devnet still loses what it prunes, so its answers were checked for honesty. The storm's `rolling` passed with the seed above: 661 pages named a gap, and 771 questions were refused with `not_kept`.
+A validator and an observer that kept 64 blocks then had 47 power cuts and many wipes between them. Every trade, fill, order and funding payment that they lacked lay in a gap that they named.

@@ -29,3 +29,5 @@ On a real `reindex`, the kill that lost 23 of 28 trades finds no removal to stri
 ## Attempts to break the fix
 
 Real validators were killed at chosen system calls of their starts, some with a store's marker removed, and had their disks filled 24 times. No list had a hole outside a named gap, and a full disk was never taken for damage.
+
+A real `halyard reindex` was killed at a sync, a rename or a removal eleven times, six of them with the index's marker gone. No trade was missing afterwards.
