@@ -77,8 +77,9 @@ Each liar can waste one turn in two minutes without a penalty, if that turn is o
 - `make adversary SEEDS=7 ARGS=-row=60` runs 60 whole validators on a simulated clock, each 100 ms from every other. The 19 liars never vote, and their turns come in the first lap.
   Before the fix it failed at 15 s, when they split the votes. The longest wait for a block that reads an honest lane is now 12.7 to 13.7 s, by their tactic. It is too slow for CI.
 - `TestALiarCannotSpoilACutByAForkThatNobodyHasSeen`, which was an expected failure, `TestALiarCannotSpoilACutByARestart` and `TestARestartedLaneIsReadOnceItHasSpread`.
-- `TestLiarsCannotSpoilAWaryCutWheneverTheyStrike` runs the gossip of ten validators on a fake clock. After each of ten kinds of strike it takes a cut every 100 ms, which f+2 honest witnesses must be able to sign without a pull.
-  Three of the kinds broke earlier versions of this fix.
+- `TestLiarsCannotSpoilAWaryCutWheneverTheyStrike` runs the gossip of ten validators on a fake clock. After each of nine kinds of strike it takes a cut every 100 ms, which f+2 honest witnesses must be able to sign without a pull.
+  Two of the kinds broke earlier versions of this fix. So did a tenth, in which liars give the proposer more than its uplink can pass on. That passed 550 runs, but some with no witness to spare,
+  and its outcome rests on lots. So `TestLargeBatchesAreNotReadJustForBeingOld` holds that rule instead.
 - The tests in `conduct/warning_test.go`, `TestAProposerWhoseOwnTurnWasWastedWaitsForBatchesToSpread` and `TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing`.
 - `make adversary ARGS='-row=22 -spoil'` adds liars' lanes that fork, restart, confide, exclude and scatter, against the honest turns around the row. Before the fix, four seeds of six had an honest proposer suspected by enough to pass it over. With it none of 15 has, and with `-row=60` the longest stalls of two seeds were 13.4 and 14.6 s.
 

@@ -14,7 +14,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -28,44 +27,19 @@ type siegeMesh struct {
 	honest   []*siegeMesh
 	handlers map[mesh.Kind]func(int, []byte)
 	inbox    chan func()
-
-	mu        sync.Mutex
-	busyUntil time.Time // with the batches that it serves
 }
-
-// uplink is the bytes of batches that a siegeMesh serves in a second. It is low, so that a few batches can stand for
-// the quotas of 19 lanes, which 40 validators want at once.
-const uplink = 1 << 20
 
 func (m *siegeMesh) Handle(kind mesh.Kind, handler func(int, []byte)) { m.handlers[kind] = handler }
 
 func (m *siegeMesh) Send(to int, kind mesh.Kind, body []byte) bool {
-	if to >= len(m.honest) || to == m.self {
-		return true
-	}
-	peer := m.honest[to]
-	travel := func() {
-		due := time.Now().Add(journey)
+	if to < len(m.honest) && to != m.self {
+		peer, due := m.honest[to], time.Now().Add(journey)
 		peer.inbox <- func() {
 			time.Sleep(time.Until(due))
 			peer.handlers[kind](m.self, body)
 		}
 	}
-	if kind == mesh.KindRelay && len(body) > uplink/1000 {
-		time.AfterFunc(m.upload(len(body)), travel)
-	} else {
-		travel()
-	}
 	return true
-}
-
-// upload queues so many bytes, and says in how long they will have left.
-func (m *siegeMesh) upload(bytes int) time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	wait := max(time.Until(m.busyUntil), 0) + time.Duration(bytes)*time.Second/uplink
-	m.busyUntil = time.Now().Add(wait)
-	return wait
 }
 
 func (m *siegeMesh) Broadcast(kind mesh.Kind, body []byte) {
@@ -131,8 +105,8 @@ func newSiege(t *testing.T) *siege {
 }
 
 // give hands the next batch of a liar's lane to those validators.
-func (s *siege) give(liar *lanetest.Origin, to []int, envelopes ...*envelope.Envelope) {
-	b := liar.Next(unit.TimeOf(time.Now())+unit.Time(len(to)), envelopes...)
+func (s *siege) give(liar *lanetest.Origin, to []int) {
+	b := liar.Next(unit.TimeOf(time.Now()) + unit.Time(len(to)))
 	for _, v := range to {
 		s.honest[v].onBatch(b.Origin, lane.Direct, b.Raw)
 	}
@@ -182,12 +156,6 @@ func TestLiarsCannotSpoilAWaryCutWheneverTheyStrike(t *testing.T) {
 	for name, strike := range map[string]func(*siege){
 		"a batch for the proposer alone": func(s *siege) { s.give(s.liars[0], proposerAlone) },
 		"a batch for all but it":         func(s *siege) { s.give(s.liars[0], allButProposer) },
-		"more for the proposer alone than it can pass on": func(s *siege) {
-			full := slices.Repeat([]*envelope.Envelope{lanetest.Orders(1, envelope.MaxActions)}, 12)
-			for _, liar := range slices.Repeat(s.liars, 4) {
-				s.give(liar, proposerAlone, full...)
-			}
-		},
 		"a fork": func(s *siege) {
 			rival := *s.liars[0]
 			s.give(&rival, allButProposer)

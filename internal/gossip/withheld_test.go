@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -139,5 +140,37 @@ func TestARestartedLaneIsReadOnceItHasSpread(t *testing.T) {
 	credits := s.OnlySpread(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(s.peers)))
 	if s.Choose(from, credits, lane.MaxBlockWork)[6] != restarted.Tip {
 		t.Error("its first batch since is left out of the next cut")
+	}
+}
+
+// Liars can give the proposer more than it can pass on in spreadTime.
+func TestLargeBatchesAreNotReadJustForBeingOld(t *testing.T) {
+	s := &spoiler{Gossip: told(t)}
+	full := slices.Repeat([]*envelope.Envelope{lanetest.Orders(1, envelope.MaxActions)}, 12)
+	give := func(v unit.Validator) {
+		s.origin = lanetest.Origin{Self: v, Key: testkit.ValidatorKey(int(v)), Tip: block.Tip{Incarnation: 1}}
+		for range 2 {
+			s.store.Add(lane.Checked{Batch: s.origin.Next(0, full...), Verdict: lane.Sound}, lane.Direct, s.now()-spreadTime)
+		}
+	}
+	give(6)
+	s.hearFrom(s, 1, 5)
+	if s.readsItAfterAWastedTurn() {
+		t.Error("they are read as soon as most validators say that they have them, though half of those may lie")
+	}
+	s.hearFrom(s, slices.Repeat([]unit.Validator{1, 5}, keptTips)...)
+	if !s.readsItAfterAWastedTurn() {
+		t.Error("they are left out, though most validators have long had them")
+	}
+
+	s = &spoiler{Gossip: told(t)}
+	give(6)
+	give(5)
+	if s.readsItAfterAWastedTurn() {
+		t.Error("they are read, though no other validator has them")
+	}
+	give(4)
+	if !s.readsItAfterAWastedTurn() {
+		t.Error("they are left out, though an honest lane is as rare, and so it is the peers that lag")
 	}
 }
