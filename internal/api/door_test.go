@@ -9,8 +9,9 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 )
 
 func knock(handler http.Handler, from string) *httptest.ResponseRecorder {
@@ -21,7 +22,7 @@ func knock(handler http.Handler, from string) *httptest.ResponseRecorder {
 }
 
 func TestRequestsAreLimitedByAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		door := NewDoor(Limits{Calls: 1, RequestsPerSecond: 10, Exempt: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}})
 		handler := door.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		passed := func(from string) (n int) {

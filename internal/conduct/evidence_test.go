@@ -10,11 +10,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 )
 
 // The power fails before each operation on the disk in turn, and after the last.
 func TestEvidenceIsWholeOrAbsentAfterAPowerLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		open := func(disk vfs.FS) *Evidence {
 			e, err := openEvidence(disk, "/evidence", 4, slog.New(slog.DiscardHandler))
 			if err != nil {

@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -37,7 +37,7 @@ func isSentAgain(f *Forwarder, cancel *parcel) bool {
 
 // Two seconds of a busy observer's orders fill the tracker if blocks are late, and that is when makers cancel.
 func TestOrdersDoNotCrowdACancelOutOfTheTracker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, _ := trackedCancel(t, 2, nil)
 		crowd(f, parcelOf(2, placement), maxTracked)
 		cancel := parcelOf(3, cancelAll)
@@ -49,7 +49,7 @@ func TestOrdersDoNotCrowdACancelOutOfTheTracker(t *testing.T) {
 }
 
 func TestACrowdedTrackerKeepsACancelThatOnlyALiarHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, cancel := trackedCancel(t, 2, nil)
 		if !isSentAgain(f, cancel) {
 			t.Fatal("the cancel is not sent again")
@@ -90,7 +90,7 @@ func TestACancelThatTheTrackerHasNoRoomForIsNotCalledReceived(t *testing.T) {
 
 func TestACancelOutlastsTheBlocksThatACutOffObserverCatchesUpOn(t *testing.T) {
 	const interval = 250 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, _ := trackedCancel(t, 1, nil)
 		cutOff := time.Now()
 		f.ups.all[0].setTrouble(errBehind)
@@ -113,7 +113,7 @@ func TestACancelOutlastsTheBlocksThatACutOffObserverCatchesUpOn(t *testing.T) {
 
 // The gate forwards every copy of a cancel that an upstream has refused, and that upstream can send it copies itself.
 func TestCopiesOfACancelDoNotKeepItFromTheOtherUpstreams(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		noRoom := refusal.Errorf(refusal.Overloaded, "no room")
 		f, cancel := trackedCancel(t, 2, noRoom)
 		for range 8 {

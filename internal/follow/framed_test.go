@@ -3,10 +3,10 @@ package follow
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -17,7 +17,7 @@ import (
 func TestALiarCannotKeepTheOrdersByHavingHonestUpstreamsShunned(t *testing.T) {
 	for name, bait := range map[string]envelope.Action{"cancels": cancelAll, "orders": placement} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				f, _ := trackedCancel(t, 3, nil)
 				f.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{parcelOf(1, cancelAll).Envelope})
 				liar, honest := f.ups.all[0], f.ups.all[1:]
@@ -66,7 +66,7 @@ func TestALiarCannotKeepTheOrdersByHavingHonestUpstreamsShunned(t *testing.T) {
 }
 
 func TestAnUpstreamThatHasLiedIsNotTakenBackWhenTheOthersLoseOrders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, _ := trackedCancel(t, 2, nil)
 		liar, honest := f.ups.all[0], f.ups.all[1]
 		liar.shun(liarShunned)

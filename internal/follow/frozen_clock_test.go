@@ -2,8 +2,9 @@ package follow
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 )
 
 // A virtual machine is paused for an hour, and its clocks stand still with it. When it runs again, it applies that
@@ -11,7 +12,7 @@ import (
 func TestAnObserverThatWasPausedWithItsClockDoesNotAnswerAsCurrent(t *testing.T) {
 	for name, clockStood := range map[string]bool{"control: the clock ran on": false, "the clock stood still": true} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				const pause, interval, applying = time.Hour, 250 * time.Millisecond, 10 * time.Millisecond
 				f := NewFollower(FollowerConfig{})
 				voted := time.Now()

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -45,7 +46,7 @@ func (rec *recorder) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // A socket forwards its next order without waiting for the verdict on the last.
 func TestAnAccountsOrdersStayInOrderWhenItsUpstreamFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, _ := trackedCancel(t, 2, nil)
 		f.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{parcelOf(1, cancelAll).Envelope})
 		silent, spare, received := f.ups.all[0], f.ups.all[1], new(recorder)

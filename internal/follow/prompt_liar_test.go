@@ -2,17 +2,17 @@ package follow
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // In a short overload every honest upstream answers late. A liar does no work, and so is prompt.
 // It then has all the orders, and drops them.
 func TestALiarThatAloneIsPromptCannotKeepTheOrdersOrTheBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, _ := trackedCancel(t, 3, nil)
 		liar, honest := f.ups.all[0], f.ups.all[1:]
 		for _, u := range f.ups.all {

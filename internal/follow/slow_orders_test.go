@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -43,7 +43,7 @@ func TestAnUpstreamThatIsSlowWithOrdersIsShunnedIfAnotherIsNot(t *testing.T) {
 		"both are overloaded":            {[]time.Duration{justInTime}, []time.Duration{800 * time.Millisecond}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				addresses := []Address{{HostPort: "first:1"}, {HostPort: "second:1"}}
 				ups, err := NewUpstreams(testkit.Genesis(1, 1), testkit.Key("observer"), addresses, slog.New(slog.DiscardHandler))
 				if err != nil {

@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -45,7 +45,7 @@ func answerQueued(f *Forwarder, verdict error) (asked []int) {
 
 func TestACancelThatNoBlockTakesReachesEveryUpstreamWhateverTheySay(t *testing.T) {
 	for _, verdict := range []error{nil, refusal.Errorf(refusal.Replayed, "it has it"), refusal.Errorf(refusal.Overloaded, "no room")} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			f, _ := trackedCancel(t, 8, verdict)
 			asked := []int{0}
 			for range 2 * cancelCuts {
@@ -65,7 +65,7 @@ func TestACancelThatNoBlockTakesReachesEveryUpstreamWhateverTheySay(t *testing.T
 }
 
 func TestACancelOutlastsALongHaltAndTheRestartOfItsOnlyUpstream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f, cancel := trackedCancel(t, 1, nil)
 		pass := func(d time.Duration) {
 			time.Sleep(d)

@@ -3,13 +3,13 @@ package gossip
 import (
 	"crypto/ed25519"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -48,7 +48,7 @@ func stepped(n int) []*Gossip {
 }
 
 func TestCutsStayLevelWhileVerificationFallsBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		nodes, nonce := stepped(4), unit.ID(0)
 		for range 30 { // each gets three batches, and has time for two
 			time.Sleep(200 * time.Millisecond)

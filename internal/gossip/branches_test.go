@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -77,7 +78,6 @@ var (
 )
 
 func newSiege(t *testing.T) *siege {
-	useOneCore(t)
 	s := &siege{t: t, claim: advert{heads: make([]place, siegeSize), tips: make([]block.Tip, siegeSize)}}
 	chain := testkit.Genesis(siegeSize, 1)
 	chain.ChainID = lanetest.ChainID
@@ -199,7 +199,7 @@ func TestLiarsCannotSpoilAWaryCutWheneverTheyStrike(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := newSiege(t)
 				s.pass(2 * time.Second)
 				strike(s)

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -73,7 +73,6 @@ func newFarNetwork(t *testing.T, delay time.Duration, liars ...int) *farNetwork 
 // runFar runs the gossip of so many validators until the test ends.
 func runFar(t *testing.T, size int, delay time.Duration, configure func(*Config, *farMesh)) (nodes []*Gossip) {
 	const queued = 10_000
-	useOneCore(t)
 	meshes, keys := make([]*instantMesh, size), make([]ed25519.PrivateKey, size)
 	for i := range size {
 		keys[i] = lanetest.Key("validator", i)
@@ -172,7 +171,7 @@ func TestACancelFromFarAwayIsHiddenForNoLongerThanPromised(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { run(newFarNetwork(t, farDelay, lyingRelay, secondLiar)) })
+			bubble.Test(t, func(t *testing.T) { run(newFarNetwork(t, farDelay, lyingRelay, secondLiar)) })
 		})
 	}
 }
@@ -204,7 +203,7 @@ func TestCancelsBeyondTheQuotaStillGoThroughRelays(t *testing.T) {
 // A liar gives a batch to one witness alone, at the worst moment. The proposer must have it before that witness insists.
 func TestABatchThatOneValidatorHoldsSpreadsWithinTheTolerance(t *testing.T) {
 	for phase := range advertTicks {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const holder, liar = 1, 6
 			net := newFarNetwork(t, 80*time.Millisecond)
 			time.Sleep(5*time.Second + time.Duration(phase)*tickInterval)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -54,7 +55,7 @@ func TestVerificationGivesWayToAMatchButNotForEver(t *testing.T) {
 	}
 	for name, end := range endings {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				nodes := stepped(4)
 				y := &yielding{T: t, witness: nodes[0], origin: nodes[1]}
 				go y.witness.verifyLoop(t.Context())

@@ -3,7 +3,6 @@ package gossip
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -66,16 +66,8 @@ const (
 	lyingRelay  = 4
 )
 
-// useOneCore lasts until the test ends. Under the race detector, Go 1.26 can crash when two goroutines of one synctest
-// bubble find expired timers at once, since it runs both in one context. Many validators in step often do that.
-func useOneCore(t *testing.T) {
-	cores := runtime.GOMAXPROCS(1)
-	t.Cleanup(func() { runtime.GOMAXPROCS(cores) })
-}
-
 // runRelayed runs the validators' gossip until the test ends. The liar sends no message of the given kinds.
 func runRelayed(t *testing.T, drops ...mesh.Kind) []*Gossip {
-	useOneCore(t)
 	meshes, nodes := make([]*instantMesh, relayedSize), make([]*Gossip, relayedSize)
 	for i := range nodes {
 		meshes[i] = &instantMesh{self: i, all: meshes, handlers: map[mesh.Kind]func(int, []byte){}, inbox: make(chan func(), 1000)}
@@ -135,10 +127,10 @@ func expectCancelComesFirst(t *testing.T, nodes []*Gossip) {
 }
 
 func TestACancelThatIsRelayedCannotBeHidden(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { expectCancelComesFirst(t, runRelayed(t)) })
+	bubble.Test(t, func(t *testing.T) { expectCancelComesFirst(t, runRelayed(t)) })
 }
 
 // A pull would bring the cancel at least leadGrace after it was sent, and witnesses would count its age from then.
 func TestALyingRelayCannotHideACancelForLonger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { expectCancelComesFirst(t, runRelayed(t, mesh.KindForward)) })
+	bubble.Test(t, func(t *testing.T) { expectCancelComesFirst(t, runRelayed(t, mesh.KindForward)) })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -60,7 +61,7 @@ func (g *Gossip) receive(b *lane.Batch) {
 }
 
 func TestAWitnessSendsAProposerWhatItsCutLeftOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const proposer = 1
 		g, network := recorded(7)
 		secret := originOf(6).Next(1, lanetest.Cancels(1, 1))
@@ -104,7 +105,7 @@ func TestAProposerProvesTheForksThatItsCutMayLeaveOut(t *testing.T) {
 }
 
 func TestFalseProofsExcuseNoLaneAndCostLittle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const n = 4
 		g, _ := recorded(n)
 		header := originOf(2).Next(1).SignedHeader()
@@ -121,7 +122,7 @@ func TestFalseProofsExcuseNoLaneAndCostLittle(t *testing.T) {
 
 // A liar's cut names a batch that does not exist, and says that the next proposer holds it.
 func TestACutThatNobodyCanServeDoesNotTurnAWitnessFromTheNextProposer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const proposer = 1
 		g, network := recorded(7)
 		read := func(tip block.Tip, ticks int) {

@@ -3,11 +3,11 @@ package gossip
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
@@ -15,7 +15,7 @@ import (
 // saved it, and advertise nothing. The loss of both their disks resets the book only until another has it (bug 117).
 func TestABlockThatTwoHonestValidatorsHoldSoonReachesAThird(t *testing.T) {
 	const size, faulty, longest = 60, 19, 10 * time.Second
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		nodes := runFar(t, size, 80*time.Millisecond, func(cfg *Config, link *farMesh) {
 			switch {
 			case cfg.Self < faulty:

@@ -5,11 +5,12 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 )
 
 func TestAPeerCannotFillTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var written strings.Builder
 		logger := rationed(slog.New(slog.NewTextHandler(&written, nil))).With("module", "consensus")
 		huge := strings.Repeat("x", 4*maxLogValue)

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -74,7 +74,7 @@ func TestAHeightIsConfirmedOnlyByAQuorumThatIsNoFurtherOn(t *testing.T) {
 		"a liar hides a block that it committed": {[]uint64{10, 1, 10}, false},
 		"a liar and a laggard, of seven":         {[]uint64{9, 9, 9, 10, 10, 10}, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			index, err := newRig(t, c.peers...).Confirm(t.Context())
 			if c.confirmed && (err != nil || index != 9) || !c.confirmed && !errors.Is(err, ErrUnconfirmed) {
 				t.Errorf("%s: the read index is %d, %v", name, index, err)
@@ -84,7 +84,7 @@ func TestAHeightIsConfirmedOnlyByAQuorumThatIsNoFurtherOn(t *testing.T) {
 }
 
 func TestAQuestionIsNotAnsweredByAPollThatBeganBeforeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 9, 9, 9)
 		go r.Confirm(t.Context())
 		time.Sleep(roundTrip / 2)
@@ -99,7 +99,7 @@ func TestAQuestionIsNotAnsweredByAPollThatBeganBeforeIt(t *testing.T) {
 }
 
 func TestALostPollIsRepeated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 9, silent, silent)
 		time.AfterFunc(roundTrip, func() { r.peers[1].Store(9) })
 		if _, err := r.Confirm(t.Context()); err != nil {
@@ -109,7 +109,7 @@ func TestALostPollIsRepeated(t *testing.T) {
 }
 
 func TestQuestionsSharePolls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 9, 9, 9)
 		var asking sync.WaitGroup
 		for range 1000 {

@@ -3,10 +3,10 @@ package recovery
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -42,7 +42,7 @@ func TestASignedCheckpointIsAlsoFetchedFromItsHonestSigner(t *testing.T) {
 
 // The checkpoint's honest signer no longer offers it, and may even have discarded it.
 func TestLiarsCannotKeepASeekerBusyWithOldSignatures(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const liar, holder = 2, 3
 		g := testkit.Genesis(4, 1)
 		c := certified{checkpoint: checkpoint{8, block.List{Count: 1}}}

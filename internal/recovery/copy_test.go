@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
@@ -15,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -122,7 +122,7 @@ func TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile(t *testing.T) {
 // A holder that has jumped over empty blocks still has its book, and fetches those blocks in the background.
 func TestAHolderWaitsForTheBlocksThatItJumpedOver(t *testing.T) {
 	for comeAfter, isWritten := range map[time.Duration]bool{backfillWait / 2: true, 2 * backfillWait: false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			come := time.Now().Add(comeAfter)
 			d, head := newHolder(t, func(unit.Height) ([][]byte, error) {
 				if time.Now().Before(come) {

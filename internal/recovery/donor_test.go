@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -34,7 +35,7 @@ func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID))) 
 
 // A peer asks all along. The donor's ledger is syncing until height 20.
 func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g, quiet, out := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler), outlet{sent: map[int]int{}}
 		state, head := ledger.New(g), watch.New(voter.Head{})
 		publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}

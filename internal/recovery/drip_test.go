@@ -4,11 +4,11 @@ import (
 	"io"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -55,7 +55,7 @@ func (d *donors) timeFetch(t *testing.T, from []unit.Validator) (time.Duration, 
 
 // Only liars have it any more, and they send a chunk just often enough to be waited for.
 func TestADrippedDownloadIsGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		d := newDonors(func(_ unit.Validator, index uint32) time.Duration {
 			if due := time.Until(began.Add(time.Duration(index+1) * 10 * time.Second)); due < time.Minute {
@@ -70,7 +70,7 @@ func TestADrippedDownloadIsGivenUp(t *testing.T) {
 }
 
 func TestASlowLinkGetsABookInTheEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex // a download that has been given up may still be asking
 		var free time.Time
 		d := newDonors(func(unit.Validator, uint32) time.Duration { // 4 MB/s, whoever sends
@@ -101,7 +101,7 @@ func TestLiarsCannotPassAChunkAmongThemselves(t *testing.T) {
 		"all just in time":   {1, 490 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				d := newDonors(func(donor unit.Validator, index uint32) time.Duration {
 					switch {
 					case donor == 19:
@@ -121,7 +121,7 @@ func TestLiarsCannotPassAChunkAmongThemselves(t *testing.T) {
 
 // The liars made sure to be among the first 20 to offer it, and the one honest donor has gone.
 func TestDonorsThatOfferLaterJoinTheDownload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := newDonors(func(donor unit.Validator, _ uint32) time.Duration {
 			if donor < 20 {
 				return never
@@ -152,7 +152,7 @@ func (o outlet) Send(to int, kind mesh.Kind, _ []byte) bool {
 }
 
 func TestAPeerCannotGetChunksForEver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		out := outlet{sent: map[int]int{}}
 		s := newShelf(Config{Genesis: testkit.Genesis(4, 1), Orders: out, Dir: t.TempDir()}, mesh.KindChunk)
 		defer s.close()

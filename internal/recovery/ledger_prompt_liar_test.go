@@ -5,12 +5,12 @@ import (
 	"io"
 	"runtime"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -73,7 +73,7 @@ func TestALiarThatOffersItsLedgerFirstDoesNotHoldUpAJump(t *testing.T) {
 		"one survivor alone has it": {honest: 1, lies: true, within: 5 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				g := testkit.Genesis(4, 1, "ana")
 				state := ledger.New(g)
 				all := newLedgerNetwork(t, g)

@@ -4,13 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -109,7 +109,7 @@ func TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump(t *testing.T) {
 		"and a debtor must wait for the next one": {leftOver: 10 * time.Second, debt: maxDebt, within: 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				seeker, donors, chain := newPruningNetwork(t)
 				time.Sleep(30 * time.Second)
 				if test.leftOver > 0 {

@@ -3,13 +3,13 @@ package recovery
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -21,7 +21,7 @@ type deaf struct{ outlet }
 func (deaf) Handle(mesh.Kind, func(int, []byte)) {}
 
 func TestADonorChargesForTheLedgerAndMakesADebtorWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const debtor, honest = 1, 2
 		g := testkit.Genesis(4, 1, "ana")
 		network := deaf{outlet{sent: map[int]int{}}}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -15,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -149,7 +149,7 @@ func (s *stall) start(t *testing.T) {
 }
 
 func TestJunkDoesNotPutOffAResetForLongerThanATrueCopyWould(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStall(t)
 		s.offering.Store(true)
 		s.start(t)
@@ -166,7 +166,7 @@ func TestJunkDoesNotPutOffAResetForLongerThanATrueCopyWould(t *testing.T) {
 
 // A reset needs the consent of a quorum at one time, so liars would otherwise spend their tries on one validator after another.
 func TestAnOfferOfACopyTakesBackNoConsent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newStall(t)
 		s.start(t)
 		time.Sleep(2 * noBooksWait)

@@ -7,10 +7,10 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -71,7 +71,7 @@ func TestDownloadIsSpreadOverTheNearDonors(t *testing.T) {
 	for v := range near + far + silent {
 		donors = append(donors, unit.Validator(v))
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var d *download
 		free, sent := make([]time.Time, len(donors)), make([]int, len(donors))
 		d = newDownload(t.Context(), checkpoint{8, block.ListOf(tree)}, donors, func(v unit.Validator, g get) {
@@ -102,7 +102,7 @@ func TestDownloadOutlastsBadDonors(t *testing.T) {
 	book := make([]byte, 40*chunkBytes+123)
 	rand.NewChaCha8([32]byte{}).Read(book)
 	c, tree := shelve(t, book)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var d *download
 		d = newDownload(t.Context(), c, []unit.Validator{0, 1, 2}, func(donor unit.Validator, g get) {
 			start := int(g.Index) * chunkBytes
@@ -129,7 +129,7 @@ func TestDownloadOutlastsBadDonors(t *testing.T) {
 
 func TestDownloadGivesUpOnSilence(t *testing.T) {
 	c, _ := shelve(t, []byte("book"))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		if _, err := io.ReadAll(newDownload(t.Context(), c, []unit.Validator{0}, func(unit.Validator, get) {})); err == nil {
 			t.Fatal("a download from nobody succeeded")
 		}

@@ -2,11 +2,11 @@ package recovery
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -15,7 +15,7 @@ import (
 )
 
 func TestAValidatorThatStopsSigningNoLongerCountsForAReset(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := testkit.Genesis(4, 1)
 		state := ledger.New(g)
 		r := newResets(Config{Genesis: g, Head: watch.New(voter.Head{State: state})})

@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/savedbook"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -165,7 +166,7 @@ func (v *validator) requireBook() {
 }
 
 func TestTheBookIsRebuiltWhereverTheLedgerWasSaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0.98)
 		v.trade(30)
 		saved := v.store.Label().Height
@@ -181,7 +182,7 @@ func TestTheBookIsRebuiltWhereverTheLedgerWasSaved(t *testing.T) {
 }
 
 func TestValidatorsSaveTheirBooksAtDifferentHeightsInEveryPeriod(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := newHistory()
 		early, late := newValidator(t, h, 0.5), newValidator(t, h, 0)
 		early.trade(2*periodBlocks + 10)
@@ -194,7 +195,7 @@ func TestValidatorsSaveTheirBooksAtDifferentHeightsInEveryPeriod(t *testing.T) {
 }
 
 func TestOutcomesAreShownOnlyOnceTheirCutIsOnDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)
 		v.cutsSync = make(chan struct{})
 		v.trade(1)
@@ -208,7 +209,7 @@ func TestOutcomesAreShownOnlyOnceTheirCutIsOnDisk(t *testing.T) {
 }
 
 func TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0.98)
 		v.outcomesSync = make(chan struct{})
 		v.trade(maxPeriods*periodBlocks + 50)
@@ -225,7 +226,7 @@ func TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead(t *testing.T
 }
 
 func TestAFetchedBookIsOnDiskWhenItIsAnnounced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := newHistory()
 		donor := newValidator(t, h, 0)
 		donor.trade(5)
@@ -245,7 +246,7 @@ func TestAFetchedBookIsOnDiskWhenItIsAnnounced(t *testing.T) {
 }
 
 func TestAnyNumberOfEmptyBlocksCostsNoBook(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)
 		v.cutsSync = make(chan struct{}) // so the book waits at its first block
 		for range 2 {
@@ -264,7 +265,7 @@ func TestAnyNumberOfEmptyBlocksCostsNoBook(t *testing.T) {
 }
 
 func TestASavedBookOfAnotherChainIsReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0.98)
 		v.trade(20)
 		v.stop()
@@ -281,7 +282,7 @@ func TestASavedBookOfAnotherChainIsReplaced(t *testing.T) {
 }
 
 func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)
 		v.trade(3)
 		v.stop()

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -45,7 +46,7 @@ func stalled(blocks unit.Height) *Replica {
 }
 
 func TestLagIsTheAgeOfTheOldestBlockNotFollowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := stalled(3)
 		for height := range unit.Height(4) {
 			if lag, want := r.Lag(), time.Duration(3-height)*time.Second; lag != want {
@@ -62,7 +63,7 @@ func TestLagIsTheAgeOfTheOldestBlockNotFollowed(t *testing.T) {
 }
 
 func TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := stalled(0)
 		parent := r.state
 		matched, err := r.Try(parent.Root(), match.Input{Height: 1, Time: parent.Time() + unit.Second, Cut: parent.Cut()})
@@ -80,7 +81,7 @@ func TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching(t *testing.T)
 			t.Errorf("a second after another block, it lags by %v", lag)
 		}
 	})
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		if lag := stalled(3).MatchingLag(); lag != 3*time.Second {
 			t.Errorf("a book that has matched nothing for 3 s lags by %v", lag)
 		}
@@ -88,7 +89,7 @@ func TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching(t *testing.T)
 }
 
 func TestACheckpointMovesABookOnlyForwards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := stalled(5)
 		var empty bytes.Buffer
 		if err := r.WriteCheckpoint(t.Context(), 0, &empty); err != nil {
@@ -109,7 +110,7 @@ func TestACheckpointMovesABookOnlyForwards(t *testing.T) {
 }
 
 func TestABookOutlastsADownloadThatFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := stalled(5)
 		errSilence := errors.New("the donors have gone")
 		if err := r.Adopt(4, iotest.ErrReader(errSilence)); !errors.Is(err, errSilence) {
@@ -123,7 +124,7 @@ func TestABookOutlastsADownloadThatFails(t *testing.T) {
 
 // A wiped validator starts again from a ledger that it has fetched.
 func TestACheckpointOfTheStartingHeightCanBeAdopted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		donor := stalled(0)
 		var empty bytes.Buffer
 		if err := donor.WriteCheckpoint(t.Context(), 0, &empty); err != nil {
@@ -141,7 +142,7 @@ func TestACheckpointOfTheStartingHeightCanBeAdopted(t *testing.T) {
 }
 
 func TestNothingIsMatchedThatACheckpointWouldUndo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := stalled(0)
 		try := func(parent *ledger.State, height unit.Height) (*match.Result, error) {
 			matched, err := r.Try(parent.Root(), match.Input{Height: height, Time: parent.Time() + unit.Second, Cut: parent.Cut()})

@@ -101,8 +101,8 @@ func TestALiarThatPretendsToLagCannotMakeCutsOld(t *testing.T) {
 	const liar = 3
 	n := newNetwork(t)
 	v := n.validators[1]
-	fresh := n.propose(0)
 	v.Lanes = laggardsView{v.Lanes}
+	fresh := n.propose(0)
 	header, err := wire.Decode[block.Header](fresh[0])
 	if err != nil {
 		t.Fatal(err)

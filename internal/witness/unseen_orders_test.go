@@ -3,7 +3,6 @@ package witness
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -36,7 +36,7 @@ func (lateLanes) Save(unit.Height, block.Cut, block.Cut) func() error {
 // gets the orders 3 s late. If validator 2 is down, only two sign or prevote, so the engine waits for AwaitSaved alone.
 func TestALaggardVotesWithoutTheOrders(t *testing.T) {
 	vote := func(t *testing.T, witnesses ...unit.Validator) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const lag = 3 * time.Second
 			g := testkit.Genesis(4, 1)
 			state := ledger.New(g)

@@ -1,0 +1,17 @@
+// Package bubble runs tests on the fake clock of package synctest.
+package bubble
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+)
+
+// Test is synctest.Test on one core. Under the race detector, Go 1.26 can crash when two goroutines of a
+// bubble find expired timers at once, since it runs both in one context. The test must not be parallel.
+func Test(t *testing.T, f func(*testing.T)) {
+	t.Helper()
+	cores := runtime.GOMAXPROCS(1)
+	defer runtime.GOMAXPROCS(cores)
+	synctest.Test(t, f)
+}
