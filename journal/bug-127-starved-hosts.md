@@ -18,7 +18,7 @@ and is offered fifteen times that load. In two runs the longest waits for a bloc
 3. **The proposer was skipped for matching.** A book cannot follow a committed block while it matches the next. After a second of that, every validator said that its book trailed.
    Those who heard the proposer say so first skipped it, and the match was wasted. With matches of 5.5 s in the adversary, two seeds of four had no block for 15 s.
 
-Refusing orders also took about 60% of the validators' processor time.
+Serving clients, mostly with refusals, also took over half of the validators' processor time.
 
 ## Fix
 
@@ -26,7 +26,8 @@ Refusing orders also took about 60% of the validators' processor time.
 2. The fallback always has room for every lane's quota (`witness/service.go`).
 3. A block that the book has matched already does not count in the lag for which a validator stands aside (`Replica.MatchingLag`).
 
-In the same case the longest wait for a block was then 10.9 s, no useful cancel was refused, and trading resumed at 65 s. That is one run, on a busy machine.
+In two more runs of that case, on a busy machine, the longest waits for a block were 10.9 and 9.5 s. Nothing could fill for 44 and 47 s, and then trading resumed.
+In the last phase 2% and 17% of the fills were stale, since cancels still waited in the sockets. The second run also refused about a thousand cancels as too old, as the code before did.
 
 **What is left.** The overload's first block can still take over 10 s. And while the lanes hold more cancels than slow blocks carry, each long gap counts as a halt, so blocks stay cancel-only for over 20 s (P53, P40).
 To trade then would take quotes whose cancels validators received during those gaps, which is what P52 forbids. Only faster blocks could keep both.
@@ -34,7 +35,7 @@ To trade then would take quotes whose cancels validators received during those g
 ## What was tried
 
 The gate was made to screen one connection at a time while a block was overdue, and to rest for three times as long as each turn took. With the first fix or its like, the longest waits were then 5.4 and 9.4 s.
-But cancels stayed in the sockets until they were too old for their accounts' allowance, so about a thousand were refused, and 8 to 16% of the last phase's fills were stale. That is worse than a slow block, so it was dropped.
+But trading still stopped for over 30 s, both runs refused about a thousand cancels, and 8 to 16% of the last fills were stale. It reads cancels more slowly just when they matter, for a gain that so few runs cannot show, so it was dropped.
 
 ## Cost
 
