@@ -16,7 +16,8 @@ import (
 func (d *Draft) deleverage(due []pool) {
 	due = slices.DeleteFunc(due, func(p pool) bool {
 		h := p.health()
-		mayWait := h.Equity.Positive() && p.trader.account.overdue <= d.rules.LiquidationGrace
+		waited := max(p.trader.account.overdue, d.listOverdue)
+		mayWait := h.Equity.Positive() && waited <= d.rules.LiquidationGrace
 		return !h.Due() || mayWait
 	})
 	if len(due) == 0 {

@@ -70,7 +70,10 @@ func (d *Draft) overdueAfter(before uint32) uint32 {
 func (d *Draft) duePools() []pool {
 	suspects := d.suspects()
 	rated, leftOut := d.worstDue(suspects)
-	d.dueUnlisted = leftOut
+	d.listOverdue = 0
+	if leftOut {
+		d.listOverdue = d.overdueAfter(d.parent.listOverdue)
+	}
 
 	var list []pool
 	listed := map[unit.Address]bool{}

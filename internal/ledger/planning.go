@@ -15,6 +15,9 @@ import (
 // it has had. The planner's progress is kept beside the state, and one that was just loaded does that work again.
 //
 // The finished plan is then written to the state, a part in each block, since the first fill changes what it was made from.
+//
+// A plan whose fills fit in one block is made at once, however many positions there are to rank. A settling block liquidates
+// nobody, so in a falling market each move would otherwise bankrupt one more due pool, and trading would never resume.
 
 // Work is counted in units of roughly equal time. The plan's total decides in which block its fills begin, so these are rules.
 const (
@@ -43,14 +46,22 @@ func (s *sharedPlan) writtenWithin(d *Draft, work int64) (written []*handover, a
 		s.planner = newPlanner(&frozen, d.parent.directory)
 	}
 	p := s.planner
-	for !p.finished && p.work <= work {
+	for !p.finished && (p.work <= work || p.mayFitOneBlock()) {
 		p.step()
+	}
+	if p.mayFitOneBlock() {
+		return p.handovers, true
 	}
 	if p.work > work {
 		return nil, false
 	}
 	count := min((work-p.work)/workToWrite, int64(len(p.handovers)))
 	return p.handovers[:count], count == int64(len(p.handovers))
+}
+
+// mayFitOneBlock is true until the plan is known to have more fills than a block holds. Each bankrupt pool takes at least one.
+func (p *planner) mayFitOneBlock() bool {
+	return max(p.bankruptFound, len(p.handovers)) <= block.MaxMatches
 }
 
 // advancePlan does one block's work on the plan, which it begins if there is none.

@@ -180,7 +180,7 @@ func (h *head) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id), h.spent)
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
 	b = h.advanced.Append(wire.AppendBool(b, h.unsettled))
-	b = wire.AppendBool(wire.AppendUint(b, h.planningBlocks), h.dueUnlisted)
+	b = wire.AppendUint(wire.AppendUint(b, h.planningBlocks), h.listOverdue)
 	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
 	b = wire.AppendBool(b, h.shutOut)
 	b = h.mode.Append(h.budget.Append(b))
@@ -206,7 +206,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	if h.planningBlocks > 0 {
 		h.plan = new(sharedPlan)
 	}
-	h.dueUnlisted = r.Bool()
+	h.listOverdue = wire.Uint[uint32](r)
 	h.pausedUntil = wire.Int[unit.Time](r)
 	h.outflow = wire.Int[unit.Micros](r)
 	h.shutOut = r.Bool()

@@ -24,6 +24,7 @@ type accounts struct {
 	planningLeft                 int                      // blocks, up to the one that makes the first of those
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
+	crowded uint32                  // and how many have left a due pool off the list
 	shared  allowance
 	closed  map[closedPosition]bool // so far in this block, or turned round
 

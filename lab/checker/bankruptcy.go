@@ -51,6 +51,9 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 // blocksToPlan is how many blocks a plan of that many fills takes. The last of them makes the first fills.
 func (l *accounts) blocksToPlan(fills int) int {
 	const perFill, perBlock = 12, 1_048_576
+	if fills <= block.MaxMatches {
+		return 1
+	}
 	work := perFill * fills
 	for _, a := range l.all {
 		for _, p := range a.positions {

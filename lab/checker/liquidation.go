@@ -63,7 +63,11 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 
 // listDue finds the pools to liquidate, and counts how long each of their accounts has waited.
 func (l *accounts) listDue() []*account {
-	due := l.worstDue()
+	due, leftOut := l.worstDue()
+	l.crowded++
+	if !leftOut {
+		l.crowded = 0
+	}
 	overdue := map[unit.Address]uint32{}
 	for _, pool := range due {
 		overdue[pool.address] = l.overdue[pool.address] + 1
@@ -74,21 +78,26 @@ func (l *accounts) listDue() []*account {
 
 // holdOverdue is for a block in which liquidations wait. It starts a due account's count, and raises none.
 func (l *accounts) holdOverdue() {
+	due, leftOut := l.worstDue()
+	l.crowded = max(l.crowded, 1)
+	if !leftOut {
+		l.crowded = 0
+	}
 	overdue := map[unit.Address]uint32{}
-	for _, pool := range l.worstDue() {
+	for _, pool := range due {
 		overdue[pool.address] = max(l.overdue[pool.address], 1)
 	}
 	l.overdue = overdue
 }
 
-// worstDue is the pools that a block lists.
-func (l *accounts) worstDue() []*account {
+// worstDue is the pools that a block lists, and whether more are due.
+func (l *accounts) worstDue() (listed []*account, leftOut bool) {
 	due := l.accountsThat(l.liable)
 	if len(due) <= maxListed {
-		return due
+		return due, false
 	}
 	sortPools(due, l.ratio)
-	return due[:maxListed]
+	return due[:maxListed], true
 }
 
 // ratio is that of a pool's equity to its maintenance margin, in millionths.
@@ -256,7 +265,7 @@ func (c *closing) grounds(f *block.Fill, a *account, s standing) bool {
 }
 
 func (c *closing) pastGrace(a *account, s standing) bool {
-	return s.equity <= 0 || c.overdue[a.address] > c.Genesis.Rules.LiquidationGrace
+	return s.equity <= 0 || max(c.overdue[a.address], c.crowded) > c.Genesis.Rules.LiquidationGrace
 }
 
 // checkDealtWith checks that a listed account is due no longer, or that the block could do
