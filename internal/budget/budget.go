@@ -55,6 +55,8 @@ type Budget struct {
 	// Total is the work a second of all lanes together.
 	Total unit.Work
 	Lanes []Lane
+
+	surge surge
 }
 
 // Lane is one validator's part of the budget.
@@ -98,7 +100,8 @@ func (b Budget) Next(validators genesis.Validators, loads []*block.Load, usage [
 			next.Lanes[i].fade(elapsed)
 		}
 	}
-	share(next.Total, next.Lanes, loads)
+	next.surge = b.surge.next(elapsed, cancelsClaimOverHalf(next.Total, next.Lanes, loads))
+	share(next.Total, next.Lanes, loads, next.surge.active)
 	return next
 }
 
@@ -195,7 +198,7 @@ func (b Budget) Append(out []byte) []byte {
 		out = wire.AppendUint(out, uint64(l.Credit))
 		out = wire.AppendUint(out, uint64(l.cancelRate))
 	}
-	return out
+	return b.surge.append(out)
 }
 
 // Read decodes the budget of a network of that size.
@@ -206,5 +209,6 @@ func Read(r *wire.Reader, validators int) Budget {
 		b.Lanes[i].Credit = block.ReadWork(r)
 		b.Lanes[i].cancelRate = int64(block.ReadWork(r))
 	}
+	b.surge = readSurge(r)
 	return b
 }

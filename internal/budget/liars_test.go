@@ -100,7 +100,7 @@ func TestLiarsThatCancelTheirOwnOrdersLeaveRoomForHonestPlacements(t *testing.T)
 	})
 	lanes := slices.Clone(amongChurners(faulty).Lanes)
 	total := bounded(capacity, validators)
-	share(total, lanes, loads)
+	share(total, lanes, loads, false)
 	if honest, equal := lanes[faulty].Rate, total/validators; 2*honest < equal {
 		t.Errorf("an honest lane gets %d, which is under half of an equal share of %d, while each liar gets %d",
 			honest, equal, lanes[0].Rate)
@@ -114,7 +114,7 @@ func TestAMassCancelGetsItsClaimThoughEveryLaneIsFlooded(t *testing.T) {
 	loads[0].CancelDemand = total / 4
 	lanes := make([]Lane, validators)
 	lanes[0].cancelRate = int64(total)
-	share(total, lanes, loads)
+	share(total, lanes, loads, false)
 	if lanes[0].Rate < loads[0].CancelDemand {
 		t.Errorf("its cancels need %d and it gets %d", loads[0].CancelDemand, lanes[0].Rate)
 	}

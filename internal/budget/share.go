@@ -18,15 +18,15 @@ const workPerCancel = 16
 //  2. Cancels come next. A lane's claim is believed only as far as its cancels have lately
 //     ended open orders, so a liar earns nothing by claiming more or by carrying junk.
 //     But a liar can place orders in order to cancel them. So no claim counts for more than
-//     a quarter of the total, and all together for no more than half, which leaves room for
-//     others' placements. Half of the cancels' room is shared max-min fairly. The other
-//     half goes in proportion, because some honest lanes are far busier than others.
+//     a quarter of the total, and except in a surge all together count for no more than half,
+//     which leaves room for others' placements. Half of the cancels' room is shared max-min fairly.
+//     The other half goes in proportion, because some honest lanes are far busier than others.
 //  3. The rest of the demand is met max-min fairly. A liar who claims too much gets no more
 //     than the busiest honest lane could.
 //  4. What nobody asked for is room for bursts.
-func share(total unit.Work, lanes []Lane, loads []*block.Load) {
+func share(total unit.Work, lanes []Lane, loads []*block.Load, inSurge bool) {
 	count := unit.Work(len(lanes))
-	floor := max(total/(8*count), minLaneRate)
+	floor := floorRate(total, count)
 	rates := slices.Repeat([]unit.Work{floor}, len(lanes))
 	left := total - floor*count
 
@@ -47,11 +47,11 @@ func share(total unit.Work, lanes []Lane, loads []*block.Load) {
 		}
 	}
 
-	largestClaim := max(total/4, 2*total/count) // in a small network, every lane is a large part
-	forCancels := func(l *Lane, load *block.Load) unit.Work {
-		return min(load.CancelDemand, workPerCancel*unit.Work(l.cancelRate), largestClaim)
-	}
+	forCancels := func(l *Lane, load *block.Load) unit.Work { return l.cancelClaim(load, total, count) }
 	keptForDemand := max(left-total/2, 0)
+	if inSurge {
+		keptForDemand = 0
+	}
 	grant(maxMinFair((left-keptForDemand)/2, unmet(forCancels)))
 	cancels := unmet(forCancels)
 	grant(inProportion(min(left-keptForDemand, sum(cancels)), cancels))
@@ -65,6 +65,27 @@ func share(total unit.Work, lanes []Lane, loads []*block.Load) {
 	for i := range lanes {
 		lanes[i].Rate = rates[i]
 	}
+}
+
+// floorRate is what each of so many lanes gets, whatever it asks for.
+func floorRate(total, lanes unit.Work) unit.Work { return max(total/(8*lanes), minLaneRate) }
+
+// cancelClaim is the rate that the cancels of one of so many lanes are believed to need.
+func (l *Lane) cancelClaim(load *block.Load, total, lanes unit.Work) unit.Work {
+	largestClaim := max(total/4, 2*total/lanes) // in a small network, every lane is a large part
+	return min(load.CancelDemand, workPerCancel*unit.Work(l.cancelRate), largestClaim)
+}
+
+// cancelsClaimOverHalf reports whether they do so beyond the lanes' floors.
+func cancelsClaimOverHalf(total unit.Work, lanes []Lane, loads []*block.Load) bool {
+	count := unit.Work(len(lanes))
+	var claimed unit.Work
+	for i, load := range loads {
+		if load != nil {
+			claimed += max(lanes[i].cancelClaim(load, total, count)-floorRate(total, count), 0)
+		}
+	}
+	return claimed > total/2
 }
 
 // inProportion divides an amount by weight, rounding each part down.
