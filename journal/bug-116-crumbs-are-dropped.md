@@ -16,12 +16,12 @@ A placement's room was at most its 2,048 steps, so it did that after 1,024 fills
 ## Fix
 
 A placement now fills crumbs without using its steps, until it has used half of the block's unreserved room too (`match/shield.go`). So the case above keeps to the order of prices.
-In a quiet block nothing is dropped before 5,000 fills of native orders, and a trader can no longer bring a drop about by having a placement meet its own orders.
+In a quiet block a placement drops nothing before 5,000 fills of native orders, and a trader can no longer bring a drop about by having a placement meet its own orders.
 
 ## What is left, and why
 
 A taker that has used half of what the block has for it still drops crumbs. For a slice that is at most 2,048 steps. **No rule of matching can avoid every such drop without bringing back bug 63.**
-A block holds a bounded number of fills, and wash trades can take all but a taker's share. If more orders rest in front of a quote than that, the taker either does not reach the quote, or reaches it without having filled them all.
+A block holds a bounded number of fills, and wash trades can take all but a taker's share. If more orders rest in front of a quote than that, the taker either does not reach the quote in that block, or reaches it without having filled them all.
 The first lets $5 for each order hold back a trader of any size, and the second breaks P10. Only a rule that keeps such orders off the book escapes that.
 
 These were built and run. In each, a trader with $1 million sells $300,000 in a block that is full of wash trades, and 2,048 bids of $10 from one account stand in its way.
@@ -34,6 +34,8 @@ These were built and run. In each, a trader with $1 million sells $300,000 in a 
 
 To keep the present price, a small order would need $250 behind it. Every order that can be a crumb would then be refused when it is placed, which is worse for its owner than a rare drop.
 
+A taker could also keep its turn and go on in later blocks, ahead of every newer order. That was not built. It would keep to P10, but the quote's maker could cancel first, so $5 for each order would still keep a taker from a quote.
+
 To pass over crumbs and leave them on the book breaks P10 too, and was [set aside](bug-63-stop-kept-from-the-book.md#fix).
 
 ## Cost
@@ -44,3 +46,7 @@ One placement can now take half of the room for trades that it finds, as several
 
 `TestATakerMeetsTinyOrdersBeforeAWorsePrice` failed before, and passes. So do the script `shields` and the matcher's model, which has the rule.
 `TestTinyOrdersInAFullBlock` plays one block twice. That the tiny orders are no shield passes, and that they are all met first is an expected failure.
+
+## Attempts to break the fix
+
+The code was read for a fill ahead of a crumb that stays, and for work that no bound covers now that crumbs take no steps. Neither was found, and no new test was run. The argument above had left out a taker that goes on in later blocks.

@@ -15,12 +15,14 @@ It is the cost of the fix of [bug 101](bug-101-stale-pool-closes-at-a-loss.md). 
 
 ## Why no rule can have both
 
-Take that block, and suppose that the stop fills. The maker pays at most its limit (P7), so it gains $1,000 against the index and the pool loses as much. Now let the stale market turn out to have fallen by more than all the pool's money.
+Take that block, and suppose that the stop fills against that bid. The maker pays at most its limit (P7), so it gains $1,000 against the index and the pool loses as much. Now let the stale market turn out to have fallen by more than all the pool's money.
 The pool has $1,000 less to pay its counterparty with, and that must come from one of three:
 
 - **The counterparty.** That is bug 101, since the maker may be the pool's friend. The block is the same whether it is or not.
 - **The fund.** Then the pair takes the fund's money instead, and the counterparty's once the fund's limit is reached.
 - **The maker,** if its gain was held back. Then an honest maker pays more than it signed for, for a stranger's position that it could not see. If it was closing a short, an account with no position loses money (P15).
+
+The stop could instead be closed at the index against an opposite position, as in deleveraging. That costs nobody money, but takes a position from a stranger who signed no order, whenever the pool's owner likes.
 
 So the stop must wait, or somebody who did nothing must bear the price. The wait falls on the one who chose to hold both positions in one pool, and an isolated position avoids it.
 
@@ -34,7 +36,7 @@ Each of these was built, for stops alone, and made this bug's test pass. Each wa
 | at a loss of no more than the maintenance margin that it frees, if the pool is then not due | $23,902 | $24,342 |
 | within 0.1% of the index | $900 | $1,350 |
 
-The last would also leave waiting every stop that meets a bid further off. To hold back the maker's gain was not built, for the reason above.
+The last would also leave waiting every stop that meets a bid further off. Neither holding back the maker's gain nor deleveraging was built, for the reasons above.
 
 ## What was mended
 
