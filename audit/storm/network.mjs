@@ -164,6 +164,7 @@ export async function makeNetwork({
   settings = {},
   relayed,
   upstreams = [],
+  domains = ["--stock-domains"],
 }) {
   const prices = {};
   const server = http.createServer((_, response) =>
@@ -183,7 +184,7 @@ export async function makeNetwork({
     chainID,
     "--port",
     String(port + 5),
-    "--stock-domains",
+    ...domains,
     "--hosts",
     Array(count).fill("127.0.0.1").join(","),
     "--prices",

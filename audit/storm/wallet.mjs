@@ -112,26 +112,26 @@ const domain = (name, chain) =>
 const TRADING = domain("Exchange", 1337),
   MONEY = domain("HyperliquidSignTransaction", 1),
   AGENT = keccak("Agent(string source,bytes32 connectionId)"),
-  SOURCE = keccak("b");
+  SOURCES = { Testnet: keccak("b"), Mainnet: keccak("a") };
 
 // request signs an action, whose keys must be in the order that the protocol hashes. It also gives its first item's ID.
-export function request(owner, action, nonce, { vault, items = 1 } = {}) {
+export function request(owner, action, nonce, { vault, items = 1, chain = "Testnet" } = {}) {
   let digest;
   if (action.type === "usdSend" || action.type === "withdraw3") {
-    Object.assign(action, { hyperliquidChain: "Testnet", signatureChainId: "0x1", time: nonce });
+    Object.assign(action, { hyperliquidChain: chain, signatureChainId: "0x1", time: nonce });
     const type = keccak(
       `HyperliquidTransaction:${action.type === "usdSend" ? "UsdSend" : "Withdraw"}(string hyperliquidChain,string destination,string amount,uint64 time)`,
     );
     digest = keccak(
       Buffer.of(0x19, 1),
       MONEY,
-      keccak(type, keccak("Testnet"), keccak(action.destination), keccak(action.amount), word(nonce)),
+      keccak(type, keccak(chain), keccak(action.destination), keccak(action.amount), word(nonce)),
     );
   } else {
     digest = keccak(
       Buffer.of(0x19, 1),
       TRADING,
-      keccak(AGENT, SOURCE, keccak(pack(action), word(nonce, 8), vault ? cat(Buffer.of(1), hex(vault)) : Buffer.of(0))),
+      keccak(AGENT, SOURCES[chain], keccak(pack(action), word(nonce, 8), vault ? cat(Buffer.of(1), hex(vault)) : Buffer.of(0))),
     );
   }
   const draw = (digest.readUInt32BE(0) ^ hex(owner.address).readUInt32BE(0)) >>> 0;

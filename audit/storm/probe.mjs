@@ -1,0 +1,446 @@
+// Checks, on real `halyard node` processes, the promises that the storm's load does not reach.
+//
+//   make build && node audit/storm/probe.mjs CASE [SEED]        (from the root of a checkout; Node 20, no packages)
+//
+// It uses up to 600 loopback ports from $PORT (15100), and leaves nothing behind unless KEEP=1. It exits 0 if the promise is
+// kept, 1 if it is broken, and 2 if the case could not be set up or did not exercise it. With no CASE it lists them.
+import { execFile } from "node:child_process";
+import crypto from "node:crypto";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import { makeNetwork, sleep } from "./network.mjs";
+import { seeded } from "./schedules.mjs";
+import { request, walletFromSeed } from "./wallet.mjs";
+import { IOC, LIMIT, STOP, envelope, hex, keyFromSeed, uint } from "./wire.mjs";
+
+const CHAIN = "probe",
+  BUY = 0,
+  SELL = 1,
+  INDEX = 650_000; // BTC's price in ticks, at which a lot is worth 65 cents
+const binary = path.resolve(process.env.HALYARD ?? "bin/halyard"),
+  folder = fs.mkdtempSync(path.join(os.tmpdir(), "probe-")),
+  seed = process.argv[3] ?? crypto.randomInt(1e6),
+  random = seeded(seed),
+  began = Date.now(),
+  started = [];
+const now = () => Date.now() * 1000;
+const say = (text) => console.log(`${((Date.now() - began) / 1000).toFixed(1).padStart(6)} s  ${text}`);
+
+let broken = false;
+function expect(promise, cases, violations) {
+  if (cases === 0) throw new Error(`not exercised: ${promise}`);
+  broken ||= violations.length > 0;
+  say(`${violations.length ? `BROKEN ${violations.length} times:` : "kept:"} ${promise} (${cases} cases)`);
+  for (const violation of violations.slice(0, 8)) say(`    ${JSON.stringify(violation)}`);
+}
+
+async function until(what, seconds, test) {
+  for (const end = Date.now() + 1000 * seconds; Date.now() < end; await sleep(100)) {
+    const value = await test().catch(() => null);
+    if (value) return value;
+  }
+  throw new Error(`gave up waiting for ${what}`);
+}
+
+function trader(dollars) {
+  const secret = crypto.randomBytes(32);
+  return { ...keyFromSeed(secret), seed: secret, dollars, nextID: 0 };
+}
+
+const order = (side, price, size, more = {}) => ({
+  kind: "order",
+  market: 0,
+  style: LIMIT,
+  side,
+  price,
+  size,
+  expiry: now() + 3600e6,
+  ...more,
+});
+
+// launch starts four validators, so f is 1. It gives the means to trade on them, and to strike them.
+async function launch(accounts, options = {}) {
+  const home = path.join(folder, `net-${started.length}`);
+  const { validators, prices, genesis } = await makeNetwork({
+    binary,
+    folder: home,
+    port: Number(process.env.PORT ?? 15100) + 10 * started.length,
+    count: 4,
+    chainID: CHAIN,
+    custodian: trader(0).key.toString("hex"),
+    funds: accounts.map((a) => [a.address, a.dollars]),
+    ...options,
+  });
+  started.push(...validators);
+  validators.forEach((v) => v.start());
+  const net = {
+    home,
+    validators,
+    prices,
+    genesis,
+    ready: () => until("the validators", 120, async () => (await Promise.all(validators.map((v) => v.ready()))).every(Boolean)),
+    ask: (method, query) => until(method, 60, () => random.pick(validators).call(method, query, 20_000)),
+    height: async () => Number((await net.ask("GetStatus")).height),
+
+    // send gives the ID of the first action, once a validator has received the envelope.
+    async send(who, actions) {
+      const id = Math.max(now(), who.nextID);
+      who.nextID = id + actions.length;
+      const envelopes = [envelope(CHAIN, who, id, actions).toString("base64")];
+      await until("a receipt", 25, async () => {
+        const [receipt] = (await random.pick(validators).call("Submit", { envelopes }, 10_000)).receipts;
+        return receipt.received || receipt.refusal.code === "replayed";
+      });
+      return String(id);
+    },
+
+    // list gives all that some accounts have of fills or of outcomes, from a height to the present.
+    async list(kind, who, height) {
+      const items = [];
+      for (let answer = { more: true, next: { height } }; answer.more;) {
+        answer = await net.ask(`List${kind}`, { accounts: who.map((a) => `0x${a.address}`), from: answer.next });
+        for (const page of answer.pages) page[kind.toLowerCase()].forEach((item) => items.push(item));
+      }
+      return items;
+    },
+
+    async openOrders(who) {
+      const orders = [];
+      for (let afterId = "1"; afterId !== "0";) {
+        const page = await net.ask("GetOpenOrders", { account: `0x${who.address}`, afterId, limit: 10_000 });
+        orders.push(...page.orders);
+        afterId = page.nextAfterId;
+      }
+      return orders;
+    },
+
+    // rest places orders until the account has that many open.
+    async rest(who, count, make) {
+      for (let tries = 0; ; tries++) {
+        const open = (await net.openOrders(who)).length;
+        if (open >= count) return;
+        if (tries === 30) throw new Error(`only ${open} of ${count} orders rest`);
+        for (let left = count - open; left > 0; left -= 128) {
+          await net.send(who, Array.from({ length: Math.min(128, left) }, make));
+          await sleep(15);
+        }
+        await sleep(2000);
+      }
+    },
+
+    async restart(some) {
+      await Promise.all(some.map((v) => v.kill()));
+      some.forEach((v) => v.start());
+    },
+  };
+  await net.ready();
+  await sleep(2000);
+  return net;
+}
+
+// P99. Each command has an account of its own, with one bid resting, so the chain shows exactly what it did.
+async function exitStatus() {
+  const maker = trader(1e6),
+    typists = Array.from({ length: 900 }, () => trader(1000)),
+    net = await launch([maker, ...typists]);
+  await net.rest(maker, 1, () => order(SELL, INDEX + 100, 500_000));
+  for (const t of typists) t.bid = await net.send(t, [order(BUY, 640_000, 100)]);
+  await sleep(3000);
+  for (const t of typists) if ((await net.openOrders(t)).length !== 1) throw new Error("a bid does not rest");
+
+  const buy = ["order", "buy", "0.001", "BTC"];
+  const WORK = {
+    transfer: () => ["transfer", "5", `0x${maker.address}`],
+    overdraw: () => ["transfer", "5000", `0x${maker.address}`],
+    withdraw: (t) => ["withdraw", "5", "bank", "--out", path.join(folder, `${t.address}.json`)],
+    "withdraw to a full disk": () => ["withdraw", "5", "bank", "--out", "/dev/full"],
+    rest: () => [...buy, "--price", "63000"],
+    take: () => buy,
+    "take with exits": () => [...buy, "--with-stop", "60000", "--with-take-profit", "70000"],
+    "post only": () => [...buy, "--price", "65100", "--post-only"],
+    replace: (t) => [...buy, "--price", "63000", "--replace", t.bid],
+    "replace with a dropped order": (t) => [...buy, "--price", "65100", "--post-only", "--replace", t.bid],
+    cancel: (t) => ["cancel", t.bid],
+    "cancel two, one unknown": (t) => ["cancel", t.bid, String(BigInt(t.bid) - 1000n)],
+    "cancel all": () => ["cancel", "--all"],
+  };
+  const waiting = [...typists],
+    commands = [],
+    end = Date.now() + 100_000;
+  async function type() {
+    for (; Date.now() < end && waiting.length; await random.rest(0.5, 1.5)) {
+      const who = waiting.pop(),
+        kind = random.pick(Object.keys(WORK)),
+        key = path.join(folder, `${who.address}.key`);
+      fs.writeFileSync(key, `${who.seed.toString("hex")}\n`, { mode: 0o600 });
+      const args = [...WORK[kind](who), "--timeout", random.pick(["200ms", "400ms", "1s", "3s", "8s", "45s"])];
+      if (random.chance(0.4)) args.push("--via", String(random.pick([0, 1, 2, 3])));
+      await new Promise((resolve) => {
+        const child = execFile(binary, [...args, "--key", key, "--network", net.home], (_, out, complaint) =>
+          resolve(commands.push({ who, kind, args, status: child.exitCode, said: out + complaint })),
+        );
+        if (random.chance(0.15)) setTimeout(() => child.kill("SIGINT"), random.between(100, 700));
+      });
+    }
+  }
+  async function strike() {
+    while (Date.now() < end) {
+      await random.rest(1, 6);
+      const some = random.draw(net.validators, random.pick([1, 1, 2, 2, 4]));
+      if (random.chance(0.5)) some.forEach((v) => v.pause());
+      else await Promise.all(some.map((v) => v.kill()));
+      if (some.length === 1 && !some[0].child && random.chance(0.5)) some[0].wipe();
+      await random.rest(0.2, 7);
+      some.forEach((v) => (v.child ? v.resume() : v.start()));
+      await net.ready();
+    }
+  }
+  await Promise.all([strike(), ...Array.from({ length: 16 }, type)]);
+  await sleep(37_000); // After that no nonce can be taken any more.
+
+  const judged = [],
+    tally = {};
+  for (const { who, kind, args, status, said } of commands) {
+    const { balance, positions } = await net.ask("GetAccount", { account: `0x${who.address}` }),
+      open = await net.openOrders(who);
+    const found = {
+      paid: positions.length === 0 && Number(balance) !== 1000,
+      bought: positions.length > 0,
+      cancelled: !open.some((o) => o.id === who.bid),
+      placed: open.filter((o) => o.id !== who.bid).length,
+    };
+    const whole = {
+      transfer: Number(balance) === 995,
+      withdraw: Number(balance) === 995 && fs.existsSync(args[4]),
+      "withdraw to a full disk": Number(balance) === 995,
+      rest: found.placed === 1,
+      take: found.bought,
+      "take with exits": found.bought && found.placed === 2,
+      replace: found.cancelled && found.placed === 1,
+      cancel: found.cancelled,
+      "cancel two, one unknown": found.cancelled,
+      "cancel all": found.cancelled,
+    }[kind];
+    judged.push({ args: args.join(" "), status, said, found, whole, any: Object.values(found).some(Boolean) });
+    tally[kind] ??= {};
+    tally[kind][status] = (tally[kind][status] ?? 0) + 1;
+  }
+  for (const [kind, statuses] of Object.entries(tally)) say(`${kind}: ${JSON.stringify(statuses)}`);
+  const check = (promise, cases, ok) =>
+    expect(
+      promise,
+      cases.length,
+      cases.filter((c) => !ok(c)),
+    );
+  const exited = (status) => judged.filter((c) => c.status === status);
+  check("P99: status 1 means that nothing was done", exited(1), (c) => !c.any);
+  check("P99: status 0 means that all was done", exited(0), (c) => c.whole);
+  check("P99: status 3 gives the action's ID", exited(3), (c) => /\d{16}/.test(c.said));
+  check("P99: status 4 follows some work, or a replacement", exited(4), (c) => c.any || c.args.includes("--replace"));
+  check("P99: no other status follows any work", judged, (c) => [0, 1, 3, 4].includes(c.status) || !c.any);
+  say(`of ${exited(3).length} commands whose outcome was unknown, ${exited(3).filter((c) => c.any).length} took effect`);
+}
+
+// P100. One account loses more orders than a block can end, while every validator is asked for its depth and its orders.
+async function deadOrders() {
+  const taker = trader(1e6),
+    makers = Array.from({ length: 4 }, () => trader(1e7)),
+    net = await launch([taker, ...makers]);
+  const bid = (more) => () => order(BUY, INDEX - 1 - crypto.randomInt(50), 2, more);
+
+  // Each way of dying rests its orders, and gives what sets their death off.
+  const DEATHS = {
+    async "a cancel of all"(maker) {
+      await net.rest(maker, 100_000, bid());
+      return () => net.send(maker, [{ kind: "cancel_all" }]);
+    },
+    async "a dead-man switch"(maker) {
+      await net.rest(maker, 100_000, bid());
+      return () => net.send(maker, [{ kind: "cancel_after", deadline: now() + 2e6 }]);
+    },
+    async "a cancel of the market, and a kill of all"(maker) {
+      await net.rest(maker, 140_000, bid());
+      return async () => {
+        await net.send(maker, [{ kind: "cancel_market", market: 0 }]);
+        await until(
+          "the cancel",
+          30,
+          async () => (await net.validators[0].call("GetDepth", { market: "BTC" })).bids.length === 0,
+        );
+        await net.restart(net.validators);
+      };
+    },
+    async expiry(maker) {
+      const expiry = now() + 75e6;
+      await net.rest(maker, 150_000, bid({ expiry }));
+      await sleep((expiry - now()) / 1000 - 2000);
+      return async () => {};
+    },
+  };
+  for (const [death, prepare] of Object.entries(DEATHS)) {
+    const maker = makers.pop(),
+      setOff = await prepare(maker),
+      from = await net.height(),
+      answers = [];
+    let asking = true;
+    async function watch(v, method, query) {
+      for (; asking; await sleep(10)) {
+        const answer = await v.call(method, query, 5000).catch(() => null);
+        if (answer)
+          answers.push({ node: v.index, method, height: Number(answer.height), shown: (answer.bids ?? answer.orders).length });
+      }
+    }
+    const watching = net.validators.flatMap((v) => [
+      watch(v, "GetDepth", { market: "BTC" }),
+      watch(v, "GetOpenOrders", { account: `0x${maker.address}`, limit: 1 }),
+    ]);
+    await setOff();
+    await until("the orders to go", 60, async () => answers.at(-1).shown === 0);
+    await net.send(taker, [order(SELL, INDEX - 100, 100, { style: IOC })]);
+    await net.ready();
+    await sleep(4000);
+    asking = false;
+    await Promise.all(watching);
+
+    const ends = (await net.list("Outcomes", [maker], from)).filter((o) => ["cancelled", "expired"].includes(o.status)),
+      first = Number(ends[0].height),
+      last = Number(ends.at(-1).height);
+    say(`${death}: ${ends.length} orders ended in blocks ${first} to ${last}`);
+    const meanwhile = answers.filter((a) => a.height >= first && a.height < last);
+    expect(
+      "P100: no dead order is shown while it waits for its outcome",
+      meanwhile.length,
+      answers.filter((a) => a.height >= first && a.shown > 0),
+    );
+    expect("P8, P9: none of them fills", 1, await net.list("Fills", [maker], from));
+  }
+}
+
+// P101. A rich trader sells through a shield of crumbs, among which stand orders that must not be dropped.
+async function crumbs() {
+  const ways = { "a placement": { style: IOC }, "a stop": { style: IOC, trigger: STOP, triggerPrice: INDEX + 1000 } };
+  for (const [way, more] of Object.entries(ways)) {
+    const taker = trader(2e7),
+      shield = trader(250_000),
+      backed = trader(251 * 200),
+      large = trader(200 * 100),
+      quoter = trader(1e6),
+      makers = [shield, backed, large, quoter],
+      net = await launch([taker, ...makers]);
+    const bid = (lots) => () => order(BUY, INDEX - 1 - Math.floor(random.between(0, 100)), lots);
+    await net.rest(shield, 20_000, bid(2));
+    await net.rest(backed, 200, bid(2));
+    await net.rest(large, 100, bid(1540)); // These are worth just over $1,000, and their owner has $200 for each.
+    await net.rest(shield, 45_000, bid(2));
+    await net.rest(quoter, 1, () => order(BUY, INDEX - 200, 10_000_000));
+    const before = (await Promise.all(makers.map((m) => net.openOrders(m)))).flat(),
+      from = await net.height();
+    await net.send(taker, [order(SELL, INDEX - 1000, 5_000_000, more)]);
+    await sleep(random.between(300, 900));
+    await net.restart([random.pick(net.validators)]);
+    await net.ready();
+    await sleep(5000);
+
+    const fills = await net.list("Fills", [taker], from),
+      dropped = (await net.list("Outcomes", makers, from)).filter((o) => o.status === "dropped"),
+      stayed = (await Promise.all(makers.map((m) => net.openOrders(m)))).flat();
+    say(`${way}: of ${before.length} bids, ${fills.length} filled, ${dropped.length} were dropped and ${stayed.length} stayed`);
+    expect(
+      "P101: no order of $1,000 is dropped, nor one that has $250 behind it",
+      dropped.length > 0 ? 300 : 0,
+      dropped.filter((o) => o.account !== `0x${shield.address}`),
+    );
+    const best = stayed.reduce((price, o) => Math.max(price, Number(o.price)), 0);
+    expect(
+      "P101: nothing fills ahead of an order that stays",
+      fills.length,
+      fills.filter((f) => Number(f.price) < best),
+    );
+    say(`The ${dropped.length} that were dropped break P10, which is bug 116.`);
+    await Promise.all(net.validators.map((v) => v.kill()));
+  }
+}
+
+// P102. The network that accepts mainnet's signatures shows that they were well made.
+async function mainnet() {
+  const text = (s) => Buffer.concat([uint(s.length), Buffer.from(s)]);
+  for (const domains of [["--accept-mainnet-replay"], ["--stock-domains"], []]) {
+    const payee = trader(100),
+      wallets = Array.from({ length: 24 }, () => ({ ...walletFromSeed(crypto.randomBytes(32)), dollars: 1000 })),
+      net = await launch([payee, ...wallets], { domains });
+    const payment = (type) => ({ type, destination: `0x${payee.address}`, amount: "5" }),
+      bid = { a: 0, b: true, p: "64000", s: "0.001", r: false, t: { limit: { tif: "Gtc" } } };
+    const byExchange = (action) => async (v, wallet) => {
+      const { answer } = await v.post("/exchange", request(wallet, action, Date.now(), { chain: "Mainnet" }).body, 10_000);
+      return answer.status === "ok";
+    };
+    const bySubmit = (type, number) => async (v, wallet) => {
+      const { id, body } = request(wallet, payment(type), Date.now(), { chain: "Mainnet" }),
+        { r, s, v: parity } = body.signature;
+      const raw = Buffer.concat([
+        uint(3),
+        hex(wallet.address + wallet.address + r.slice(2) + s.slice(2)),
+        Buffer.of(parity - 27),
+        uint(id % 1000),
+        ...[uint(number), text("Mainnet"), uint(body.nonce), uint(1), text(body.action.destination), text("5")],
+        uint(28 * 86_400e6),
+      ]);
+      return (await v.call("Submit", { envelopes: [raw.toString("base64")] })).receipts[0].received;
+    };
+    const WAYS = {
+      order: byExchange({ type: "order", orders: [bid], grouping: "na" }),
+      usdSend: byExchange(payment("usdSend")),
+      withdraw3: byExchange(payment("withdraw3")),
+      "usdSend as an envelope": bySubmit("usdSend", 8),
+      "withdraw3 as an envelope": bySubmit("withdraw3", 9),
+    };
+    const tried = [];
+    for (const v of net.validators)
+      for (const [way, send] of Object.entries(WAYS)) {
+        const wallet = wallets.pop();
+        tried.push({ way, wallet, accepted: await send(v, wallet) });
+      }
+    await sleep(3000);
+    const results = [];
+    for (const { way, wallet, accepted } of tried) {
+      const { balance } = await net.ask("GetAccount", { account: `0x${wallet.address}` });
+      results.push({ way, accepted, acted: Number(balance) !== 1000 || (await net.openOrders(wallet)).length > 0 });
+    }
+    if (domains[0] === "--accept-mainnet-replay") {
+      const failed = results.find((r) => !r.accepted || !r.acted);
+      if (failed) throw new Error(`the control failed: ${JSON.stringify(failed)}`);
+    } else {
+      expect(
+        `P102: mainnet's signatures are refused after \`halyard ${["init", ...domains].join(" ")}\``,
+        results.length,
+        results.filter((r) => r.accepted || r.acted),
+      );
+    }
+    await Promise.all(net.validators.map((v) => v.kill()));
+  }
+}
+
+const CASES = { "exit-status": exitStatus, "dead-orders": deadOrders, crumbs, mainnet };
+
+process.on("exit", () => {
+  for (const v of started) v.child?.kill("SIGKILL");
+  if (!process.env.KEEP) fs.rmSync(folder, { recursive: true, force: true, maxRetries: 10 });
+});
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(2));
+setTimeout(() => {
+  say("out of time");
+  process.exit(broken ? 1 : 2);
+}, 600_000);
+try {
+  const run = CASES[process.argv[2]];
+  if (!run) throw new Error(`the cases are ${Object.keys(CASES).join(", ")}`);
+  say(`seed ${seed}, in ${folder}`);
+  await run();
+  const surprises = started.flatMap((v) => v.surprises);
+  expect("P45: no validator exits", started.length, surprises);
+  process.exit(broken ? 1 : 0);
+} catch (error) {
+  say(`could not go on: ${error.stack}`);
+  process.exit(broken ? 1 : 2);
+}
