@@ -81,7 +81,8 @@ Each liar can waste one turn in two minutes without a penalty, if that turn is o
   Two of the kinds broke earlier versions of this fix. So did a tenth, in which liars give the proposer more than its uplink can pass on. That passed 550 runs, but some with no witness to spare,
   and its outcome rests on lots. So `TestLargeBatchesAreNotReadJustForBeingOld` holds that rule instead.
 - The tests in `conduct/warning_test.go`, `TestAProposerWhoseOwnTurnWasWastedWaitsForBatchesToSpread` and `TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing`.
-- `make adversary ARGS='-row=22 -spoil'` adds liars' lanes that fork, restart, confide, exclude and scatter, against the honest turns around the row. Before the fix, four seeds of six had an honest proposer suspected by enough to pass it over. With it none of 15 has, and with `-row=60` the longest stalls of two seeds were 13.4 and 14.6 s.
+- `make adversary ARGS='-row=22 -spoil'` adds liars' lanes that fork, restart, confide, exclude and scatter, against the honest turns around the row. Before the fix, four seeds of six had an honest proposer suspected by enough to pass it over. With it none of 14 has.
+  With `-row=60`, five seeds stalled for 12.7 to 14.7 s, of which only the longest was run again on the final code. So there is no room for a second spoiled turn.
 
 ## Attempts to break the fix
 
