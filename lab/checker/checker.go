@@ -40,6 +40,7 @@ type checker struct {
 	unfiled  [parts][]unfiled
 	numbered map[uint32]*trader
 	told     map[unit.Height]*told
+	stale    staleFills
 }
 
 // Check judges the record in dir. An error means that it could not be judged.
@@ -59,6 +60,9 @@ func Check(ctx context.Context, dir string) (*Verdict, error) {
 		return nil, err
 	}
 	c.chain.settle()
+	if err := c.checkStaleFills(ctx); err != nil {
+		return nil, err
+	}
 	c.checkToldOnce()
 	c.checkSamples()
 	c.checkProgress()

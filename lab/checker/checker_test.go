@@ -142,6 +142,7 @@ var corruptions = []corruption{
 	{"a cancel is refused though its order rests", CancelsFirst, "still rests", func(s *story) {
 		*s.outcome(3, "a2") = block.Outcome{ID: s.ids["cancel a2"], Status: block.Refused, Reason: refusal.OrderClosed}
 	}, nil},
+	{"a taker passes a cancel that a validator had received", NoStaleFill, "before the taker", nil, receiveEarlyCancel},
 	{"the younger order fills first", Priority, "passing over", func(s *story) {
 		slices.Reverse(s.at(3).Fills)
 		slices.Reverse(s.at(3).Body.Matches)

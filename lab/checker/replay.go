@@ -105,6 +105,7 @@ func (r *replay) apply(b *contents) {
 		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor, reopening)
 		r.checkTerms(b, reopening)
 		r.checkLongGap(b.Block)
+		r.findSuspects(b)
 		r.checkCancelOnly(&b.Header)
 		r.noteLots(b)
 		r.Fills += len(b.fills)

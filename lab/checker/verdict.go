@@ -23,6 +23,7 @@ const (
 	OnlyFills
 	Outcomes
 	CancelsFirst
+	NoStaleFill
 	Priority
 	FairDrops
 	SameBook
@@ -61,6 +62,7 @@ var promises = [promiseCount]struct{ name, unit string }{
 	OnlyFills:    {"only_fills", "orders in blocks"},
 	Outcomes:     {"outcomes", "outcomes and book sizes"},
 	CancelsFirst: {"cancels_first", "cancels"},
+	NoStaleFill:  {"no_stale_fill", "fills of quotes"},
 	Priority:     {"priority", "fills, misses and spreads"},
 	FairDrops:    {"fair_drops", "dropped orders"},
 	SameBook:     {"same_book", "hashes and digests"},
