@@ -13,7 +13,8 @@ To trace them, a build of the validator logged its verdict on every cancel, and 
 | A scale of 0.15, with 3 s added to each start | 873 (14%) | 1,217 | 0 |
 | The same, with the fix | 0 | 0 | |
 
-So no cancel was lost after a receipt from a restarted validator, and cancel-only blocks did not end too soon. The cancels were never read.
+So in these runs no cancel was lost after a receipt from a restarted validator, and cancel-only blocks did not end too soon. The cancels were never read.
+[Three runs at the peak](saved-book.md#the-same-with-bug-125-fixed) with the fix had one stale fill in all.
 The longer a start takes, the more were lost, which would explain the spread between runs.
 
 ## Cause

@@ -38,13 +38,7 @@ They shared one otherwise idle machine of 32 cores with the load. These are the 
 
 ```sh
 make build
-cat > /tmp/killed.toml <<'END'
-seed = 24
-network = { validators = 4 }
-phase = [{ duration_s = 15, measure = false }, { duration_s = 30 }, { duration_s = 60 }, { duration_s = 30 }]
-fault = [{ kind = "crash", at_s = 45, duration_s = 1, of_n = [0.0, 1.0] }]
-END
-bin/halyard-lab run /tmp/killed.toml --out /tmp/killed
+bin/halyard-lab run workloads/all-killed-at-peak.toml --out out/killed
 ```
 
 | | c6d6364 | 6e9f281 |
@@ -67,12 +61,30 @@ finding. It holds each header's count to the outcomes that were served, and each
 
 - Every validator read its own saved book. A checkpoint of 3 million orders took 3.9 to 5.1 s to read, and the four books then had about 20, 95, 170 and 225 blocks to replay.
   All runs were killed at the same moment of the workload, so another moment may take longer.
-- **The target for stale fills, 0.1%, is missed in every run of 6e9f281,** and in one of c6d6364. The cause was not traced, and the records were not kept.
-  Three runs do not settle whether the newer code is worse. Nor is it known whether those cancels had reached a running validator, which would break P52 of [the promises](../audit/promises.md).
-  The lab's checker does not test that promise.
+- **The target for stale fills, 0.1%, is missed in every run of 6e9f281,** and in one of c6d6364. Those records were not kept. Later runs traced such fills to
+  [bug 125](bug-125-restart-drops-waiting-cancels.md), which both commits had: a restarted validator threw away the cancels that had waited in its sockets.
 - The load was not sustained in the minute of the kill, and was in the 30 s after it. The other three targets were met.
 - The lab's `trading` allows 15 s from the restart to a new cut, and the slowest run took 13.5 s.
 - The ranges of the two commits' times overlap, and the host was shared, so the difference between them is not shown to be a gain.
+
+### The same, with bug 125 fixed
+
+These are three runs of the same workload on such a machine, with the fix and the checker's `no_stale_fill`. The checker found no promise broken, and every target was met.
+
+| By run | | | |
+|---|---|---|---|
+| Stale fills in the 60 s after the kill, of over 100,000 | 1 (0.001%) | 0 | 0 |
+| Excused in the 90 s after it: the cancel was received just before the kill, and died with its validator | 5 | 25 | 215 |
+| From the restart to the last validator's first receipt, s | 1.2 | 1.1 | 1.3 |
+| From the kill to the cut of the first block that may trade, s | 14.3 | 14.0 | 16.0 |
+
+Two shorter runs before the fix had 173 and 0 stale fills, and 13,590 and 7,856 excused. Their starts were slower, at 2.5 and 1.8 s, which favours the later runs.
+The bug's own file compares starts of equal length.
+
+**The one stale fill is not explained,** and its record was not kept. Its cancel was sent during the halt, and a validator that stayed up had received it before the fill.
+The checker did not blame it, so the receipt came after the halt's end, or the quote came to rest after the first new block. In the second case it broke P52 of [the promises](../audit/promises.md).
+By the code there is a way for that to happen: cancel-only blocks wait for backed-up cancels only while a third of the power reports them, so not for one lane alone.
+A run with one busy lane and halts of 15 s and 9 s, at a scale of 0.2, had no stale fill.
 
 ### On starved cores
 
