@@ -23,7 +23,7 @@ A validator binds its port before it reads its disk. Traders therefore connect a
 It is not yet current when it begins to. So it took the cancels in the first messages of each stream, and ended the stream, with the rest still in the socket.
 That rested on the belief that a validator which has just started has nothing in its sockets. It was so in c6d6364 too.
 
-The lab's plain clients then move, and send only their last 2 s again. A client that sends every unanswered cancel again, as the shipped ones do, should have been safe. That was not run.
+The lab's plain clients then move, and send only their last 2 s again. A client that sends every unanswered cancel again, as the shipped ones do, should have been safe. That was not run without the fix.
 
 ## Fix
 

@@ -81,7 +81,8 @@ func (r *replay) findSuspects(b *contents) {
 	for i := range b.fills {
 		f := &b.fills[i]
 		quote := r.trader(f.Maker.Account).order(f.Maker.Order)
-		if f.Kind == block.Deleverage || quote == nil {
+		isKnownQuote := quote != nil && quote.rested != 0 // A guest's is not, nor one whose outcomes are lost.
+		if f.Kind == block.Deleverage || !isKnownQuote {
 			continue
 		}
 		s := suspect{
