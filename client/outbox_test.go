@@ -205,6 +205,23 @@ func TestAReplacementThatGoesStaleDoesNotCancelAStop(t *testing.T) {
 	}
 }
 
+// Promise P58. The old order is from before this client started, and may be a stop. A block carries the cancel alone, and spares it.
+func TestAShedReplacementDoesNotCancelAnOrderThatTheClientDoesNotKnow(t *testing.T) {
+	for _, isOwnQuote := range []bool{true, false} {
+		r := newRehearsal()
+		replacement := distantBid
+		replacement.Replaces = 7
+		if isOwnQuote {
+			replacement.Replaces = r.send(Place(distantBid))[0].ID
+		}
+		r.send(Place(replacement))
+		cancels := func(o offered) bool { return slices.Contains(o.Actions, Cancel(replacement.Replaces)) }
+		if isCancelled := slices.ContainsFunc(r.run(time.Minute, shedding), cancels); isCancelled != isOwnQuote {
+			t.Errorf("the old order is the client's own quote: %v. The client cancels it: %v", isOwnQuote, isCancelled)
+		}
+	}
+}
+
 func TestWhatPiledUpInABackoffGoesOutALittleAtATime(t *testing.T) {
 	r := newRehearsal()
 	for range 15 {

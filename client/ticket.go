@@ -292,7 +292,10 @@ func (k *tracker) leavesStaleQuote(t *Ticket) bool {
 		return false
 	}
 	old := k.open[t.Action.Order.Replaces]
-	return old == nil || !isGuard(&old.Action.Order)
+	if old == nil {
+		return !t.shed // A validator has the cancel, and only its block can tell whether the old order is a guard.
+	}
+	return !isGuard(&old.Action.Order)
 }
 
 // isGuard reports whether an order has a trigger, is reduce-only or is in a bracket.

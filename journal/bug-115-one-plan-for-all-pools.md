@@ -67,3 +67,4 @@ By reading, that is because no period begins while the exchange is settling, whi
 A second attempt found two faults in the new rules, and both are fixed. With over a million open positions, where the brief's traders can have 800,000, any bankruptcy made the exchange settle. A settling block liquidates nobody,
 so each step of a fall bankrupted one more due pool, and nothing traded until the fall ended (`TestOneBankruptPoolDoesNotMakeALargeExchangeSettle`).
 And two crowds of due pools that took turns on the list, as the indexes wobbled by a tick, were never deleveraged (`TestDuePoolsThatTakeTurnsOnTheListAreDeleveraged`).
+Once, 600 random webs were settled with room for two fills' planning in a block, through reloads, resets and changes of leverage. All 10,640 fills and their fees were those of the code that planned in one block.

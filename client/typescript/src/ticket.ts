@@ -195,7 +195,9 @@ export class Tracker {
     const { action } = entry;
     if (action.kind !== "place" || !replaces(entry) || entry.parted || action.reduceOnly) return false;
     const old = this.#open.get(entry.target!)?.action;
-    return old?.kind !== "place" || !(old.trigger || old.reduceOnly || old.link);
+    // If it was shed, a validator has the cancel, and only its block can tell whether the old order is a guard.
+    if (old?.kind !== "place") return !entry.shed;
+    return !(old.trigger || old.reduceOnly || old.link);
   }
 
   /** Settles what one block settles, given the account's fills in it. */

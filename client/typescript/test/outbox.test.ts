@@ -125,6 +125,16 @@ test("a replacement that goes stale does not cancel a stop", () => {
   }
 });
 
+test("a shed replacement does not cancel an order that the client does not know, which may be a stop", () => {
+  for (const isOwnQuote of [true, false]) {
+    const r = new Rehearsal();
+    r.send({ ...order, replaces: isOwnQuote ? r.send(order)[0]!.id : 7 });
+    const sent = r.run(60, shedding).flatMap(({ envelope }) => envelope.actions);
+    const isCancelled = sent.some(({ kind }) => kind === "cancel");
+    assert.equal(isCancelled, isOwnQuote);
+  }
+});
+
 test("what piled up in a back-off goes out a little at a time", () => {
   const r = new Rehearsal();
   for (let i = 0; i < 15; i++) r.send(order);
