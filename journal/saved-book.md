@@ -83,7 +83,7 @@ The bug's own file compares starts of equal length.
 
 **The one stale fill is not explained,** and its record was not kept. Its cancel was sent during the halt, and a validator that stayed up had received it before the fill.
 The checker did not blame it, so the receipt came after the halt's end, or the quote came to rest after the first new block. In the second case it broke P52 of [the promises](../audit/promises.md).
-By the code there is a way for that to happen: cancel-only blocks wait for backed-up cancels only while a third of the power reports them, so not for one lane alone.
+There was a way for that to happen, which is [bug 134](bug-134-one-lanes-backlog.md): cancel-only blocks did not wait for one lane alone.
 A run with one busy lane and halts of 15 s and 9 s, at a scale of 0.2, had no stale fill.
 
 ### On starved cores

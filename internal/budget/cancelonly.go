@@ -20,6 +20,10 @@ const (
 	maxSpell   = 20 * unit.Second
 	spellShare = 10
 
+	// loneBacklogTime is how long after a halt blocks wait for lanes that are backed up, if those are under
+	// a third. One of them may be a liar's, so that is less than maxSpell.
+	loneBacklogTime = 10 * unit.Second
+
 	// reopeningTime is how long makers have to quote again, from the first ordinary block after cancel-only ones.
 	reopeningTime = 5 * unit.Second
 )
@@ -30,8 +34,10 @@ const (
 type Mode struct {
 	CancelOnly bool
 
-	// resumed is the time of the first block after a halt, until a quorum has been heard from since.
+	// resumed is the time of the first block after a halt, until its cancels are taken to be through.
 	resumed unit.Time
+	// quorumWasLost says that this halt was no mere row of liars' turns: an honest validator was out of touch in it.
+	quorumWasLost bool
 	// lastGap is the time of the last block that came more than the halt gap after the one before, or 0.
 	lastGap unit.Time
 	// spellsUntil is when the cancel-only time so far will have been made up for by trading.
@@ -57,7 +63,7 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.
 	if isLongGap {
 		m.lastGap = now
 	}
-	var heardSinceHalt, backedUp int64
+	var heardSinceHalt, backedUp, unsettled int64
 	for i, report := range reports {
 		if report != nil && report.Time >= m.resumed+resumeGrace {
 			heardSinceHalt += g.Validators[i].Power
@@ -65,10 +71,19 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.
 		if report != nil && report.Load.BackedUp {
 			backedUp += g.Validators[i].Power
 		}
+		if report != nil && report.Load.Unsettled {
+			unsettled += g.Validators[i].Power
+		}
 	}
-	// Liars are too few to withhold a quorum's word, or to say that cancels are backed up.
-	if heardSinceHalt >= g.Validators.Quorum() || now-m.resumed > maxSpell {
+	if unsettled >= g.Validators.OneHonest() {
+		m.quorumWasLost = true
+	}
+	awaitsBacklog := m.quorumWasLost && backedUp > 0 && now-m.resumed < loneBacklogTime
+	// Liars are too few to withhold a quorum's word, or to say that a quorum was lost.
+	isOver := heardSinceHalt >= g.Validators.Quorum() && !awaitsBacklog
+	if isOver || now-m.resumed > maxSpell {
 		m.resumed = 0
+		m.quorumWasLost = false
 	}
 	spell := now - last
 	if isLongGap && !isInSeries || isFirstBlock {
@@ -111,6 +126,7 @@ func cancelsHaveFlowed(g *genesis.Genesis, carried []block.Report, now unit.Time
 func (m Mode) Append(b []byte) []byte {
 	b = wire.AppendBool(b, m.CancelOnly)
 	b = wire.AppendInt(b, m.resumed)
+	b = wire.AppendBool(b, m.quorumWasLost)
 	b = wire.AppendInt(b, m.lastGap)
 	b = wire.AppendInt(b, m.spellsUntil)
 	return wire.AppendInt(b, m.reopeningUntil)
@@ -121,6 +137,7 @@ func ReadMode(r *wire.Reader) Mode {
 	var m Mode
 	m.CancelOnly = r.Bool()
 	m.resumed = wire.Int[unit.Time](r)
+	m.quorumWasLost = r.Bool()
 	m.lastGap = wire.Int[unit.Time](r)
 	m.spellsUntil = wire.Int[unit.Time](r)
 	m.reopeningUntil = wire.Int[unit.Time](r)

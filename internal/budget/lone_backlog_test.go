@@ -1,0 +1,61 @@
+package budget
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// cancelOnlyAfterAHalt is how long blocks stay cancel-only after a gap, if one lane's cancels are backed up for so long.
+// So many validators say for 3 s that they were out of touch.
+func cancelOnlyAfterAHalt(t *testing.T, unsettled int, backlog unit.Time) unit.Time {
+	c := newModeChain()
+	c.block(interval, validators, 0)
+	c.unsettled = unsettled
+	c.block(15*unit.Second, validators, 1)
+	resumed := c.now
+	for c.CancelOnly {
+		if reloaded := ReadMode(wire.NewReader(c.Append(nil))); reloaded != c.Mode {
+			t.Fatalf("the mode %+v is read back as %+v", c.Mode, reloaded)
+		}
+		since := c.now + interval - resumed
+		if since > 3*unit.Second {
+			c.unsettled = 0
+		}
+		backedUp := 0
+		if since < backlog {
+			backedUp = 1
+		}
+		c.block(interval, validators, backedUp)
+	}
+	return c.now - resumed
+}
+
+func TestAfterAHaltTradingWaitsForTheCancelsOfOneLane(t *testing.T) {
+	const backlog = 6 * unit.Second
+	if spell := cancelOnlyAfterAHalt(t, validators, backlog); spell != backlog {
+		t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
+	}
+}
+
+func TestOneLaneCannotKeepBlocksCancelOnlyForLong(t *testing.T) {
+	const forEver = 3600 * unit.Second
+	if spell := cancelOnlyAfterAHalt(t, validators, forEver); spell > loneBacklogTime {
+		t.Errorf("one lane kept blocks cancel-only for %v after a halt", spell.Duration())
+	}
+	if spell := cancelOnlyAfterAHalt(t, faulty, forEver); spell > resumeGrace {
+		t.Errorf("liars made a gap by themselves, and then kept blocks cancel-only for %v", spell.Duration())
+	}
+}
+
+func TestTradingWaitsForALoneBacklogOfAnyLength(t *testing.T) {
+	if knownbug.Open(t, 134, "trading resumed after") {
+		return
+	}
+	const backlog = 30 * unit.Second
+	if spell := cancelOnlyAfterAHalt(t, validators, backlog); spell < backlog {
+		t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
+	}
+}

@@ -1,0 +1,28 @@
+# Bug 134: after a halt, trading resumes while one lane's cancels are still backed up
+
+**Status: partly fixed.**
+
+## How it showed
+
+It was read from the code, in the search for [one stale fill](saved-book.md) after a kill of all validators, and then run on the rule alone. After a halt of 15 s one validator reported for 6 s that its cancels were backed up.
+Trading resumed after 1 s. That breaks P52. No real network has been seen to do it, and it is not known to be the cause of that fill.
+
+## Cause
+
+Cancel-only blocks ended once a quorum had reported. They waited for a backlog only if a third of the power reported one, so that liars could not prolong them. But one busy validator can hold most of a halt's cancels.
+
+## Fix
+
+After a halt in which a quorum was lost, blocks stay cancel-only while any validator reports a backlog, for up to 10 s (`Mode.Next` in `internal/budget`).
+A quorum counts as lost if a third of the power says that it was out of touch or has just started. Liars cannot bring that about, so they cannot add to a gap that they have made with their own turns.
+
+**What is left.** A lone backlog that needs over 10 s, or that follows a gap of the liars' making, is still not waited for. No rule can wait for every such lane. A liar can report what that lane does, and fill
+its own with real cancels, for as long as it likes. So any bound on stopping trading (P40, P53) cuts some honest lane short. Ten seconds is our choice of where, and 20 s is the most that P53 would allow.
+
+## Cost
+
+After more than f validators have been away, one liar or one slow lane can keep blocks cancel-only for 10 s where it was about 1.5 s. Stops and liquidations wait meanwhile. The ledger's head has one more byte.
+
+## Tests
+
+`TestAfterAHaltTradingWaitsForTheCancelsOfOneLane` failed before. `TestOneLaneCannotKeepBlocksCancelOnlyForLong` holds the two bounds. `TestTradingWaitsForALoneBacklogOfAnyLength` shows what is left, and is expected to fail.
