@@ -35,3 +35,9 @@ saw over a third of the power do so before. If every honest validator that had t
 
 `TestALockWhoseBlockWentWithTheDiskDoesNotHaltTheChain` and `TestALockThatOnlyALiarHoldsDoesNotHaltTheChain` each made no block in 90 s, and now pass in about 5 s.
 `TestEveryCandidateIsKeptUntilTheNextHeight` covers the blocks on disk.
+
+## Attempts to break the fix
+
+The change was read for a fork, a second signature, a vote for a block that had no polka, and forwarded prevotes for which peers would drop their sender. None was found: it chooses only what to propose, and every signature still passes the record and the guard.
+A validator was then given nothing, another block, half of the block and a padded one in place of its locked block, and took none (`TestOnlyTheLockedBlockIsTakenAsACandidate`).
+A height with up to three candidates touches no disk (`TestTheFirstCandidatesOfAHeightNeedNoDisk`), and later ones are not synced.

@@ -23,3 +23,7 @@ Peers go on writing ledgers for the asker until a third of the power offers one,
 ## Tests
 
 `TestALiarThatOffersItsLedgerFirstDoesNotHoldUpAJump` failed in both of its cases with a liar, and passes with its control.
+
+## Attempts to break the fix
+
+It was read for a way in which liars could cancel an honest survivor's download, or have a false ledger taken. None was found, since the turn to another ledger needs an honest voucher, and every ledger must have its block's root. No new test was run.
