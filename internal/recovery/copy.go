@@ -165,7 +165,7 @@ func writeFileSection(w io.Writer, path string) error {
 }
 
 // nextSection must be read to its end before the one after.
-func nextSection(r *bufio.Reader, limit int64) (io.Reader, error) {
+func nextSection(r *bufio.Reader, limit int64) (*io.LimitedReader, error) {
 	length, err := binary.ReadUvarint(r)
 	if err != nil {
 		return nil, err
@@ -173,7 +173,7 @@ func nextSection(r *bufio.Reader, limit int64) (io.Reader, error) {
 	if length > uint64(limit) {
 		return nil, fmt.Errorf("a section of %d bytes, where %d is the most", length, limit)
 	}
-	return io.LimitReader(r, int64(length)), nil
+	return &io.LimitedReader{R: r, N: int64(length)}, nil
 }
 
 func readSection(r *bufio.Reader, limit int64) ([]byte, error) {
@@ -185,10 +185,9 @@ func readSection(r *bufio.Reader, limit int64) ([]byte, error) {
 }
 
 // readCopy gives the book after the head, and keeps the copy's anchor and batches as this validator's own. It is safe on
-// hostile bytes, and fails at the first section that is false. Before each section it tells expect about how large a
-// true one is, by what this validator knows without the donor's word.
-func readCopy(from io.Reader, cfg Config, head voter.Head, expect func(bytes int64)) (*match.Matcher, error) {
-	r := &copyReader{bufio.NewReader(from), cfg, expect}
+// hostile bytes, and fails at the first section that is false.
+func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, error) {
+	r := &copyReader{bufio.NewReader(from), cfg}
 	anchor, anchorState, err := r.anchor(head)
 	if err != nil {
 		return nil, err
@@ -202,14 +201,10 @@ func readCopy(from io.Reader, cfg Config, head voter.Head, expect func(bytes int
 	if err != nil {
 		return nil, err
 	}
-	state, matched := anchorState, 0
+	state := anchorState
 	for b, err := range cfg.Blocks.between(anchor.Height, head.Height) {
 		if err != nil {
 			return nil, err
-		}
-		matched++
-		if matched > maxCopyBlocks {
-			return nil, errors.New("its anchor is older than any that an honest validator keeps")
 		}
 		state, err = r.matchAgain(matcher, state, b)
 		if err != nil {
@@ -221,29 +216,32 @@ func readCopy(from io.Reader, cfg Config, head voter.Head, expect func(bytes int
 
 // A copyReader reads the sections of a copy, in their order.
 type copyReader struct {
-	from   *bufio.Reader
-	cfg    Config
-	expect func(bytes int64)
+	from *bufio.Reader
+	cfg  Config
+}
+
+// certificate reads the first section, and checks its signatures.
+func (r *copyReader) certificate(head voter.Head) (*certified, error) {
+	encoded, err := readSection(r.from, maxCertificateBytes)
+	if err != nil {
+		return nil, err
+	}
+	anchor, err := wire.Decode[certified](encoded)
+	if err != nil {
+		return nil, err
+	}
+	empty := anchor.Chunks.Count == 0
+	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.Genesis)) {
+		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
+	}
+	return anchor, nil
 }
 
 // anchor reads the certificate and the ledger.
 func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) {
-	var present byteCounter
-	if err := WriteLedger(&present, head.State); err != nil {
-		return nil, nil, err
-	}
-	r.expect(ledgerShrinkage * int64(present))
-	encoded, err := readSection(r.from, maxCertificateBytes)
+	anchor, err := r.certificate(head)
 	if err != nil {
 		return nil, nil, err
-	}
-	anchor, err := wire.Decode[certified](encoded)
-	if err != nil {
-		return nil, nil, err
-	}
-	empty := anchor.Chunks.Count == 0
-	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.Genesis)) {
-		return nil, nil, errors.New("its anchor is in the future, or is not signed by f+1")
 	}
 	root, err := r.cfg.Blocks.rootAfter(anchor.Height, head)
 	if err != nil {
@@ -257,13 +255,6 @@ func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) 
 	return anchor, state, err
 }
 
-type byteCounter int64
-
-func (c *byteCounter) Write(p []byte) (int, error) {
-	*c += byteCounter(len(p))
-	return len(p), nil
-}
-
 // book writes the anchor's book to kept. It restores nothing until all the bytes have proved to be those that were signed.
 func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (*match.Matcher, error) {
 	if signed.Count == 0 {
@@ -272,9 +263,7 @@ func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (
 		}
 		return match.New(r.cfg.Genesis), nil
 	}
-	size := int64(signed.Count) * chunkBytes
-	r.expect(size)
-	section, err := nextSection(r.from, size)
+	section, err := nextSection(r.from, int64(signed.Count)*chunkBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -291,22 +280,11 @@ func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (
 
 // matchAgain reads a block's batches, applies them to the book, saves them, and returns the ledger after the block.
 func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, b *block.Block) (*ledger.State, error) {
-	for _, used := range b.Body.Usage {
-		r.expect(bytesPerWork * int64(used.Work))
-	}
 	section, err := readSection(r.from, maxBatchesBytes)
 	if err != nil {
 		return nil, err
 	}
-	var raws [][]byte
-	list := wire.NewReader(section)
-	for len(list.Rest()) > 0 && list.Err() == nil && len(raws) < int(lane.MaxBlockWork) {
-		raws = append(raws, list.Bytes(len(section)))
-	}
-	if err := list.Close(); err != nil {
-		return nil, err
-	}
-	batches, err := lane.Link(parent.Cut(), b.Body.Cut, raws)
+	batches, err := batchesIn(section, parent.Cut(), b.Body.Cut)
 	if err != nil {
 		return nil, err
 	}
@@ -317,6 +295,19 @@ func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, b 
 	}
 	matcher.Commit()
 	return result.State, r.cfg.Anchors.cuts.Save(b.Header.Height, b.Body.Cut, batches)
+}
+
+// batchesIn decodes a section, which must have exactly the batches between two cuts.
+func batchesIn(section []byte, from, to block.Cut) ([]*lane.Batch, error) {
+	var raws [][]byte
+	list := wire.NewReader(section)
+	for len(list.Rest()) > 0 && list.Err() == nil && len(raws) < int(lane.MaxBlockWork) {
+		raws = append(raws, list.Bytes(len(section)))
+	}
+	if err := list.Close(); err != nil {
+		return nil, err
+	}
+	return lane.Link(from, to, raws)
 }
 
 // spanOf checks signatures only in the lanes for which the block's witnesses do not vouch.

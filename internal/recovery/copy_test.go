@@ -79,10 +79,10 @@ func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 		onlyEmptyBlocks := func(unit.Height) ([][]byte, error) { return nil, nil }
 		cfg := Config{Genesis: g, Blocks: onlyEmptyBlocks, Dir: t.TempDir(), Anchors: newAnchors(t)}
 		head := voter.Head{Height: anchorHeight + 3, State: test.head}
-		if _, err := readCopy(bytes.NewReader(given.Bytes()), cfg, head, func(int64) {}); (err == nil) != test.taken {
+		if _, err := readCopy(bytes.NewReader(given.Bytes()), cfg, head); (err == nil) != test.taken {
 			t.Errorf("%s: %v", name, err)
 		}
-		if _, err := readCopy(io.LimitReader(&given, 20), cfg, head, func(int64) {}); err == nil {
+		if _, err := readCopy(io.LimitReader(&given, 20), cfg, head); err == nil {
 			t.Errorf("%s: taken though it was cut short", name)
 		}
 	}

@@ -37,6 +37,7 @@ type download struct {
 	ask        func(donor unit.Validator, g get)
 	arrived    chan struct{}
 	pace       time.Duration // see leastPace
+	window     uint32        // see the constant
 	unvouched  bool          // only its donor vouches for the checkpoint
 	earning    int64         // how many more bytes may earn time
 	waited     time.Duration // by the reader, less what the chunks read have earned
@@ -91,7 +92,7 @@ func (p *pendingChunk) release() {
 }
 
 func newDownload(ctx context.Context, c checkpoint, donors []unit.Validator, ask func(unit.Validator, get)) *download {
-	d := &download{ctx: ctx, checkpoint: c, ask: ask, pace: leastPace, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
+	d := &download{ctx: ctx, checkpoint: c, ask: ask, pace: leastPace, window: window, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
 	d.earning = math.MaxInt64
 	for _, i := range rand.Perm(len(donors)) {
 		d.enlist(donors[i])
@@ -137,6 +138,13 @@ func (d *download) receive(from unit.Validator, c *chunk) {
 	case d.arrived <- struct{}{}:
 	default:
 	}
+}
+
+// progress is how many chunks have been read, of how many.
+func (d *download) progress() (done, total uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.next, d.checkpoint.Chunks.Count
 }
 
 func (d *download) Read(p []byte) (int, error) {
@@ -209,7 +217,7 @@ func (d *download) request() {
 			d.late(i, p, patience)
 		}
 	}
-	for i := d.next; i < min(d.next+window, d.checkpoint.Chunks.Count); i++ {
+	for i := d.next; i < min(d.next+d.window, d.checkpoint.Chunks.Count); i++ {
 		p := d.pending[i]
 		if p == nil {
 			p = new(pendingChunk)

@@ -93,7 +93,7 @@ func (f *finder) lone(s survey, usable func(checkpoint) bool) (best checkpoint, 
 // fetch has read consume a checkpoint as it arrives. Each failure quarters the pace
 // that the next try demands, in case it is this validator's own link that is slow.
 func (f *finder) fetch(ctx context.Context, c checkpoint, donors []unit.Validator, read func(io.Reader) error) error {
-	d := f.newDownload(ctx, c, donors)
+	d := newDownload(ctx, c, donors, func(from unit.Validator, g get) { f.Control.Send(int(from), f.getKind, g.Append(nil)) })
 	d.unvouched = len(donors) == 1
 	d.pace = leastPace << (2 * f.failures)
 	f.download.Store(d)
@@ -106,17 +106,11 @@ func (f *finder) fetch(ctx context.Context, c checkpoint, donors []unit.Validato
 	return nil
 }
 
-func (f *finder) newDownload(ctx context.Context, c checkpoint, donors []unit.Validator) *download {
-	return newDownload(ctx, c, donors, func(from unit.Validator, g get) { f.Control.Send(int(from), f.getKind, g.Append(nil)) })
-}
-
 // fetched is how many chunks of the download have been read, if there is one.
 func (f *finder) fetched() (done, total uint32) {
 	d := f.download.Load()
 	if d == nil {
 		return 0, 0
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.next, d.checkpoint.Chunks.Count
+	return d.progress()
 }

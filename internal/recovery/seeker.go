@@ -88,6 +88,7 @@ func (s *seeker) needed() bool {
 // seek returns once there is a recent book, however that came about. The
 // ledger goes first: votes need it, and a checkpoint would only age meanwhile.
 func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
+	defer s.copies.stop()
 	for waiting := (despair{}); s.needed(); {
 		if !syncing() {
 			s.ask()
@@ -105,6 +106,8 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 		mayGetCopy := s.copies.seek(ctx, overdue, s.keepAsking)
 		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
 			s.resets.sign(state)
+		} else if s.copies.isFetching() {
+			s.repeatConsent()
 		}
 	}
 	return nil
@@ -130,10 +133,16 @@ func (s *seeker) tryCheckpoint(ctx context.Context, offers survey) bool {
 	return true
 }
 
-// keepAsking is called while a copy is being fetched. A mere offer of one takes back no consent to a reset, or liars
-// could keep one validator after another busy, and no quorum would consent at one time.
+// keepAsking is called while a book is being rebuilt from a copy, which may yet prove false. Otherwise liars could
+// keep every seeker busy, and no honest holder would see the need for a copy.
 func (s *seeker) keepAsking() {
 	s.ask()
+	s.repeatConsent()
+}
+
+// repeatConsent is called while a copy is being tried. A mere offer of one takes back no consent to a reset, or liars
+// could keep one validator after another busy, and no quorum would consent at one time.
+func (s *seeker) repeatConsent() {
 	if !s.Replica.Position.Load().HasBook {
 		s.resets.repeat(s.Head.Load().State)
 	}
