@@ -45,3 +45,8 @@ A validator that gets under a quarter of its cores sheds sooner. A fallback can 
 
 `TestAValidatorThatWaitsForItsCoresKnowsThatTheyAreFull`, `TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall` and `TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching` show the three fixes.
 `TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` shows the long spell, and is an expected failure.
+
+## Attempts to break the fix
+
+It was only read, and its tests run under the race detector. No flaw was found: the wait counts only if the validator's own use and the machine's idle time together come to under a quarter of its cores, and while blocks are prompt the budget then still stays a quarter above the work carried. A liar's lane adds no more than its credit and its quota to a fallback.
+No run has tried it on a healthy network of 60, or with liars that force large fallbacks.

@@ -446,3 +446,17 @@ and a replacement in the same block overtakes it and so [has no place in its bra
 Somebody who did not write the change (f92b198), which adds a stop for a third of that position, read it without running it and found that the script was at fault,
 and that every check, every random draw and the cases of the planted bugs in exits, triggers and replacements remain.
 The new stop alone can now meet that count, so a pass **no longer shows that a replacement filled in its predecessor's bracket**, though such a fill is still checked, and `internal/match`'s rule tests show that a replacement takes that place.
+
+## Slow blocks in the three checkers
+
+Somebody who did not write the fix of [bug 113](bug-113-slow-blocks-never-trade.md) read the changes to the lab's checker, the audit and the storm against P52 and P53.
+
+- **The audit and the storm are looser on P52.** They required a cancel-only block after every long gap, and now excuse a slow block. The excuse is the ledger's own rule, and P53 needs one.
+  It had no bound on the gap, and now all three excuse none of over 20 s. They take validators at their word that they were settled, so none would have found [bug 133](bug-133-silence-after-a-clock-step.md).
+  The adversary's `halts` knows which gaps were real halts, and does not.
+- **The lab is stricter.** It did not check the block after a gap at all, and now counts each cancel-only block for its whole gap.
+- **The audit cannot see bug 113 as a breach of P53**, as it could not before. It takes any cancel-only block after a long gap for the end of a halt. The lab and the storm can.
+- **False alarms.** The audit and the storm call a slow block a breach if they never got its body. The storm counts a stretch of cancel-only blocks right through a second halt, as it did before. Both err on the strict side, and neither was seen.
+  The storm's reader of reports has no test. It was tried once on a body from the real encoder, with each pair of flags.
+
+The two changes to Go tests keep their assertions. That of the grace before deleveraging no longer covers long gaps with settled reports, which do use up that grace, as any ordinary blocks do.

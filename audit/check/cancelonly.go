@@ -10,6 +10,7 @@ import (
 const (
 	longestAfterHalt = 20 * wire.Million
 	longestRespite   = 20 * wire.Million // between two long gaps of one series
+	longestSlowGap   = 20 * wire.Million
 	freshReportAge   = 2 * wire.Million
 	longestStretch   = 20 * wire.Million // under overload
 	overloadShare    = 10                // overload may have one part in so many of all time
@@ -72,7 +73,7 @@ func (c *checker) checkCancelOnly(b *block) {
 // isSlowBlock reports whether the long gap before b is one of a series, and b's proved body shows that cancels flowed in it.
 func (c *checker) isSlowBlock(b *block, gap int64) bool {
 	lastGap := c.cancelOnly.lastGap
-	if lastGap == 0 || b.Time-gap-lastGap > longestRespite {
+	if lastGap == 0 || gap > longestSlowGap || b.Time-gap-lastGap > longestRespite {
 		return false
 	}
 	freshSince := b.Time - min(freshReportAge, c.genesis.Rules.HaltGap/2)

@@ -231,8 +231,8 @@ function replay(j) {
         () => `${at}: ${fills.length} fills, ${(time - cancelOnlySince) / 1e6} s into the stretch`,
       );
     } else if (!header.reset) {
-      const inSeries = lastGap && lastTime - lastGap <= 20e6;
-      if (followsGap && !(inSeries && body && cancelsHaveFlowed(record.genesis, body, time)))
+      const mayBeSlow = lastGap && lastTime - lastGap <= 20e6 && time - lastTime <= 20e6;
+      if (followsGap && !(mayBeSlow && body && cancelsHaveFlowed(record.genesis, body, time)))
         check(52, false, "no cancel-only block after a halt", () => `${at}, ${(time - lastTime) / 1e6} s after the last cut`);
       if (cancelOnlySince) {
         check(52, true);

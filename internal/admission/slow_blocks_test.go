@@ -37,6 +37,7 @@ func TestAValidatorIsUnsettledAfterItsStartAndAfterASilence(t *testing.T) {
 	expect(true, "on waking")
 	r.hearQuorum(2 * unit.Second)
 	expect(true, "2 s after waking")
+	r.halt() // One cut commits.
 	r.hearQuorum(2 * unit.Second)
 	expect(false, "4 s after waking")
 	if err := r.offer(fromTheSilence); err != nil {
@@ -84,5 +85,28 @@ func TestWhatALaneTakesBetweenSlowBlocksFitsInOne(t *testing.T) {
 	}
 	if most := rate.During(1250 * unit.Millisecond); taken == 0 || taken.work() > most {
 		t.Errorf("the lane took %d, and its part of a block is %d", taken.work(), most)
+	}
+}
+
+// Consensus can take some seconds to resume once a quorum is back. The lane has been closed to
+// quotes all that time, so the gap must count as a halt, after which the book reopens gently.
+func TestAValidatorIsUnsettledUntilACutHasEndedTheHalt(t *testing.T) {
+	for _, hasCut := range []bool{false, true} {
+		r := newRig(t)
+		r.hearQuorum(4 * unit.Second)
+		r.halt()
+		r.wait(6 * unit.Second) // A quorum is silent.
+		r.hearQuorum(5 * unit.Second)
+		if !r.Load(r.now).Unsettled {
+			t.Fatal("it is settled, though no cut has committed since a quorum was silent")
+		}
+		if hasCut {
+			r.halt()
+		} else {
+			r.hearQuorum(longestSettling - 4*unit.Second)
+		}
+		if r.Load(r.now).Unsettled {
+			t.Errorf("it is still unsettled; a cut has come: %v", hasCut)
+		}
 	}
 }

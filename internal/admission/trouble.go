@@ -26,7 +26,8 @@ const (
 	drainedAfter = 500 * unit.Millisecond
 
 	// A validator is unsettled for settleTime after it has started, or has been out of touch with a quorum. That is for
-	// the others to come back, and for all to read their sockets. Cancels from that time prolong it, to longestSettling.
+	// the others to come back, and for all to read their sockets. It stays so, up to longestSettling, until
+	// a later cut has committed and no more cancels from that time come.
 	settleTime      = 3 * unit.Second
 	longestSettling = 15 * unit.Second
 
@@ -83,7 +84,8 @@ func (q *Queue) unsettled(now unit.Time) bool {
 	q.noteTrouble(now)
 	inTouchFor := now - q.trouble.outOfTouchUntil
 	cancelsStillCome := now-q.trouble.lastOutOfTouchCancel < drainedAfter
-	return inTouchFor < settleTime || cancelsStillCome && inTouchFor < longestSettling
+	haltGoesOn := q.terms.CutTime < q.trouble.outOfTouchUntil
+	return inTouchFor < settleTime || (cancelsStillCome || haltGoesOn) && inTouchFor < longestSettling
 }
 
 // Overloaded reports whether the lane is offered far more than its share, and the network has no room for that.

@@ -15,6 +15,9 @@ const (
 	// FreshReportAge is how much older than a cut a report may be, and still show that the gap before the cut was no halt.
 	FreshReportAge = 2 * unit.Second
 
+	// longestSlowGap is the longest gap between cuts that can count as a slow block, and not as a halt.
+	longestSlowGap = 20 * unit.Second
+
 	// Backed-up cancels can keep blocks cancel-only for maxSpell at a stretch, and for one
 	// part in spellShare of all time. Whoever keeps them backed up, trading goes on.
 	maxSpell   = 20 * unit.Second
@@ -55,9 +58,9 @@ func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.re
 func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.Report, last, now unit.Time) Mode {
 	isFirstBlock := last == unit.TimeOf(g.Time)
 	isLongGap := g.Rules.HaltGap > 0 && now-last > g.Rules.HaltGap && !isFirstBlock
-	isInSeries := m.MayBeSlow(last)
-	isOnlySlow := isInSeries && cancelsHaveFlowed(g, carried, now)
-	if isLongGap && !isOnlySlow {
+	mayBeSlow := m.MayBeSlow(last) && now-last <= longestSlowGap
+	isHalt := isLongGap && !(mayBeSlow && cancelsHaveFlowed(g, carried, now))
+	if isHalt {
 		m.resumed = now
 	}
 	if isLongGap {
@@ -86,11 +89,14 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.
 		m.quorumWasLost = false
 	}
 	spell := now - last
-	if isLongGap && !isInSeries || isFirstBlock {
+	if isHalt || isFirstBlock {
 		spell = min(spell, blockTime) // A halt must not use up the protection that is needed after it.
 	}
 	spellsUntil := max(m.spellsUntil, now) + spellShare*spell
-	protecting := backedUp >= g.Validators.OneHonest() && spellsUntil <= now+spellShare*maxSpell
+	limit := now + spellShare*maxSpell
+	// One slow block can cost more than the allowance has left. It may still begin a spell, which later trading makes up for.
+	mayBorrow := isLongGap && !m.CancelOnly && m.spellsUntil+spellShare*blockTime <= limit
+	protecting := backedUp >= g.Validators.OneHonest() && (spellsUntil <= limit || mayBorrow)
 	if protecting {
 		m.spellsUntil = spellsUntil
 	}
@@ -110,7 +116,8 @@ func (m Mode) MayBeSlow(gapBegins unit.Time) bool {
 
 // cancelsHaveFlowed reports whether a cut of the time now has read a quorum's lanes up to its last moments, and
 // those validators had been running and in touch for a while. A report follows the cancels that entered its
-// lane before it. So such a cut has what cancel-only blocks would wait for, and its block applies cancels first.
+// lane before it, and says whether others are backed up. So such a cut has what the cancel-only blocks after
+// a halt would wait for, and its block applies cancels first.
 func cancelsHaveFlowed(g *genesis.Genesis, carried []block.Report, now unit.Time) bool {
 	freshSince := now - min(FreshReportAge, g.Rules.HaltGap/2)
 	var settled int64

@@ -106,3 +106,58 @@ func TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong(t *testing.T) {
 		}
 	}
 }
+
+// backedUpFor is for how long prompt blocks stay cancel-only from now on, while all say that cancels are backed up.
+func (c *modeChain) backedUpFor() (spell unit.Time) {
+	for c.block(interval, validators, validators) {
+		spell += interval
+	}
+	return spell
+}
+
+// Cancels wait for room in the lanes during a halt, and need seconds to get through after it.
+func TestASecondHaltLeavesAsMuchProtectionAsTheFirst(t *testing.T) {
+	for _, gap := range []unit.Time{6 * unit.Second, 19 * unit.Second, 60 * unit.Second} {
+		c := newModeChain()
+		c.block(6*unit.Second, validators, 0)
+		for range 5 * unit.Second / interval {
+			c.block(interval, validators, 0)
+		}
+		c.unsettled = validators
+		if !c.block(gap, validators, validators) {
+			t.Fatalf("the block after a second halt of %v may trade", gap.Duration())
+		}
+		if got := c.backedUpFor(); got < maxSpell-2*blockTime {
+			t.Errorf("after a second halt of %v, backed-up cancels were protected for only %v", gap.Duration(), got.Duration())
+		}
+	}
+}
+
+// Validators stay in touch while consensus is stuck, so they are settled. A full lane can still send reports,
+// but those do not follow the cancels that wait for room in it.
+func TestAFurtherGapDoesNotTradeWhileAllSayThatCancelsAreBackedUp(t *testing.T) {
+	for _, gap := range []unit.Time{6 * unit.Second, 18 * unit.Second, 21 * unit.Second, 600 * unit.Second} {
+		c := newModeChain()
+		c.block(6*unit.Second, validators, validators)
+		for range 3 * unit.Second / interval {
+			c.block(interval, validators, validators)
+		}
+		if c.block(interval, validators, 0) {
+			t.Fatal("trading did not resume after the first halt")
+		}
+		if !c.block(gap, validators, validators) {
+			t.Errorf("the block after a gap of %v may trade, though little of the allowance was spent", gap.Duration())
+		}
+	}
+}
+
+// Lanes take no orders in most of such a gap, so the book must reopen after it as after any halt.
+func TestAVeryLongGapIsAlwaysAHalt(t *testing.T) {
+	for gap, isHalt := range map[unit.Time]bool{maxSpell: false, maxSpell + 1: true} {
+		c := newModeChain()
+		c.block(6*unit.Second, validators, 0)
+		if got := c.block(gap, validators, 0); got != isHalt {
+			t.Errorf("after a second gap of %v, cancel-only is %v", gap.Duration(), got)
+		}
+	}
+}

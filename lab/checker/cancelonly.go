@@ -10,6 +10,7 @@ const (
 	longestAfterHalt = 20 * unit.Second
 	longestSpell     = 20 * unit.Second
 	longestRespite   = 20 * unit.Second // between two long gaps of one series
+	longestSlowGap   = 20 * unit.Second
 	freshReportAge   = 2 * unit.Second
 	spellShare       = 10              // spells may take one part in so many of all time
 	reopeningTime    = 5 * unit.Second // for which triggers wait for quotes, from the first ordinary block
@@ -59,7 +60,7 @@ func (r *replay) checkLongGap(b *block.Block) {
 		}
 	}
 	isInSeries := t.lastGap != 0 && t.lastCut-t.lastGap <= longestRespite
-	t.isSlow = isInSeries && settled >= r.Genesis.Validators.Quorum()
+	t.isSlow = isInSeries && b.Header.Time-t.lastCut <= longestSlowGap && settled >= r.Genesis.Validators.Quorum()
 	t.lastGap = b.Header.Time
 	r.expect(CancelsFirst, t.isSlow || b.Header.CancelOnly || b.Header.Reset, b.Header.Height,
 		"it follows a halt of %v, and is not cancel-only", (b.Header.Time - t.lastCut).Duration())

@@ -38,15 +38,18 @@ func TestBlocksThatStayCancelOnlyAreNotTrading(t *testing.T) {
 }
 
 func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
-	// Blocks come 6 s apart. Each is ordinary (o) or cancel-only (c).
+	// Blocks come 6 s apart, or later by the delay. Each is ordinary (o) or cancel-only (c).
 	for _, x := range []struct {
 		blocks    string
 		reporting int
 		load      block.Load
 		reportAge unit.Time
+		delay     unit.Time
 		broken    Promise
 	}{
 		{blocks: "ocooo", reporting: 3},
+		{blocks: "oco", reporting: 4, delay: 14 * unit.Second},
+		{blocks: "oco", reporting: 4, delay: 15 * unit.Second, broken: CancelsFirst},
 		{blocks: "oo", reporting: 4, broken: CancelsFirst},
 		{blocks: "oco", reporting: 2, broken: CancelsFirst},
 		{blocks: "oco", reporting: 4, load: block.Load{Unsettled: true}, broken: CancelsFirst},
@@ -56,7 +59,7 @@ func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
 		g := &genesis.Genesis{Rules: genesis.DefaultRules(), Validators: genesis.Validators{{Power: 1}, {Power: 1}, {Power: 1}, {Power: 1}}}
 		r := &replay{checker: &checker{Run: &record.Run{Genesis: g}, Verdict: new(Verdict)}}
 		for i, kind := range x.blocks {
-			b := &block.Block{Header: block.Header{Time: unit.Time(1000+6*i) * unit.Second, CancelOnly: kind == 'c'}}
+			b := &block.Block{Header: block.Header{Time: unit.Time(1000+6*i)*unit.Second + unit.Time(i)*x.delay, CancelOnly: kind == 'c'}}
 			for v := range unit.Validator(x.reporting) {
 				b.Body.Reports = append(b.Body.Reports, block.Report{Validator: v, Time: b.Header.Time - x.reportAge, Load: x.load})
 			}
