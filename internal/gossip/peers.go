@@ -165,12 +165,14 @@ func (g *Gossip) quorumBookHeight() unit.Height {
 
 // quorumHeard is the latest time since which a quorum has been heard from, this validator included. It is 0 if none ever has.
 func (g *Gossip) quorumHeard() unit.Time {
+	now := time.Now()
 	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Time {
 		if v == int(g.cfg.Self) {
-			return unit.TimeOf(time.Now())
+			return unit.TimeOf(now)
 		}
 		if heard := g.cfg.Control.LastHeard(v); !heard.IsZero() {
-			return unit.TimeOf(heard)
+			// Only the age of that reading is right, since the wall clock may have been set after the process began.
+			return unit.TimeOf(now) - span(now.Sub(heard))
 		}
 		return 0
 	})

@@ -182,6 +182,7 @@ func (m *Mesh) Queued(peer int) int {
 
 // LastHeard is when anything last arrived from peer, or the zero time. A live
 // peer is heard from more than once a second, even when it has nothing to say.
+// Only the result's age is right: its date ignores any step of the wall clock.
 func (m *Mesh) LastHeard(peer int) time.Time {
 	if !m.isPeer(peer) {
 		return time.Time{}
