@@ -43,6 +43,8 @@ type judge struct {
 	extending  sync.Mutex  // the ledger checks a block on several goroutines, so others run meanwhile
 	signatures map[signingStep]cmtproto.BlockID
 	cancelled  map[unit.ID]heldCancel // by quote
+	receipts   map[unit.ID][]receipt  // by quote
+	longGaps   []longGap
 	checked    map[*forge.Kind]int
 	locks      map[*machine]lock
 
@@ -79,7 +81,7 @@ func newJudge(w *world) *judge {
 	return &judge{
 		world: w, chain: []committed{{at: time.Now(), state: ledger.New(w.genesis)}},
 		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]heldCancel{},
-		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{},
+		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{}, receipts: map[unit.ID][]receipt{},
 	}
 }
 
@@ -154,7 +156,9 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	if ahead := time.Until(b.Header.Time.Clock()); ahead > mostPostdated {
 		j.fail("block %d is dated %v ahead, though a third of the clocks are right", height, ahead)
 	}
+	j.checkKind(b, next.state.Time(), result.Fills)
 	for _, fill := range result.Fills {
+		j.checkHaltsCancels(height, fill)
 		j.filled(height, fill)
 	}
 	j.note("block %d, of round %d by v%d: %d fills", height, d.Round, d.Proposer, len(result.Fills))

@@ -40,7 +40,7 @@ var (
 	only     = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
-	extra    = flag.String("extra", "", "run only this scenario, which is not in the rota: crawl or relapse")
+	extra    = flag.String("extra", "", "run only this scenario, which is not in the rota: crawl, halts or relapse")
 	size     = flag.Int("validators", 0, "with -extra, the size of the network, if it is not to be drawn")
 	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )

@@ -117,7 +117,7 @@ func (w *world) harass(end time.Time) {
 		case chance(0.2):
 			w.stall(m, away)
 		default:
-			untrusted := w.those(func(o *machine) bool { return o.liar || o.amnesiac || o == m })
+			untrusted := w.those(func(o *machine) bool { return o.isUntrusted() || o == m })
 			w.crash(m, powerOf(untrusted) <= w.f() && chance(0.7))
 			if chance(0.5) {
 				m.loseBook()

@@ -61,7 +61,7 @@ func (w *world) strike(m *machine, away time.Duration, lossRate float64) {
 		w.stall(m, away)
 		return
 	}
-	untrusted := w.those(func(o *machine) bool { return o.liar || o.amnesiac || o == m })
+	untrusted := w.those(func(o *machine) bool { return o.isUntrusted() || o == m })
 	losesDisk := powerOf(untrusted) <= w.f() && chance(lossRate)
 	w.crash(m, losesDisk)
 	time.AfterFunc(away, m.start)

@@ -113,6 +113,7 @@ func (t *traders) quote() {
 			taker := m.process
 			if t.submit(m, cancel) {
 				takers = append(takers, taker)
+				t.judge.receipts[offer.Nonce] = append(t.judge.receipts[offer.Nonce], receipt{unit.TimeOf(time.Now()), taker})
 			}
 		}
 		if len(takers) == len(t.honest()) {

@@ -46,10 +46,13 @@ type world struct {
 	counts map[string]int
 }
 
-func newWorld(validators int) *world {
+func newWorld(validators int, hasHalts bool) *world {
 	cmtrand.Seed(rand.Int64()) // CometBFT's own source, which picks what to gossip
 	w := &world{processes: map[*uint64]*process{}, synced: map[inode]int64{}, trace: sha256.New(), counts: map[string]int{}}
 	w.genesis = drawGenesis(validators)
+	if hasHalts {
+		w.genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
+	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
 	w.settings.StateSyncAfter = oneOf(8, w.settings.StateSyncAfter)
@@ -82,9 +85,6 @@ func drawGenesis(validators int) *genesis.Genesis {
 	}
 	g := testkit.Genesis(validators, markets, traderNames...)
 	g.Time = time.Now().UTC()
-	if *extra != "" {
-		g.Rules.HaltGap = genesis.DefaultRules().HaltGap
-	}
 	g.Draw = fmt.Sprint(rand.Uint64())
 	if chance(0.15) && *rowAmong == 0 {
 		for v := range g.Validators {
@@ -121,7 +121,7 @@ var rota = []scenario{
 }
 
 // extras are the scenarios that run only when they are asked for.
-var extras = map[string]func(*world){"crawl": (*world).runCrawl, "relapse": (*world).runRelapse}
+var extras = map[string]func(*world){"crawl": (*world).runCrawl, "halts": (*world).runHalts, "relapse": (*world).runRelapse}
 
 func scenarioOf(seed uint64) scenario {
 	if *rowAmong > 0 {
@@ -135,7 +135,14 @@ func scenarioOf(seed uint64) scenario {
 
 func runSeed(seed uint64) result {
 	s := scenarioOf(seed)
-	return newWorld(s.validators).run(s.play)
+	return newWorld(s.validators, hasHalts(seed)).run(s.play)
+}
+
+// hasHalts reports whether a seed's genesis has the usual halt gap, as in every second round of the rota.
+// In the other seeds no gap counts as a halt, so there cancel-only blocks can hide no fault.
+func hasHalts(seed uint64) bool {
+	round := (seed - 1) / uint64(len(rota))
+	return *extra != "" || round%2 == 1
 }
 
 func (w *world) run(play func(*world)) result {
