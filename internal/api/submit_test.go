@@ -158,8 +158,9 @@ func TestAValidatorThatHasJustStartedSendsTradersToAnotherAtOnce(t *testing.T) {
 	}
 
 	var err error
-	for err == nil && time.Since(began) < time.Minute {
+	for isOverdue := false; err == nil && !isOverdue; {
 		time.Sleep(backlogTime / 50)
+		isOverdue = time.Since(began) > backlogTime // The stream must then end with this request.
 		_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
 		_, err = stream.Receive()
 	}

@@ -67,14 +67,15 @@ func (r *replay) mayFireLate(h unit.Height, o *order, reopening bool) bool {
 	return r.waitsForBand(o)
 }
 
-// waitsForBand reports whether the side that o would meet is closed, until the band has cleared it.
+// waitsForBand reports whether the side that o would meet is closed, until its bids above the band
+// or asks below it have been dropped. A quote that is as far from the index the other way closes nothing.
 func (r *replay) waitsForBand(o *order) bool {
 	if int(o.market) >= len(r.money.markets) {
 		return false
 	}
 	m := &r.money.markets[o.market]
 	best := r.orders.book.best(o.market, o.side.Opposite())
-	return best != nil && abs(best.price-m.index) > m.reach(m.Band)
+	return best != nil && unit.Ticks(o.side.Signed(1))*(m.index-best.price) > m.reach(m.Band)
 }
 
 func (r *replay) aTriggerCameToRest(market unit.Market) bool {

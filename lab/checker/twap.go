@@ -66,12 +66,17 @@ func (l *accounts) checkSlice(h unit.Height, sequence int, f *block.Fill, o *ord
 func (r *replay) checkTWAPEnds(h unit.Height, o *order, blockHadRoom, reopening bool) {
 	lastIsDue := r.orders.time >= o.lastSliceTime()
 	asksAgain := lastIsDue && reopening
-	if !blockHadRoom || asksAgain || r.waitsForBand(o) {
+	if !blockHadRoom || asksAgain {
 		return
 	}
-	o.terms.slicesGone = o.slicesDue(r.orders.time)
+	isClosedOut := r.waitsForBand(o)
+	if !isClosedOut {
+		o.terms.slicesGone = o.slicesDue(r.orders.time)
+	}
 	if lastIsDue {
-		r.expect(Triggers, o.ended != 0, h, "%v is still open, though its last slice is due", o)
+		o.terms.overdue++
+		mayWait := isClosedOut && o.terms.overdue <= maxTriggerDelay
+		r.expect(Triggers, o.ended != 0 || mayWait, h, "%v is still open, though its last slice is due", o)
 	}
 }
 

@@ -102,3 +102,17 @@ func TestALastSliceMustTakeWhatIsWithinItsReach(t *testing.T) {
 		})
 	}
 }
+
+func TestAFarAskExcusesNoLastSliceThatIsLate(t *testing.T) {
+	s := blankStory(t)
+	s.place("ana", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 150_000})
+	s.commit(100_000)
+	s.place("ben", "twap", buyingTWAP(100, 2, 1))
+	s.commit(100_000) // Every slice is due in this block.
+	outcome := s.outcome(2, "twap")
+	outcome.Status = block.Armed
+	outcome.Reason = refusal.None
+	if finding := must(s.tell().judge()).Findings[Triggers]; finding.Violations == 0 {
+		t.Errorf("the checker finds %+v", finding)
+	}
+}
