@@ -44,15 +44,20 @@ The last two were these.
 
 | Check | Now | What catches a planted bug |
 |---|---|---|
-| A TWAP's slice excused a self-trade of its owner for two blocks after it was taken, and a last slice could be two blocks late | A slice must be taken in its first block with room, unless the band has closed that side or a last slice waits for the book to reopen | `TestASliceOfTheBlockBeforeExcusesNoSelfTrade` |
-| `priority` did not see the order of two accounts within a block | Lots decide that order, so no one block is wrong. While liars backdate, the lab counts how often their newest taker goes before the honest validators' oldest. A count that a fair coin gives once in a million runs fails | `TestALiarThatIsFirstInBlockAfterBlockIsCaught`. On real validators `make planted BUG=stamps-decide` is caught, and without the bug the liar was first in 33 blocks of 61 |
+| A TWAP's slice excused a self-trade of its owner for two blocks after it was taken, and a last slice could be two blocks late | A slice excuses a self-trade only in its first block with room, and the last must end the TWAP in that block. The exceptions are a side that the band has closed, and a last slice that waits for the book to reopen. An earlier slice that is merely late is not seen, and no promise forbids it | `TestASliceOfTheBlockBeforeExcusesNoSelfTrade`, `TestAFarAskExcusesNoLastSliceThatIsLate` |
+| `priority` did not see the order of two accounts within a block | Lots decide that order, so no one block is wrong. While liars backdate, the lab counts how often their newest taker goes before the honest validators' oldest. A count that a fair coin gives once in a million runs fails. In 61 blocks that takes 49 wins, so a smaller edge passes | `TestALiarThatIsFirstInBlockAfterBlockIsCaught`. On real validators `make planted BUG=stamps-decide` is caught, and without the bug the liar was first in 33 blocks of 61 |
 
 That check showed that the lab's backdating liar had been weak. It took its own false stamps for a backlog, and shed its clients' orders until they left. Its lane now goes by the true time.
 
-### What is measured with a tolerance
+### What is still checked with a tolerance
 
-A pace can only be measured. In the lab one 10 s may have half of the usual pace, since validators that share a machine vary so much with no fault at all. Each minute must still reach four fifths.
-The exact check is the adversary's, in simulated time. It wants three quarters, because the turns of caught liars are skipped for ten minutes, and each skip takes two votes.
+P47 promises the "usual pace" 10 s after the last lie, and gives no figure. **No check asks for all of it.**
+
+- The lab still accepts half for that promise, as it did before, since validators that share a machine vary so much with no fault at all. It now counts only blocks that can trade.
+- From 60 s after the last fault, the lab also wants the best 10 s of each minute to reach four fifths. That takes two minutes without a fault, which `make faults` does not have.
+- The adversary, in simulated time, wants three quarters. That allowance is not for noise but for a real loss. The turns of caught liars are skipped for ten minutes, and once liars have left, each block waits for the most distant honest vote.
+
+So a lasting loss of under a quarter of the pace passes every check in CI, and at 60 validators so does one of under half.
 Ten seconds after the lies of `make faults`, 60 validators made 86 to 106% of their usual pace, and seven on a busy machine 72%.
 
 ## Cost
