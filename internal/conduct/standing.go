@@ -67,7 +67,9 @@ type record struct {
 	earlier     sentence // the one before
 	isPardoned  bool     // the earlier sentence returns when trading resumes; see warning.go
 	warnedUntil time.Time
-	liarUntil   time.Time
+	// carefulUntil is when it is sure to have stopped taking careful cuts of its own accord.
+	carefulUntil time.Time
+	liarUntil    time.Time
 }
 
 // A sentence is a validator's last penalty.

@@ -233,6 +233,8 @@ type Decision struct {
 	Height unit.Height
 	Maker  unit.Validator
 	Empty  bool
+	// IsFromEarlierRound says that this validator had gone on from the maker's round to a later one.
+	IsFromEarlierRound bool
 	// CutTime is the time in the block's header.
 	CutTime time.Time
 	// LeftWaiting is how long the batches that the cut left out, though it had room, have been waiting here.
@@ -254,6 +256,7 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 		s.judgeTurn(d, now)
 	}
 	s.judgeOwnTurn(d, now)
+	s.expectCare(d, now)
 	if !d.Empty {
 		s.noteTrading(now)
 	}
@@ -281,7 +284,7 @@ func (s *Standing) staleness(d Decision, now time.Time) time.Duration {
 // may still be too stale to end a row, or a liar could begin the count afresh with one that reads nothing.
 func (s *Standing) isBlamedForStaleness(d Decision, now time.Time) bool {
 	allowed := staleAfter
-	if s.row.turns > 0 || now.Before(s.records[d.Maker].warnedUntil) {
+	if s.row.turns > 0 || s.records[d.Maker].mayBeCareful(now) {
 		allowed += staleAfter
 	}
 	return s.staleness(d, now) > allowed && !d.Renews
@@ -291,6 +294,8 @@ func (s *Standing) judgeTurn(d Decision, now time.Time) {
 	stale := s.isBlamedForStaleness(d, now)
 	v := s.turn.proposer
 	switch {
+	case d.Maker != v && d.IsFromEarlierRound && !s.turn.penalized:
+		s.excuseRepeater(now)
 	case d.Maker != v, d.Empty:
 		s.wasteTurn(now)
 	case stale, d.isPostdated(now), s.records[v].wait.took > max(lateAfter, lateFactor*s.medianWait()):

@@ -35,9 +35,41 @@ func (s *Standing) Proposing(self unit.Validator, height unit.Height) {
 
 // judgeOwnTurn gives this validator the warning that the others give it if a decided height had no use for its turn.
 func (s *Standing) judgeOwnTurn(d Decision, now time.Time) {
-	if s.own.height == d.Height && (d.Empty || d.Maker != s.own.self) {
+	if s.own.height == d.Height && !d.endsTheTurnOf(s.own.self) {
 		s.records[s.own.self].warnedUntil = now.Add(warningLife + warningMargin)
 	}
+}
+
+// expectCare notes who else has just warned itself. It cannot know whether the others have warned it, so it may take
+// careful cuts without their warning, and for longer.
+func (s *Standing) expectCare(d Decision, now time.Time) {
+	for v := range unit.Validator(len(s.records)) {
+		r := &s.records[v]
+		hasTried := r.wait.height == d.Height && r.asked >= d.Height
+		if hasTried && !d.endsTheTurnOf(v) {
+			r.carefulUntil = now.Add(warningLife + 2*warningMargin)
+		}
+	}
+}
+
+// endsTheTurnOf reports whether v's turn brought a block with a cut, and no other turn had to follow.
+func (d Decision) endsTheTurnOf(v unit.Validator) bool {
+	return d.Maker == v && !d.Empty && !d.IsFromEarlierRound
+}
+
+// mayBeCareful reports whether the validator's cuts may read only what has spread, also outside a row.
+func (r *record) mayBeCareful(now time.Time) bool {
+	return now.Before(r.warnedUntil) || now.Before(r.carefulUntil)
+}
+
+// excuseRepeater ends a turn that an earlier round's block has overtaken. Its proposer may have had to offer that block
+// again. A liar in its place must still not have another turn of the row, so it is blamed until trading resumes.
+func (s *Standing) excuseRepeater(now time.Time) {
+	r := &s.records[s.turn.proposer]
+	warnedUntil := r.warnedUntil
+	s.wasteTurn(now)
+	r.warnedUntil = warnedUntil
+	r.isPardoned = r.isPardoned || s.turn.penalized
 }
 
 // warnIfSpoiled follows the penalty for a wasted turn, and makes it a warning if a liar may have spoiled the cut.
@@ -75,5 +107,5 @@ func (s *Standing) IsWary(now time.Time) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.powerOf(func(r *record) bool { return now.Before(r.warnedUntil) }) > 0
+	return s.powerOf(func(r *record) bool { return r.mayBeCareful(now) }) > 0
 }

@@ -104,3 +104,88 @@ func TestAProposerIsNotBlamedForRenewingTheCredit(t *testing.T) {
 		}
 	}
 }
+
+// A careful cut leaves out 750 ms of batches unless gossip hurries, and is taken before its turn begins.
+func TestTheOthersAllowForACarefulCutForAsLongAsItsProposerTakesThem(t *testing.T) {
+	const careful = 7
+	for name, rows := range map[string][][]unit.Validator{
+		"after a warning":                   {{careful}},
+		"after the third turn of a row":     {{1, 2, careful}},
+		"after a wasted turn while warned":  {{careful}, {careful}},
+		"after a wasted turn of no warning": {{careful}, {1, 2, careful}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			own, other := newStanding(), newStanding()
+			at := now
+			for _, row := range rows {
+				at = at.Add(time.Minute)
+				own.Proposing(careful, own.decided+1)
+				loseTurns(own, at)
+				loseTurns(other, at, row...)
+			}
+			for own.IsWarned(careful, at.Add(time.Second)) {
+				at = at.Add(time.Second)
+			}
+			if !other.IsWary(at) {
+				t.Error("gossip has stopped hurrying")
+			}
+			height := other.decided + 1
+			other.Awaiting(careful, height, 0, at)
+			other.Decided(Decision{Height: height, Maker: careful, LeftWaiting: 1100 * time.Millisecond}, at)
+			if other.isSuspect(careful, at) {
+				t.Error("its proposer is blamed for its care")
+			}
+		})
+	}
+}
+
+// A liar can have its block locked and not committed. The next proposer must then offer that block again.
+func TestAProposerIsNotBlamedForOfferingAnEarlierRoundsBlock(t *testing.T) {
+	const liar, next = 1, 2
+	for name, isEmpty := range map[string]bool{"with a cut": false, "empty": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStanding()
+			s.Awaiting(liar, 1, leastDeadline, now)
+			s.Asked(next, 1)
+			s.Awaiting(next, 1, 0, now)
+			committed := now.Add(3 * journey)
+			s.Decided(Decision{Height: 1, Maker: liar, Empty: isEmpty, IsFromEarlierRound: true}, committed)
+			if isEmpty && !s.isSuspect(next, committed) {
+				t.Error("a liar in its place would have the next turn too, and so two of one row")
+			}
+			loseTurns(s, committed)
+			if s.isSuspect(next, committed) || s.IsWarned(next, committed) {
+				t.Error("it is suspected, or has used up its warning without knowing")
+			}
+			if !s.isSuspect(liar, committed) {
+				t.Error("the liar is not suspected")
+			}
+		})
+	}
+}
+
+func TestAnEarlierRoundsBlockDoesNotExcuseAnOverdueProposer(t *testing.T) {
+	s := newStanding()
+	s.Awaiting(1, 1, leastDeadline, now)
+	s.Awaiting(2, 1, leastDeadline, now)
+	s.Overdue(2, now)
+	s.Decided(Decision{Height: 1, Maker: 1, IsFromEarlierRound: true}, now)
+	if !s.isSuspect(2, now) {
+		t.Error("it is not suspected")
+	}
+}
+
+// Otherwise liars could spoil its next cut too, and it would be passed over.
+func TestAProposerWhoseBlockNeedsAnotherRoundKnowsOfItsWarning(t *testing.T) {
+	own, other := newStanding(), newStanding()
+	own.Proposing(7, 1)
+	other.Asked(7, 1)
+	other.Awaiting(7, 1, leastDeadline, now)
+	for _, s := range []*Standing{own, other} {
+		s.Awaiting(8, 1, 0, now)
+		s.Decided(Decision{Height: 1, Maker: 7, IsFromEarlierRound: true}, now)
+	}
+	if !other.IsWarned(7, now) || !own.IsWarned(7, now) {
+		t.Errorf("it is warned by the others: %v, and by itself: %v", other.IsWarned(7, now), own.IsWarned(7, now))
+	}
+}

@@ -130,6 +130,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 // decision describes a committed block to package conduct, which judges whether its turn was well used.
 func (a *app) decision(d engine.Decided, parent voter.Head, result *ledger.Result) conduct.Decision {
 	decision := conduct.Decision{Height: unit.Height(d.Height), Maker: unit.Validator(d.Proposer), Empty: result == nil}
+	decision.IsFromEarlierRound = d.IsFromEarlierRound
 	if result == nil || result.Header.Reset {
 		return decision
 	}
