@@ -32,7 +32,19 @@ const (
 	forkChaseInterval = 5 * unit.Second
 )
 
-// branches is what a peer has said of its branches, and what it has been asked for.
+// A view is one of the two ways in which an advert speaks of a lane.
+type view int
+
+const (
+	// nextBranch is what the next block can read.
+	nextBranch view = iota
+	// latestBranch is the latest incarnation, while it waits behind batches from before the restart. Witnesses insist on
+	// it as soon as a block has read those, so it must have spread by then.
+	latestBranch
+	views
+)
+
+// branches is what a peer has said of its branches in one view, and what it has been asked for.
 type branches struct {
 	tips [keptTips][]block.Tip // of its last adverts, newest first
 
@@ -45,6 +57,14 @@ type branches struct {
 // ripe is the tips that have had the time of an advert to come unasked, or nil.
 func (b *branches) ripe() []block.Tip { return b.tips[1] }
 
+// newest is the last tip that the peer has named of a lane that has a ripe one.
+func (b *branches) newest(origin unit.Validator) block.Tip {
+	if b.tips[0] == nil || b.tips[0][origin] == (block.Tip{}) {
+		return b.ripe()[origin]
+	}
+	return b.tips[0][origin]
+}
+
 // workHeld is the most of a branch that the peer had named that many adverts ago. The branch is given as the work
 // through each of its batches.
 func (b *branches) workHeld(origin unit.Validator, through map[block.Tip]lane.Work, ago int) (work lane.Work) {
@@ -56,19 +76,22 @@ func (b *branches) workHeld(origin unit.Validator, through map[block.Tip]lane.Wo
 	return work
 }
 
-func (g *Gossip) ownTips() []block.Tip {
-	tips := make([]block.Tip, len(g.peers))
+func (g *Gossip) ownTips() (tips []block.Tip, restarts []restart) {
+	tips = make([]block.Tip, len(g.peers))
 	for origin := range unit.Validator(len(tips)) {
 		_, tips[origin] = g.store.Branch(origin)
+		if head, _ := g.store.Head(origin); head != tips[origin] {
+			restarts = append(restarts, restart{origin, head})
+		}
 	}
-	return tips
+	return tips, restarts
 }
 
 // advertiseTips sends the tips alone to the peers that are due for them and get no whole advert on this tick.
-func (g *Gossip) advertiseTips(tick int, tips []block.Tip) {
+func (g *Gossip) advertiseTips(tick int, tips *advert) {
 	n := len(g.peers)
 	period := max(waryTicks, n/maxWaryAdverts)
-	msg := (&advert{tips: tips}).Append(nil)
+	msg := tips.Append(nil)
 	for offset := 1 + tick%period; offset < n; offset += period {
 		getsWholeAdvert := (offset-1)%advertTicks == tick%advertTicks
 		if !getsWholeAdvert {
@@ -77,17 +100,17 @@ func (g *Gossip) advertiseTips(tick int, tips []block.Tip) {
 	}
 }
 
-func (g *Gossip) onTips(from unit.Validator, tips []block.Tip) {
-	b := &g.peers[from].branches
+func (g *Gossip) onTips(from unit.Validator, v view, tips []block.Tip) {
+	b := &g.peers[from].branches[v]
 	copy(b.tips[1:], b.tips[:])
 	b.tips[0] = tips
-	g.chase(from)
+	g.chase(from, v)
 }
 
 // chase pulls from a peer what it named in its last advert but one, and has not come since.
-func (g *Gossip) chase(from unit.Validator) {
+func (g *Gossip) chase(from unit.Validator, v view) {
 	p := &g.peers[from]
-	b := &p.branches
+	b := &p.branches[v]
 	now := g.now()
 	if now < b.reviewedUntil {
 		return
@@ -101,10 +124,14 @@ func (g *Gossip) chase(from unit.Validator) {
 	mayAskForForks := now >= b.forksChasedUntil
 	var wants []lane.Want
 	for _, origin := range g.lanesToChase(b.ripe()) {
-		want := g.wantUpTo(origin, b.tips[0][origin])
-		isAwaited := now < b.awaitedUntil && slices.Contains(b.awaited, want)
+		want := g.wantUpTo(origin, b.newest(origin))
 		isForked := g.store.Forked(origin)
-		if isAwaited || (isForked && !mayAskForForks) || !g.drawsToChase(origin) {
+		if head, _ := g.store.Head(origin); v == latestBranch && head.Before(want.To) {
+			want.From = head
+			isForked = false // The answer lengthens the chain, for which there is room.
+		}
+		isAwaited := now < b.awaitedUntil && slices.Contains(b.awaited, want)
+		if isAwaited || (isForked && !mayAskForForks) || !g.drawsToChase(origin, v) {
 			continue
 		}
 		if isForked {
@@ -147,10 +174,10 @@ func (g *Gossip) isMissing(origin unit.Validator, tip block.Tip) bool {
 
 // drawsToChase decides by lot whether to ask one more of the peers that have what is missing of a lane. That makes
 // for a few copies from honest peers, even if a third of all validators claim to have it and do not.
-func (g *Gossip) drawsToChase(origin unit.Validator) bool {
+func (g *Gossip) drawsToChase(origin unit.Validator, v view) bool {
 	claims := 0
 	for i := range g.peers {
-		if tips := g.peers[i].branches.ripe(); tips != nil && g.isMissing(origin, tips[origin]) {
+		if tips := g.peers[i].branches[v].ripe(); tips != nil && g.isMissing(origin, tips[origin]) {
 			claims++
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -67,6 +68,7 @@ type siege struct {
 	honest []*Gossip
 	liars  []*lanetest.Origin
 	claim  advert
+	from   block.Cut // the last that has committed
 }
 
 const siegeSize, siegeHonest = 10, 7
@@ -79,6 +81,7 @@ var (
 
 func newSiege(t *testing.T) *siege {
 	s := &siege{t: t, claim: advert{heads: make([]place, siegeSize), tips: make([]block.Tip, siegeSize)}}
+	s.from = make(block.Cut, siegeSize)
 	chain := testkit.Genesis(siegeSize, 1)
 	chain.ChainID = lanetest.ChainID
 	meshes := make([]*siegeMesh, siegeHonest)
@@ -105,8 +108,8 @@ func newSiege(t *testing.T) *siege {
 }
 
 // give hands the next batch of a liar's lane to those validators.
-func (s *siege) give(liar *lanetest.Origin, to []int) {
-	b := liar.Next(unit.TimeOf(time.Now()) + unit.Time(len(to)))
+func (s *siege) give(liar *lanetest.Origin, to []int, envelopes ...*envelope.Envelope) {
+	b := liar.Next(unit.TimeOf(time.Now())+unit.Time(len(to)), envelopes...)
 	for _, v := range to {
 		s.honest[v].onBatch(b.Origin, lane.Direct, b.Raw)
 	}
@@ -133,7 +136,7 @@ func (s *siege) pass(d time.Duration) {
 // requireTheCutPasses has the proposer cut as it does in a row. When its request arrives, f+2 honest witnesses must be able
 // to read the cut without a pull, and find it level.
 func (s *siege) requireTheCutPasses(when string) {
-	from := make(block.Cut, siegeSize)
+	from := s.from
 	credits := slices.Repeat(lane.Credits{lane.MaxBlockWork}, siegeSize)
 	cut := s.honest[0].Choose(from, s.honest[0].OnlySpread(from, credits), lane.MaxBlockWork)
 	if cut[1] == from[1] {
@@ -210,6 +213,60 @@ func TestLiarsCannotSpoilAWaryCutWheneverTheyStrike(t *testing.T) {
 					if g.Choose(make(block.Cut, siegeSize), nil, lane.MaxBlockWork)[s.liars[0].Self].Number == 0 {
 						t.Errorf("validator %d has none of the liar's batches", v)
 					}
+				}
+			})
+		})
+	}
+}
+
+// A block reads one branch and one incarnation of a lane. A liar can have more batches grow old behind the block that
+// is to pick those, and have that block commit just before an honest turn.
+func TestLiarsCannotSpoilAWaryCutWithWhatHasWaitedForABlock(t *testing.T) {
+	restart := func(holders []int, batches int) func(*siege) block.Tip {
+		return func(s *siege) block.Tip {
+			liar := s.liars[0]
+			s.give(liar, allHonest)
+			last := liar.Tip
+			liar.Tip = block.Tip{Incarnation: 2}
+			for range batches {
+				s.give(liar, holders, slices.Repeat([]*envelope.Envelope{lanetest.Orders(1, envelope.MaxActions)}, 12)...)
+			}
+			return last
+		}
+	}
+	fork := func(holders []int) func(*siege) block.Tip {
+		return func(s *siege) block.Tip {
+			liar, rival := s.liars[0], *s.liars[0]
+			s.give(&rival, []int{4, 5, 6})
+			s.pass(journey)
+			s.give(liar, allHonest)
+			picked := liar.Tip
+			s.give(liar, holders)
+			return picked
+		}
+	}
+	for name, strike := range map[string]func(*siege) (committed block.Tip){
+		"a restart of which all hold much":  restart(allHonest, 3),
+		"a restart for the proposer alone":  restart(proposerAlone, 1),
+		"a restart for all but it":          restart(allButProposer, 1),
+		"more of a branch for it alone":     fork(proposerAlone),
+		"more of a branch for some besides": fork([]int{0, 1, 2, 3}),
+		"more of a branch for some others":  fork([]int{1, 2, 3}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := newSiege(t)
+				s.pass(2 * time.Second)
+				committed := strike(s)
+				s.pass(1500 * time.Millisecond)
+				s.from[s.liars[0].Self] = committed
+				s.requireTheCutPasses("before the block commits")
+				for _, g := range s.honest {
+					g.Committed(1, ampleLedger(siegeSize).at(s.from), nil)
+					g.Followed(1, s.from)
+				}
+				for after := time.Duration(0); after < 2*time.Second; after += journey {
+					s.requireTheCutPasses(after.String() + " later")
 				}
 			})
 		})

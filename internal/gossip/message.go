@@ -21,6 +21,20 @@ type advert struct {
 	restored unit.Height // the last block whose batches it may have read back from its disk, or 0
 	heads    []place     // by lane; an advert without them tells only of the tips
 	tips     []block.Tip // of its branches, by lane; see branches.go
+	restarts []restart   // of the lanes in which it holds a later incarnation than that of its branch
+}
+
+// A restart names the last batch that is held of a lane's latest incarnation.
+type restart struct {
+	origin unit.Validator
+	tip    block.Tip
+}
+
+func (s *restart) Append(b []byte) []byte { return s.tip.Append(wire.AppendUint(b, s.origin)) }
+
+func (s *restart) Read(r *wire.Reader) {
+	s.origin = wire.Uint[unit.Validator](r)
+	s.tip.Read(r)
 }
 
 func (a *advert) Append(b []byte) []byte {
@@ -28,7 +42,8 @@ func (a *advert) Append(b []byte) []byte {
 	b = wire.AppendUint(b, a.book)
 	b = wire.AppendUint(b, a.restored)
 	b = wire.AppendList(b, a.heads)
-	return wire.AppendList(b, a.tips)
+	b = wire.AppendList(b, a.tips)
+	return wire.AppendList(b, a.restarts)
 }
 
 func (a *advert) Read(r *wire.Reader) {
@@ -37,6 +52,21 @@ func (a *advert) Read(r *wire.Reader) {
 	a.restored = wire.Uint[unit.Height](r)
 	a.heads = wire.List[place](r, genesis.MaxValidators)
 	a.tips = wire.List[block.Tip](r, genesis.MaxValidators)
+	a.restarts = wire.List[restart](r, genesis.MaxValidators)
+}
+
+// restartedTips lists the tips of the restarts by lane, with a zero tip for any other lane. It is nil if there are none.
+func (a *advert) restartedTips() []block.Tip {
+	if len(a.restarts) == 0 {
+		return nil
+	}
+	tips := make([]block.Tip, len(a.tips))
+	for _, s := range a.restarts {
+		if int(s.origin) < len(tips) {
+			tips[s.origin] = s.tip
+		}
+	}
+	return tips
 }
 
 // hasBlock reports whether the advert claims the batches of the block at height.

@@ -33,7 +33,7 @@ type peer struct {
 	ripe, ripening []place
 	ripeningSince  unit.Time
 
-	branches branches
+	branches [views]branches
 
 	ignoredUntil    unit.Time // it sent a forged batch
 	suspectUntil    unit.Time // its lane had a void batch
@@ -74,7 +74,8 @@ func newPeers(n int) []peer {
 }
 
 func (g *Gossip) ownAdvert() advert {
-	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers)), tips: g.ownTips()}
+	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
+	a.tips, a.restarts = g.ownTips()
 	a.oldest, a.book, _ = g.store.Heights()
 	if g.bookGivenUp {
 		a.book = 0 // or other books would count it as waiting with them
@@ -97,7 +98,7 @@ func (g *Gossip) advertise(tick int) {
 		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
 	}
 	if g.cfg.Wary != nil && g.cfg.Wary() {
-		g.advertiseTips(tick, a.tips)
+		g.advertiseTips(tick, &advert{tips: a.tips, restarts: a.restarts})
 	}
 }
 
@@ -105,7 +106,8 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(a.tips) == len(g.peers) {
-		g.onTips(from, a.tips)
+		g.onTips(from, nextBranch, a.tips)
+		g.onTips(from, latestBranch, a.restartedTips())
 	}
 	if len(a.heads) != len(g.peers) {
 		return

@@ -70,8 +70,11 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 		g.store.NoteRestart(origin, from[origin])
 		widely, byMost := g.heldWork(origin, from[origin])
 		old := g.store.WorkHeldSince(origin, from[origin], g.now()-spreadTime)
+		isForked := g.store.ForkedAfter(origin, from[origin])
 		switch {
-		case !g.store.ForkedAfter(origin, from[origin]):
+		case !isForked && g.store.SingleSince(origin) > g.now()-spreadTime:
+			spread[origin] = 0 // Those who were on another branch have yet to fetch this one.
+		case !isForked:
 			spread[origin] = max(widely, min(old, byMost))
 			if old > spread[origin] {
 				rare = append(rare, rareLane{origin, old - spread[origin]})
@@ -137,7 +140,8 @@ func (g *Gossip) heldWork(origin unit.Validator, from block.Tip) (widely, byMost
 			if v == int(g.cfg.Self) || v == int(origin) {
 				return all
 			}
-			return g.peers[v].branches.workHeld(origin, through, ago)
+			views := &g.peers[v].branches
+			return max(views[nextBranch].workHeld(origin, through, ago), views[latestBranch].workHeld(origin, through, ago))
 		})
 	}
 	mostFaulty := validators.OneHonest() - 1

@@ -117,6 +117,10 @@ func (s *Store) ForkedAfter(origin unit.Validator, tip block.Tip) bool {
 	return s.lanes[origin].forkedAfter(tip)
 }
 
+// SingleSince is when a committed block last picked a branch of a lane whose origin had signed two. Only from then on
+// do all validators fetch that branch. It is far in the future while such a fork is open, and 0 if there has been none.
+func (s *Store) SingleSince(origin unit.Validator) unit.Time { return s.lanes[origin].singleSince() }
+
 // Forks lists the forks that no committed cut has reached, at most one for each lane.
 func (s *Store) Forks() []Fork {
 	var open []Fork
@@ -149,4 +153,13 @@ func (l *lane) noteFork(f *Fork) {
 // forkedAfter reports whether the lane has a fork that is still open at tip.
 func (l *lane) forkedAfter(tip block.Tip) bool {
 	return l.fork != nil && tip.Before(l.fork.place())
+}
+
+func (l *lane) hasOpenLie() bool { return l.forkedAfter(l.committed) && l.fork.IsLie() }
+
+func (l *lane) singleSince() unit.Time {
+	if l.hasOpenLie() {
+		return never
+	}
+	return l.lieClosed
 }

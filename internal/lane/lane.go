@@ -49,7 +49,8 @@ type lane struct {
 	front     block.Tip
 	frontWork Work
 
-	fork *Fork // the furthest that is known, or nil
+	fork      *Fork     // the furthest that is known, or nil
+	lieClosed unit.Time // when a block last picked one of two batches for one place, or 0
 }
 
 func newLane(quota Work) *lane {
@@ -163,6 +164,9 @@ func (l *lane) relink(height unit.Height, now unit.Time) {
 
 // commit moves the lane's base to tip, which picks the branch of any fork, and drops old strays.
 func (l *lane) commit(height unit.Height, tip block.Tip, now unit.Time) {
+	if l.hasOpenLie() && !l.forkedAfter(tip) {
+		l.lieClosed = now
+	}
 	l.committed = tip
 	l.relink(height, now)
 	l.evict(func(e *entry) bool { return e.touched+strayLife < height && e.walks == 0 })

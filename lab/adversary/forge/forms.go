@@ -20,6 +20,11 @@ type (
 		Oldest, Book, Restored unit.Height
 		Heads                  []place
 		Tips                   block.Cut
+		Restarts               []restart
+	}
+	restart struct {
+		Origin unit.Validator
+		Tip    block.Tip
 	}
 	entrusted struct {
 		Recipients []unit.Validator
