@@ -23,6 +23,8 @@ type delivery struct {
 	checked  lane.Checked
 	served   *served
 	received unit.Time
+	// parkedFor is how long it was parked before it was queued.
+	parkedFor unit.Time
 
 	duplicate bool      // Another sender's copy is in the store, or is being verified in this round.
 	original  *delivery // that copy, in the second case
@@ -93,7 +95,7 @@ func (in *inbox) park(d *delivery, now unit.Time) bool {
 
 // unpark queues the parked deliveries that are due, and reports whether there were any.
 // It forgets those that have been vouched for.
-func (in *inbox) unpark(due func(*delivery) bool) (released bool) {
+func (in *inbox) unpark(due func(*delivery) bool, now unit.Time) (released bool) {
 	for i := range in.queues {
 		q := &in.queues[i]
 		q.parked = slices.DeleteFunc(q.parked, func(d *delivery) bool {
@@ -101,6 +103,7 @@ func (in *inbox) unpark(due func(*delivery) bool) (released bool) {
 			case d.vouched:
 				in.done(d)
 			case due(d):
+				d.parkedFor = now - d.received
 				in.enqueue(q, d)
 				released = true
 			default:

@@ -34,7 +34,7 @@ func (g *Gossip) reviewParked() {
 	lag, trails := g.store.BookLag(g.now())
 	g.parking = trails && (g.parking || lag > parkAfter)
 	due := func(d *delivery) bool { return !g.parking || !g.store.MayBeVouched(d.checked.Batch) }
-	released := g.inbox.unpark(due)
+	released := g.inbox.unpark(due, g.now())
 	if released {
 		g.checkWake.raise()
 		g.checkNow.raise()

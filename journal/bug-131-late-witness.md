@@ -1,0 +1,34 @@
+# Bug 131: a witness that verifies late lets a taker pass an old cancel
+
+**Status: partly fixed.**
+
+## How it showed
+
+The guarantees said, from reading alone, that liars and a witness whose gossip is late could hide a cancel for over 1.25 s. P51 makes no such exception, and the fix of
+[bug 114](bug-114-relay-hides-a-cancel.md) left it. Two tests of the witness's judgement then showed it. In each, a witness found a cut level that read a liar's taker and left out a cancel which
+had come to it 1.251 s earlier. In one its book had trailed, and in the other it had verified nothing meanwhile. No block was committed in them.
+
+It also takes lying proposers for all that time, since an honest one would read the cancel.
+
+## Cause
+
+A witness counts a batch's age from its verification, less at most 250 ms of waiting. One whose book trails parks batches, and verifies them all when it has caught up. They then all seemed new.
+A row of liars' turns is just when such a book catches up.
+
+## Fix
+
+All the time for which a batch was parked now counts (`waited` in `gossip/receive.go`).
+
+**What stays open.** A wait of over 250 ms in the queue for verification still does not count, nor does the time that a batch lies in the socket of a paused witness. And a cancel that is still in either place is not insisted on at all.
+
+Counting the whole wait in the queue was built and run. It passes the open test. But a liar chooses how long its own batches wait, by what it sends ahead of them, and they are not advertised meanwhile.
+So it could have witnesses insist on a batch that the proposer cannot have, and refuse any honest cut. That would trade a late cancel for a halt, and was dropped.
+
+## Cost
+
+No format changes. A witness that has just caught up may at once refuse a cut for a batch that a liar gave to it alone. It sends the proposer that batch, as any witness does. That was not measured.
+
+## Tests
+
+In `internal/gossip`: `TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs`, and the expected failure `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs`.
+`TestALiarCannotAgeABatchByHavingItWaitForVerification` fails with the fix that was dropped.
