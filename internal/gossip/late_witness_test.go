@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,7 +64,7 @@ func TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs(t *testing.T) {
 	}
 }
 
-// It has been paused, or has a backlog of signatures.
+// Its host is starved, or it has a backlog of signatures.
 func TestAWitnessThatVerifiesLateKnowsHowOldACancelIs(t *testing.T) {
 	if knownbug.Open(t, 131, "lets a taker pass") {
 		return
@@ -84,10 +85,23 @@ func TestAWitnessThatVerifiesLateKnowsHowOldACancelIs(t *testing.T) {
 func TestALiarCannotAgeABatchByHavingItWaitForVerification(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		nodes := stepped(4)
+		witness := nodes[0]
+		strays := lanetest.Origin{Self: lyingLane, Key: lanetest.Key("validator", lyingLane), Tip: block.Tip{Incarnation: 1}}
+		strays.Next(1) // Nobody gets this, so the rest follow a gap.
+		full := slices.Repeat([]*envelope.Envelope{lanetest.Orders(1, envelope.MaxActions)}, 12)
+		for range 30 {
+			witness.onBatch(lyingLane, lane.Direct, strays.Next(1, full...).Raw)
+		}
 		pushNew(t, nodes[lyingLane], lanetest.Orders)
-		time.Sleep(tooLong.Duration())
+		began := time.Now()
+		for witness.verifyRound(1, 1) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if waited := time.Since(began); waited < tooLong.Duration() {
+			t.Fatalf("the batch waited only %v", waited)
+		}
 		pushNew(t, nodes[honestLane], lanetest.Orders)
-		if err := judgeLane(t, nodes[0], honestLane); err != nil {
+		if err := judgeLane(t, witness, honestLane); err != nil {
 			t.Error(err)
 		}
 	})
