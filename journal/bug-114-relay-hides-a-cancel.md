@@ -50,3 +50,8 @@ A lane with more than its quota uncommitted is outside the promise, as before, a
 `TestACancelFromFarAwayIsHiddenForNoLongerThanPromised` has links of 120 ms, two liars that forward and serve nothing, and a taker 1.251 s after the cancel. Each of four parts of the fix was undone in turn, and it failed each time:
 the direct push, the earlier batches, the lower tolerance and the wait for verification. `TestCancelsBeyondTheQuotaStillGoThroughRelays` bounds the upload, and
 `TestABatchThatOneValidatorHoldsSpreadsWithinTheTolerance` fails with the slower adverts. All run only gossip and the witnesses' judgement, on a fake clock.
+
+## Attempts to break the fix
+
+A witness that verifies a cancel late still lets a taker pass it, which is [bug 131](bug-131-late-witness.md). The direct copies were only read: no batch goes straight to the peers twice, and none does so for a cancel's sake while its lane is beyond its quota.
+On seven real validators at a small load, with round trips of up to 233 ms, no witness refused an honest cut in `wasted-turns.toml`, and `false-order.toml` and `always-on.toml` kept every promise.

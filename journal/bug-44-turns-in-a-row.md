@@ -88,3 +88,17 @@ Each liar can waste one turn in two minutes without a penalty, if that turn is o
 
 The rules for a row were tried against honest networks of 4 to 60 whose blocks need 20 s, with any number of books trailing that leaves f+1. In that model the deadline gets there within f+7 turns
 (`TestARowDoesNotKeepASlowHonestNetworkFromItsTime`). No stall for good was found.
+
+A second reader found five more ways to have an honest proposer passed over. Each was shown by a test of gossip or of conduct alone, and closed.
+
+| What could still happen | What now stops it |
+|---|---|
+| A liar let a new incarnation grow old behind its last batch from before. No advert named it, so once a block had read that batch, a wary cut left it out and every witness refused | Adverts also name the tip of a lane's latest incarnation, which is chased like any other |
+| A liar let a branch grow old while its fork was open, when nobody chases it. The wary cut after the fork then needed a pull | Such a lane's batches count as new from the commit that picks its branch |
+| A liar had its block locked and not committed. The next proposer had to offer it again, and was blamed for a turn without a block of its own | That penalty is taken back when trading resumes |
+| A proposer whose block committed in a later round was warned without knowing it, and so was not careful | It now warns itself too |
+| A proposer took careful cuts when the others had not warned it, or no longer did. Gossip then did not hurry, and the cuts could be blamed as stale | The others allow for care after any turn that it has lost, and for longer than it takes care |
+
+The tests are `TestLiarsCannotSpoilAWaryCutWithWhatHasWaitedForABlock` and the last four in `conduct/warning_test.go`. Adverts have one more field, which is empty unless a lane has restarted.
+Gossip is wary for two minutes after any lost turn of a proposer that had asked for witnesses. A forked lane of a liar is read up to 750 ms later.
+On seven real validators at a small load, `wasted-turns.toml` then kept every promise, no honest proposer was overdue, and the longest wait for a block was 1 s.

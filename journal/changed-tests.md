@@ -460,3 +460,12 @@ Somebody who did not write the fix of [bug 113](bug-113-slow-blocks-never-trade.
   The storm's reader of reports has no test. It was tried once on a body from the real encoder, with each pair of flags.
 
 The two changes to Go tests keep their assertions. That of the grace before deleveraging no longer covers long gaps with settled reports, which do use up that grace, as any ordinary blocks do.
+
+## The unlevel cuts of `wasted-turns.toml`
+
+The fix of [bug 114](bug-114-relay-hides-a-cancel.md) lowered the witnesses' tolerance to 1 s, and so the delay of the workload's cut "within the tolerance" from 1,100 to 850 ms.
+Somebody who did not write that ran both delays on seven validators. **Neither tested the tolerance:** the liars were passed over by then, and when the lie was told alone, a proposer that waited so long had missed its deadline.
+No such cut committed, and no witness refused one. So the change let nothing more through, but it did drop a case.
+
+The workload now has 850, 1,100 and 1,800 ms, and before its other lies a delay of 400 ms, which fits the deadline. In a run, 20 of 56 unlevel cuts committed, and the oldest cancel that they hid was 500 ms old.
+The lab only reports that age. The refusal of a cut beyond the tolerance is held by `TestACancelFromFarAwayIsHiddenForNoLongerThanPromised`.
