@@ -17,7 +17,8 @@ No lease can be right, so answers no longer rest on one. After a question arrive
 It answers once a quorum is no further on than its own ledger and, for the book, its own book (`internal/readindex`). A quorum is needed, and not a third, so that one of
 a newer block's precommitters is both asked and honest. Questions that arrive together share one poll.
 
-An observer asks its source of blocks for that height, and waits for it. That has no proof. If the source lies, an answer can be as old as the observer's lease allows, which is 4 s.
+An observer asks all its upstreams that are up for that height, and waits for the highest. Those that are not its source of blocks have 500 ms, and must show that block's commit (`follow/withheld.go`).
+So it is enough that the source is honest, or that one other upstream is honest and prompt. If all that answer in time lie, an answer can be as old as the observer's lease allows, which is 4 s.
 
 The lease remains, to refuse at once and to judge envelopes. It now needs a third without the validator itself, and every proven block. The wall clock can end it, and so can votes from the future.
 A validator that has lost it only because the chain seems halted still takes cancels, and the clients can still start from its last block.
@@ -30,12 +31,15 @@ Each question about the present, and `GetStatus`, waits for a round trip to the 
 By arithmetic that is about 0.2 s across five regions, which was not measured. Orders, cancels and open streams do not wait.
 
 **While more than f validators are out of reach, nobody answers about the present.** Before, a third in touch did. Past blocks are still served, and cancels are still taken.
-The control connection has two new messages, and the observers' link has one new call.
+The control connection has two new messages, and the observers' link has two new calls.
+
+An observer's answer waits for its slowest upstream that is up, a spare in another region too, and for at most 500 ms. A liar can make each answer take that long, and so does a paused upstream until it is found to be down.
+Every upstream of an observer now polls for its questions, and not only its source. Neither cost was measured across regions or under load.
 
 ## Tests
 
 `TestACutOffValidatorDoesNotCallACancelledOrderOpen` in `internal/node`, and all of `internal/readindex`. `TestLiarsAloneCannotKeepACutOffValidatorCurrent` and
-`TestAValidatorThatComesBackIsNotCurrentWhileItLacksAProvenBlock` in `internal/signguard`. `TestAnObserverThatWasPausedWithItsClockDoesNotAnswerAsCurrent` in `internal/follow`.
+`TestAValidatorThatComesBackIsNotCurrentWhileItLacksAProvenBlock` in `internal/signguard`. `TestAnObserverThatWasPausedWithItsClockDoesNotAnswerAsCurrent` and `withheld_test.go` in `internal/follow`.
 The storm no longer allows an answer any age.
 
 ## Attempts to break the fix
@@ -44,5 +48,9 @@ An observer was paused with its clock for four minutes again, and said `catching
 But a source that gave each index just in time, or named a block still to come, kept an observer from confirming its status although an honest upstream was up (`TestOneUpstreamCannotKeepAnObserversAnswersSlow`).
 Calls now overlap, and a source that takes over 600 ms is left, so on a link as slow as that an observer changes its source every few seconds.
 
-Asking a second upstream for the height was considered, and not built. An observer cannot tell a liar that names a block too many from a source that holds one back, except by waiting, so the promise would still rest on timing.
+At first an observer asked only its source, and a source that held blocks back made its answers old although an honest upstream was up (`TestOneHonestUpstreamKeepsAnObserversAnswersRecent`).
+With four real validators and such a source, five answers in a row were two blocks old. Once the others were asked too, the first took a second, and all five were recent.
+A commit tells a liar that names a block too many from a source that holds one back, with no waiting.
+
+The promise still rests on one upstream's honesty and speed. An observer that hears only liars cannot tell a newer block from none, since they can show it just what it would see of a chain that had paused.
 Only heights that a quorum signs over the observer's own challenge would remove the 4 s. That is a new protocol, and has not been tried.

@@ -8,7 +8,7 @@
 //	/ledger    a recent ledger, with the block that proves its root                               (Follower)
 //	/orders    envelopes for the upstream's gate, and its verdicts                                (Forwarder)
 //	/ask/KIND  a request of package recovery or outcomes, and its answer                          (Upstreams.Mesh)
-//	/index     the height that an answer about the present must take in                         (IndexAsker)
+//	/index     the height that an answer about the present must take in, and its commit          (IndexAsker)
 //	/status    whether the upstream is current, and what it hears of the validators               (Upstreams)
 //
 // The observer takes an upstream's word for nothing that it serves as a fact. A block comes with its commit, batches

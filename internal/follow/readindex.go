@@ -27,17 +27,20 @@ const (
 	maxIndexBytes = 16
 )
 
-// An IndexAsker gets the observer's read index (see package readindex) from its source of blocks.
+// An IndexAsker gets the observer's read index (see package readindex) from its upstreams.
 //
-// The index has no proof. If the source is honest, an answer is as recent as a validator's. If it lies, an answer
-// can be as old as the observer's own evidence of being current allows. It is safe for concurrent use.
+// Nothing proves that an index is high enough, so the highest counts. An answer is as recent as a validator's if the
+// source of blocks is honest, or another upstream is honest and prompt. Otherwise it can be as old as the observer's
+// own evidence of being current allows. It is safe for concurrent use.
 type IndexAsker struct {
-	ups  *Upstreams
-	head *watch.Value[voter.Head]
-	wake chan struct{}
+	ups     *Upstreams
+	head    *watch.Value[voter.Head]
+	commits CommitChecker
+	wake    chan struct{}
 
-	mu   sync.Mutex
-	next *indexCall // the one that has not been made yet
+	mu     sync.Mutex
+	next   *indexCall  // the one that has not been made yet
+	proved unit.Height // the highest block whose commit an upstream has shown with its index
 }
 
 // An indexCall is shared by all the questions that arrived while the last was being made.
@@ -49,8 +52,10 @@ type indexCall struct {
 }
 
 // NewIndexAsker asks nothing until Run.
-func NewIndexAsker(ups *Upstreams, head *watch.Value[voter.Head]) *IndexAsker {
-	return &IndexAsker{ups: ups, head: head, wake: make(chan struct{}, 1), next: &indexCall{done: make(chan struct{})}}
+func NewIndexAsker(ups *Upstreams, head *watch.Value[voter.Head], commits CommitChecker) *IndexAsker {
+	return &IndexAsker{
+		ups: ups, head: head, commits: commits, wake: make(chan struct{}, 1), next: &indexCall{done: make(chan struct{})},
+	}
 }
 
 // Confirm returns a read index that was taken after the call began, once the ledger has reached it.
@@ -83,13 +88,13 @@ func (a *IndexAsker) request() *indexCall {
 	return a.next
 }
 
-// reaches waits for the ledger to reach a call's index. An upstream that names a block and does not send it is left.
+// reaches waits for the ledger to reach a call's index. A source that does not send that block is left.
 func (a *IndexAsker) reaches(ctx context.Context, call *indexCall) bool {
 	awhile, cancel := context.WithTimeout(ctx, indexWait)
 	defer cancel()
 	_, err := a.head.Await(awhile, func(head voter.Head) bool { return head.Height >= call.index })
 	if err != nil && ctx.Err() == nil {
-		a.leave(call.from, errors.New("it has not sent the block that it calls the newest"))
+		a.leave(call.from, errors.New("it has not sent the newest block"))
 	}
 	return err == nil
 }
@@ -130,20 +135,26 @@ func (a *IndexAsker) Run(ctx context.Context) error {
 	}
 }
 
-// ask makes a call, and then judges the source by how soon the ledger has reached its index.
+// ask makes a call, and then judges the source by how soon the ledger has reached the index that it named.
 // Questions cannot be left to judge that, since they may give up first.
 func (a *IndexAsker) ask(ctx context.Context, call *indexCall) {
 	timely, cancel := context.WithTimeout(ctx, lateAfter)
 	defer cancel()
 	call.from = a.ups.source.Load()
-	call.index, call.err = askIndex(ctx, call.from)
-	if call.err != nil {
-		a.leave(call.from, fmt.Errorf("asked for the newest height: %w", call.err))
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() { a.askOthers(ctx, call.from) })
+	named, err := askIndex(ctx, call.from)
+	if err != nil {
+		call.err = err
+		a.leave(call.from, fmt.Errorf("asked for the newest height: %w", err))
 		close(call.done)
 		return
 	}
+	others.Wait()
+	call.index = max(named, a.knownHeight())
 	close(call.done)
-	_, _ = a.head.Await(timely, func(head voter.Head) bool { return head.Height >= call.index }) // timely tells how it ended
+	_, _ = a.head.Await(timely, func(head voter.Head) bool { return head.Height >= named }) // timely tells how it ended
 	if errors.Is(timely.Err(), context.DeadlineExceeded) && a.ups.hasRested(call.from) {
 		a.leave(call.from, errors.New("it is slow to confirm the newest block"))
 	}

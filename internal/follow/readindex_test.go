@@ -55,7 +55,7 @@ func TestOneUpstreamCannotKeepAnObserversAnswersSlow(t *testing.T) {
 					ups.all[i].client = &http.Client{Transport: source}
 					ups.all[i].setTrouble(nil)
 				}
-				asker := NewIndexAsker(ups, head)
+				asker := NewIndexAsker(ups, head, plainCommits{})
 				go asker.Run(t.Context())
 				go func() {
 					for watch.Sleep(t.Context(), 250*time.Millisecond) == nil {

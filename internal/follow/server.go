@@ -128,6 +128,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
 	mux.Handle("POST /index", s.handle(0, s.serveIndex))
+	mux.Handle("POST /index/{number}", s.handle(0, s.serveProvedIndex))
 	mux.Handle("POST /status", s.handle(0, s.serveStatus))
 	return mux
 }

@@ -144,6 +144,13 @@ func (u *upstream) shun(d time.Duration) {
 	}
 }
 
+// hasLied reports whether the upstream has lately sent something false.
+func (u *upstream) hasLied() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return time.Now().Before(u.shunnedUntil)
+}
+
 // shunForLosses reports false if the upstream has lately been taken back.
 func (u *upstream) shunForLosses() bool {
 	u.mu.Lock()

@@ -107,7 +107,7 @@ func (o *observer) assemble() error {
 	o.commits = engine.NewCommits(o.Genesis.ChainID, o.engineValidators())
 	o.previews = watch.New[*follow.Preview](nil)
 	o.voter = voter.New(height, state)
-	o.readIndex = follow.NewIndexAsker(o.upstreams, o.voter.Head)
+	o.readIndex = follow.NewIndexAsker(o.upstreams, o.voter.Head, o.commits)
 	o.forwarder = follow.NewForwarder(o.upstreams)
 
 	lanes := follow.LanesConfig{
