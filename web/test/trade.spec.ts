@@ -81,8 +81,9 @@ test("in a halt an order shows as sent, and does not trade on the quotes that th
   devnet.halyard("keys new maker");
   devnet.halyard("faucet 10000 maker");
   devnet.halyard("order sell 0.01 BTC --price 69000");
-  const refusals: Promise<string>[] = [];
-  page.on("response", (response) => response.status() === 503 && refusals.push(response.text()));
+  // Chromium keeps no body for a call that the page gave up just as its refusal came.
+  const refusals: Promise<string | undefined>[] = [];
+  page.on("response", (response) => response.status() === 503 && refusals.push(response.text().catch(() => undefined)));
   // Two of four cannot commit, so the order must wait in plain sight.
   await draft(page, "Buy", "0.001", "70000");
   for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
@@ -127,7 +128,9 @@ test("in a halt an order shows as sent, and does not trade on the quotes that th
   await expect(newest(page)).toContainText(/Close BTC.*Filled.*✓ Block/);
   const dead = (line: string) => line.startsWith(devnet.url(0)) && line.includes("net::ERR_");
   expect(complaints.filter((line, i) => !dead(line) && !(woken(line) && i < earlier))).toEqual([]);
-  for (const text of await Promise.all(refusals)) expect(text).toContain("catching_up");
+  const texts = (await Promise.all(refusals)).filter((text) => text !== undefined);
+  expect(texts.length).toBeGreaterThan(refusals.length / 2);
+  for (const text of texts) expect(text).toContain("catching_up");
 });
 
 test("it works by keyboard and at phone width, and reconnects by itself", async ({ page, context, devnet, complaints }) => {
