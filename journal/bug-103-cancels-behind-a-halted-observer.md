@@ -38,3 +38,6 @@ The forwarder keeps an account's other requests in order. For that it holds up t
 A native stream still waits for the verdicts on one lot before it takes the next, but all that has come meanwhile goes together. The cost in speed was not measured.
 
 The two lots of a stream that is turned away could take orders, which is [bug 121](bug-121-stream-turned-away-takes-orders.md).
+
+A cancel or modification that goes ahead of its order was read against the book's marks and Hyperliquid's answers, and no way was found to leave the order live.
+A cancel by client id that comes a block early is told that it found no order, and still ends the order when that arrives.

@@ -41,3 +41,7 @@ A validator that is still behind after the 5 s ends streams as before, and what 
 ## Tests
 
 `TestAValidatorThatHasJustStartedTakesTheCancelsThatWaitedInItsSockets` in `internal/api`, and `workloads/all-killed-at-peak.toml`.
+
+## Attempts to break the fix
+
+The first 5 s were read for an order that is taken on an old ledger, and for a cancel that is called received. The gate judges each lot by its own view, so neither was found. No test was added.
