@@ -154,5 +154,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | open |
 | 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | **partly fixed** |
 | 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | **partly fixed** |
+| 132 | [The command gave a wrong count for a cancel of many orders](bug-132-count-of-a-cancel-of-many.md) | fixed |
 | 133 | [After a step of its clock, a validator misjudged whether a quorum was silent](bug-133-silence-after-a-clock-step.md) | fixed |
 | 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | **partly fixed** |

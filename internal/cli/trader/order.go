@@ -361,7 +361,11 @@ func cancelCommand() *cobra.Command {
 		Use:   "cancel ID... | --market MARKET | --client-id NAME | --all",
 		Short: "Cancel orders",
 		Long: `Cancel orders, and wait for the committed block that says so. From that block on they
-cannot fill. A cancel that loses a race with a fill removes what is left.`,
+cannot fill. A cancel that loses a race with a fill removes what is left.
+
+A cancel of many lists the orders that its block removed. That can include some that
+another cancel ended in the same block. It leaves out any that later blocks remove: those
+that were still on their way, and those of a sweep that was too long for one block.`,
 		Example: "  halyard cancel 1798761600000000\n  halyard cancel --market BTC\n  halyard cancel --all",
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		if err := s.atMostOne("market", "client-id", "all"); err != nil {
@@ -399,11 +403,12 @@ func (s *session) cancelMany(ctx context.Context, action envelope.Action) error 
 	if err != nil {
 		return err
 	}
-	return doneInPart(s.reportCancelled(ctx, result))
+	return doneInPart(s.reportCancelled(ctx, action, result))
 }
 
 // reportCancelled lists the orders that were cancelled in the block of a cancel of many.
-func (s *session) reportCancelled(ctx context.Context, result client.Result) error {
+// No block says that these are all: a long sweep goes on in later blocks, and an order may still be on its way.
+func (s *session) reportCancelled(ctx context.Context, action envelope.Action, result client.Result) error {
 	cancelled := []outcomeView{}
 	for b, err := range s.client.Outcomes(ctx, client.Subscription{From: client.Cursor{Height: result.Height}, Accounts: []unit.Address{result.Account}, Complete: true}) {
 		if err != nil {
@@ -413,14 +418,23 @@ func (s *session) reportCancelled(ctx context.Context, result client.Result) err
 			return fmt.Errorf("the cancel was done at height %d, but no validator could list its orders", result.Height)
 		}
 		for _, o := range b.Outcomes {
-			if o.Status == block.Cancelled {
+			if mayHaveEnded(action, result.ID, o.Outcome) {
 				cancelled = append(cancelled, viewOutcome(client.Result{Outcome: o}))
 			}
 		}
 		break
 	}
 	return s.report(map[string]any{"outcomes": append(cancelled, viewOutcome(result))},
-		"Cancelled %d order%s (height %d).", len(cancelled), when(len(cancelled) != 1, "s"), result.Height)
+		"Cancelled %d order%s so far (height %d). Any other that this cancel reaches cannot fill, and ends in a later block.",
+		len(cancelled), when(len(cancelled) != 1, "s"), result.Height)
+}
+
+// mayHaveEnded reports whether an outcome can be the work of the cancel of many orders that has that ID.
+// An outcome names no market, so that is not compared.
+func mayHaveEnded(cancel envelope.Action, id unit.ID, o block.Outcome) bool {
+	isPlainlyCancelled := o.Status == block.Cancelled && o.Reason == refusal.None
+	hasOtherName := cancel.Kind == envelope.CancelByClientID && o.ClientID != cancel.Order.ClientID
+	return isPlainlyCancelled && o.ID < id && !hasOtherName
 }
 
 func (s *session) cancelEach(ctx context.Context, ids []string) error {
