@@ -183,6 +183,24 @@ func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
 	}
 }
 
+// The replacement of an entry takes its place in the bracket, though it is signed with no link.
+func TestAReplacementThatGoesStaleDoesNotCancelAnEntryThatWasMoved(t *testing.T) {
+	entry, stop := distantBid, distantBid
+	entry.Link = envelope.Entry
+	stop.Link, stop.Side, stop.ReduceOnly = envelope.EntryExit, unit.Sell, true
+	stop.Trigger, stop.TriggerPrice = envelope.Stop, distantBid.Price
+	r := newRehearsal()
+	replacement := distantBid
+	replacement.Replaces = r.send(Place(entry), Place(stop))[0].ID
+	replacement.Replaces = r.send(Place(replacement))[0].ID
+	r.send(Place(replacement))
+	for _, offer := range r.run(time.Minute, receiving) {
+		if slices.Contains(offer.Actions, Cancel(replacement.Replaces)) {
+			t.Fatalf("the entry is cancelled after %v", offer.at)
+		}
+	}
+}
+
 // The old order is a stop, which this client or another has placed.
 func TestAReplacementThatGoesStaleDoesNotCancelAStop(t *testing.T) {
 	stop := distantBid

@@ -52,6 +52,7 @@ type Ticket struct {
 	// A ticket does not hold its envelope, which it may outlive by hours.
 	account     unit.Address
 	fingerprint unit.Fingerprint
+	inBracket   bool // by its own link, or as the replacement of an order that is
 
 	// The tracker's lock guards these.
 	taken    bool      // it has had an outcome
@@ -255,6 +256,7 @@ func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 			continue
 		}
 		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
+		t.inBracket = k.joinsBracket(&action.Order)
 		tickets = append(tickets, t)
 		k.open[t.ID] = t
 		k.unsettled = append(k.unsettled, t)
@@ -295,12 +297,25 @@ func (k *tracker) leavesStaleQuote(t *Ticket) bool {
 	if old == nil {
 		return !t.shed // A validator has the cancel, and only its block can tell whether the old order is a guard.
 	}
-	return !isGuard(&old.Action.Order)
+	return !old.isGuard()
 }
 
-// isGuard reports whether an order has a trigger, is reduce-only or is in a bracket.
-func isGuard(o *envelope.Order) bool {
-	return o.Trigger != envelope.NoTrigger || o.ReduceOnly || o.Link != envelope.Unlinked
+// isGuard reports whether the order has a trigger, is reduce-only or is in a bracket.
+func (t *Ticket) isGuard() bool {
+	o := &t.Action.Order
+	return o.Trigger != envelope.NoTrigger || o.ReduceOnly || t.inBracket
+}
+
+// joinsBracket reports whether an order has a link, or can inherit one from the order that it replaces.
+func (k *tracker) joinsBracket(o *envelope.Order) bool {
+	if o.Link != envelope.Unlinked {
+		return true
+	}
+	old := k.open[o.Replaces]
+	if old == nil || !old.inBracket {
+		return false
+	}
+	return old.Action.Order.Market == o.Market && old.Action.Order.Side == o.Side
 }
 
 func reaches(cancel *envelope.Action, order *envelope.Order) bool {

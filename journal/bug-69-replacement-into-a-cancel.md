@@ -45,3 +45,5 @@ By reading, a whole replacement that has expired still ends a stop that is on it
 
 The Go client's tickets were held to a real book through 1,500 random races of an order, its replacements and its cancels, each carried whole, split, again or never (`TestTicketsAgreeWithTheBookWhateverOvertakesAnOrder` keeps 40).
 Every ticket ended, and none was contradicted by a later block. The TypeScript client was not run through them.
+But both clients still cancelled a bracket's entry for a stale replacement if the entry had been moved before, since a replacement inherits its link and is signed with none.
+They now follow that inheritance (`TestAReplacementThatGoesStaleDoesNotCancelAnEntryThatWasMoved`).

@@ -75,6 +75,8 @@ export interface Entry {
   copies: { id: ID; fingerprint: string }[];
   /** The one order that the action removes, if any. */
   target?: ID;
+  /** By its own link, or as the replacement of an order that is. */
+  inBracket: boolean;
   /** A validator took its envelope's cancels, and had no room for it. */
   shed: boolean;
   /** A replacement's cancel may have been carried out alone. The new order can still be placed. */
@@ -151,6 +153,7 @@ export class Tracker {
         fingerprint,
         copies: [],
         target: targetOf(action),
+        inBracket: action.kind === "place" && this.#joinsBracket(action),
         shed: false,
         parted: false,
         receipt: new Verdict(),
@@ -194,10 +197,18 @@ export class Tracker {
   leavesStaleQuote(entry: Entry): boolean {
     const { action } = entry;
     if (action.kind !== "place" || !replaces(entry) || entry.parted || action.reduceOnly) return false;
-    const old = this.#open.get(entry.target!)?.action;
+    const old = this.#open.get(entry.target!);
     // If it was shed, a validator has the cancel, and only its block can tell whether the old order is a guard.
-    if (old?.kind !== "place") return !entry.shed;
-    return !(old.trigger || old.reduceOnly || old.link);
+    if (old?.action.kind !== "place") return !entry.shed;
+    return !(old.action.trigger || old.action.reduceOnly || old.inBracket);
+  }
+
+  /** Whether an order has a link, or can inherit one from the order that it replaces. */
+  #joinsBracket(order: Order): boolean {
+    if (order.link) return true;
+    const old = this.#open.get(order.replaces ?? 0);
+    if (!old?.inBracket || old.action.kind !== "place") return false;
+    return old.action.market === order.market && old.action.side === order.side;
   }
 
   /** Settles what one block settles, given the account's fills in it. */

@@ -113,6 +113,16 @@ test("a replacement always removes the old order", async () => {
   assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [cancel]);
 });
 
+test("a replacement that goes stale does not cancel a bracket's entry that was moved", () => {
+  const r = new Rehearsal();
+  const trigger = { kind: "stop", price: order.price } as const;
+  const [entry] = r.send({ ...order, link: "entry" }, { ...order, link: "entry_exit", side: "sell", reduceOnly: true, trigger });
+  const [moved] = r.send({ ...order, replaces: entry!.id });
+  r.send({ ...order, replaces: moved!.id });
+  const sent = r.run(60, receiving).flatMap(({ envelope }) => envelope.actions);
+  assert.ok(!sent.some(({ kind }) => kind === "cancel"));
+});
+
 test("a replacement that goes stale does not cancel a stop", () => {
   for (const isOwn of [true, false]) {
     const r = new Rehearsal();
