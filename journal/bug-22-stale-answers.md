@@ -45,6 +45,7 @@ The storm no longer allows an answer any age.
 ## Attempts to break the fix
 
 An observer was paused with its clock for four minutes again, and said `catching_up` in all fifteen answers of its replay. The read index was read against liars and restarts, and no stale answer was found.
+Nor was one when honest answers were lost, delayed and repeated, and liars answered polls ahead of time (`TestNoOrderOfAnswersGivesAnIndexBelowACommittedBlock`).
 But a source that gave each index just in time, or named a block still to come, kept an observer from confirming its status although an honest upstream was up (`TestOneUpstreamCannotKeepAnObserversAnswersSlow`).
 Calls now overlap, and a source that takes over 600 ms is left, so on a link as slow as that an observer changes its source every few seconds.
 
