@@ -26,3 +26,9 @@ If the friend's bait is orders, the liar can hold each cancel until the observer
 ## Tests
 
 `TestALiarCannotKeepTheOrdersByHavingHonestUpstreamsShunned` and `TestAnUpstreamThatHasLiedIsNotTakenBackWhenTheOthersLoseOrders` in `internal/follow`.
+
+## Attempts to break the fix
+
+The first of those tests failed 9 times in 150, and showed that the fix was not whole. Once the liar's 30 s were over, its clean record of cancels could have the honest upstreams shunned again, for up to 2.2 s in that test.
+An upstream that loses most orders is now no reason to shun one that does not (`TestAnUpstreamThatLosesOrdersDoesNotHaveAnotherShunnedForItsCancels`).
+So while all the others lose most orders, one that carries orders and drops cancels is not shunned. Each of its cancels goes to another after 750 ms.

@@ -80,3 +80,33 @@ func TestAnUpstreamThatHasLiedIsNotTakenBackWhenTheOthersLoseOrders(t *testing.T
 		}
 	})
 }
+
+// The liar's time of being shunned is over, but all that is known of it is that it drops orders.
+func TestAnUpstreamThatLosesOrdersDoesNotHaveAnotherShunnedForItsCancels(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, _ := trackedCancel(t, 2, nil)
+		liar, honest := f.ups.all[0], f.ups.all[1]
+		f.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{parcelOf(1, cancelAll).Envelope})
+		nonce := unit.ID(10)
+		lose := func(u *upstream, action envelope.Action) {
+			for range 30 {
+				time.Sleep(2 * sampleEvery)
+				nonce++
+				f.tracker.sent(u, []*parcel{parcelOf(nonce, action)}, verdicts{nil}, time.Now())
+				f.Took(unit.TimeOf(time.Now()), nil)
+				answerQueued(f, nil)
+			}
+		}
+		lose(liar, placement)
+		time.Sleep(2 * lostAfter.Duration())
+		f.Took(unit.TimeOf(time.Now()), nil)
+		if liar.standing() != shunned {
+			t.Fatal("the liar was not shunned")
+		}
+		time.Sleep(loserShunned)
+		lose(honest, cancelAll)
+		if honest.standing() != good {
+			t.Error("the honest upstream is shunned, so the liar has every order again")
+		}
+	})
+}
