@@ -421,7 +421,25 @@ async function mainnet() {
   }
 }
 
-const CASES = { "exit-status": exitStatus, "dead-orders": deadOrders, crumbs, mainnet };
+// P50. Cancels of open orders reach a validator over 30 s after they were signed, as they do if it is slow to read its sockets.
+async function lateCancels() {
+  const maker = trader(1e6),
+    net = await launch([maker]);
+  await net.rest(maker, 4000, () => order(BUY, 640_000, 2));
+  const signed = now(),
+    envelopes = (await net.openOrders(maker)).map(({ id }, i) =>
+      envelope(CHAIN, maker, signed + i, [{ kind: "cancel", target: id }]).toString("base64"),
+    );
+  await sleep(32_000);
+  const { receipts } = await net.validators[0].call("Submit", { envelopes }, 10_000);
+  expect(
+    "P50: a current validator takes every cancel of an open order",
+    receipts.length,
+    receipts.filter((r) => !r.received),
+  );
+}
+
+const CASES = { "exit-status": exitStatus, "dead-orders": deadOrders, crumbs, mainnet, "late-cancels": lateCancels };
 
 process.on("exit", () => {
   for (const v of started) v.child?.kill("SIGKILL");
