@@ -26,3 +26,8 @@ After more than f validators have been away, one liar or one slow lane can keep 
 ## Tests
 
 `TestAfterAHaltTradingWaitsForTheCancelsOfOneLane` failed before. `TestOneLaneCannotKeepBlocksCancelOnlyForLong` holds the two bounds. `TestTradingWaitsForALoneBacklogOfAnyLength` shows what is left, and is expected to fail.
+
+## Attempts to break the fix
+
+The wait for one lane was not charged to the allowance for backed-up cancels. So liars that joined that lane after its 10 s kept blocks cancel-only for over 30 s at a stretch, which breaks P53.
+It is now charged (`TestTheWaitForOneLaneCountsInTheLongestSpell`). Reading found no way for f liars alone to have a quorum count as lost.

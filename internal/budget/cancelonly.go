@@ -99,6 +99,9 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.
 	protecting := backedUp >= g.Validators.OneHonest() && (spellsUntil <= limit || mayBorrow)
 	if protecting {
 		m.spellsUntil = spellsUntil
+	} else if awaitsBacklog {
+		// That wait uses up the allowance too, or a full spell could follow it with no trading in between.
+		m.spellsUntil = max(m.spellsUntil, min(spellsUntil, limit))
 	}
 	wasCancelOnly := m.CancelOnly
 	m.CancelOnly = protecting || m.resumed != 0

@@ -59,3 +59,23 @@ func TestTradingWaitsForALoneBacklogOfAnyLength(t *testing.T) {
 		t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
 	}
 }
+
+// Liars keep quiet while blocks wait for one honest lane, and only then join it to make a third.
+func TestTheWaitForOneLaneCountsInTheLongestSpell(t *testing.T) {
+	c := newModeChain()
+	c.block(interval, validators, 0)
+	c.unsettled = validators
+	c.block(15*unit.Second, validators, 1)
+	c.unsettled = 0
+	resumed := c.now
+	for c.CancelOnly {
+		backedUp := 1
+		if c.now+interval-resumed >= loneBacklogTime {
+			backedUp += faulty
+		}
+		c.block(interval, validators, backedUp)
+	}
+	if spell := c.now - resumed; spell < maxSpell || spell > 23*unit.Second {
+		t.Errorf("blocks were cancel-only for %v at a stretch", spell.Duration())
+	}
+}
