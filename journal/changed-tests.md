@@ -469,3 +469,23 @@ No such cut committed, and no witness refused one. So the change let nothing mor
 
 The workload now has 850, 1,100 and 1,800 ms, and before its other lies a delay of 400 ms, which fits the deadline. In a run, 20 of 56 unlevel cuts committed, and the oldest cancel that they hid was 500 ms old.
 The lab only reports that age. The refusal of a cut beyond the tolerance is held by `TestACancelFromFarAwayIsHiddenForNoLongerThanPromised`.
+
+## The changes since 8a411e6
+
+Somebody who wrote none of them read every change to an existing test, checker, harness or workload, but for those to cancel-only blocks and to `wasted-turns.toml`.
+
+| Change | Finding | Now |
+|---|---|---|
+| The adversary counts a lost disk among its f faults for two more blocks | **Looser.** It was changed after seed 118 failed, and that halt, with one faulty validator of ten, breaks P40 | The case is kept as the expected failure of [bug 136](bug-136-second-height-in-doubt.md) |
+| A TWAP's last slice is due in its first block | Stricter, but its new excuse for the band had no limit, and took any quote far from the index for a closed side. So did that of triggers | Only a bid above the band or an ask below it excuses, for two blocks. `TestAFarAskExcusesNoLastSliceThatIsLate` failed before |
+| A validator that has just started answers `unknown_outcome` | Right for bug 125, but its stream had a minute in which to end | It must end with the first request after the 5 s |
+| A stale position excuses a stop that is not reduce-only | Looser, as the rule is. It is still excused in any block in which its account traded | The README's bug 119 now names a stop that adds to a position |
+| The screen's test of a halt passes over refusals that have no body | Of 227 in five runs, 3 had none, so its demand for half is safe | |
+| A liar gets one warning before its three penalised turns | It follows the new rule, and counts both exactly | |
+| Bugs 61 and 116 have new expected failures | The old cases pass with their assertions unchanged | |
+| The script `shields` and the matcher's model, the thief's shares, the storm's P90, the margin's cases, the 1.35 s of a hidden cancel, adverts that are sent three times, and tests that only follow a new signature | As strict, or stricter | |
+| Tests on a fake clock take one core | No assertion changed, and none is parallel. They meet fewer orders of goroutines | |
+| The simulator's limit of 12 GiB | The limit only starts a collection, and never failed a seed. Both traces must still be equal | |
+
+`no_stale_fill` was read for false alarms, and none was found. `faults-in-brief.toml` ran with 7 and with 16 validators on three cores, but not with 60. In 5,146 fills, no cancel's receipt came more than 69 ms before the taker, where the check allows 1,250.
+So it should not fail by chance, but **that workload hardly tests it.** Its faults also leave P51 judged for only about 40 s of the 130, and no bug is planted for it in real validators.
