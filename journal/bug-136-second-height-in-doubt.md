@@ -26,4 +26,4 @@ None.
 ## Tests
 
 `TestOneSilentPeerDoesNotStopValidatorsThatAreBackFromLostDisks` in `internal/signguard` is an expected failure, with a control.
-The adversary now counts a lost disk among its f faults for two more blocks, and so no longer meets this case. With `heightsInDoubt` at 0 in `lab/adversary`, seed 118 shows it on 2a6fb6aa.
+The adversary met it in seed 118, which is not among CI's. Any long run of it may meet it again.

@@ -65,8 +65,6 @@ type machine struct {
 	keptBy map[*process]signrecord.Step
 	// amnesiac is set from any loss of its disk until the validator has come back.
 	amnesiac bool
-	// doubtedUntil is the height that the chain must reach after that, before the lost disk no longer matters.
-	doubtedUntil unit.Height
 
 	consensus map[*machine]*tappedEnd // its newest consensus connection to each peer
 }
@@ -125,12 +123,9 @@ func (m *machine) running() *node.Parts {
 // isBack reports whether a validator runs here and has finished starting, whatever has happened to it since.
 func (m *machine) isBack() bool { return m.process != nil && m.process.backWork > 0 }
 
-// heightsInDoubt is for how many blocks a validator that has lost its disk is no witness to the past (docs/recovery.md).
-const heightsInDoubt = 2
-
 // isUntrusted reports whether a validator counts among the f that may lie or have lost their disks.
 func (m *machine) isUntrusted() bool {
-	return m.liar || m.amnesiac || m.judge.height() < m.doubtedUntil
+	return m.liar || m.amnesiac
 }
 
 // hasCurrentBook allows for a book that is a few blocks behind the newest.
@@ -300,9 +295,6 @@ func (p *process) watchStart(ctx context.Context) {
 		if status.Msg.Voting && p.hasCurrentBook() {
 			p.backWork = p.work
 			p.backAfter = time.Since(p.startedAt)
-			if p.amnesiac {
-				p.doubtedUntil = p.judge.height() + heightsInDoubt
-			}
 			p.amnesiac = false
 			p.note("%v is back after %v: %d MB to load, %d MB in all", p, p.backAfter, p.loadWork>>20, p.backWork>>20)
 			return
