@@ -106,7 +106,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 80 | [A witness no longer checked a block as a voter does](bug-80-witness-checks-as-voter.md) | fixed |
 | 81 | [A destination could write to a terminal, a gift spoiled a withdrawal of everything, and dead orders stayed in the depth](bug-81-three-nuisances.md) | fixed |
 | 82 | [`make model` failed on 8% of its seeds](bug-82-model-fails.md) | fixed |
-| 83 | [Checks that are weaker than their promises](bug-83-weak-checks.md) | fixed |
+| 83 | [Checks that are weaker than their promises](bug-83-weak-checks.md) | **partly fixed** |
 | 84 | [False alarms, and tests that need a quiet machine](bug-84-false-alarms.md) | fixed |
 | 85 | [A kill during a rebuild hides history, and one missing file makes the archive delete its tables](bug-85-killed-rebuild.md) | fixed |
 | 86 | [Receipts, the genesis and configs are empty after a power cut](bug-86-unsynced-files.md) | fixed |

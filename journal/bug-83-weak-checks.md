@@ -1,6 +1,6 @@
 # Bug 83: checks that are weaker than their promises
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -73,3 +73,5 @@ Each of these violations passed the checker as it was before.
 - In the audit's `TestACorruptRecordBreaksItsPromise`: two refusals of a cancel, two answers that are a second old, and a reset for disks that were lost long ago.
 
 The simulator catches the planted bug `cancel-only-for-35-s` by its new rule. The adversary's new rule has no planted bug of its own.
+
+Expected to fail, for the tolerance on the pace: `TestTwoThirdsOfThePaceSoonAfterALieIsCaught`.
