@@ -48,8 +48,10 @@ type openOrders struct {
 	replaced   *keySet
 	replacedAt unit.Time
 	// counts is how many orders the book has of each account, and under each client ID.
-	counts  map[key]int32
-	hasBook bool
+	counts map[key]int32
+	// namedSince has, for each client ID in counts, an ID that none of its open orders is below.
+	namedSince map[key]unit.ID
+	hasBook    bool
 	// bookTime is that of the last block that the book has followed, and fetchedTime
 	// that of the newest whose outcomes came from a peer before the book got there.
 	bookTime, fetchedTime unit.Time
@@ -82,7 +84,10 @@ type target struct {
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{keys: newKeySet(), counts: map[key]int32{}, onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{}}
+	return &openOrders{
+		keys: newKeySet(), counts: map[key]int32{}, namedSince: map[key]unit.ID{},
+		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
+	}
 }
 
 func (o *openOrders) accountKey(account unit.Address) key {
@@ -308,12 +313,14 @@ func (o *openOrders) knownUntil(ledgerTime unit.Time) unit.Time {
 }
 
 // open notes that an order is in the book. It returns 1 if that is news, and otherwise 0.
-func (o *openOrders) open(account, order key, name unit.ClientID) int32 {
+func (o *openOrders) open(account, order key, id unit.ID, name unit.ClientID) int32 {
 	wasOpen := o.keys.put(order, forever)
 	if wasOpen {
 		return 0
 	}
-	o.countName(account, name, 1)
+	if name != (unit.ClientID{}) {
+		o.openName(o.nameKey(account, name), id)
+	}
 	return 1
 }
 
@@ -323,13 +330,23 @@ func (o *openOrders) end(account, order key, name unit.ClientID) int32 {
 	if !wasOpen {
 		return 0
 	}
-	o.countName(account, name, -1)
+	if name != (unit.ClientID{}) {
+		o.endName(o.nameKey(account, name))
+	}
 	return 1
 }
 
-func (o *openOrders) countName(account key, name unit.ClientID, change int32) {
-	if name != (unit.ClientID{}) {
-		o.count(o.nameKey(account, name), change)
+func (o *openOrders) openName(name key, id unit.ID) {
+	o.count(name, 1)
+	if since, inUse := o.namedSince[name]; !inUse || id < since {
+		o.namedSince[name] = id
+	}
+}
+
+func (o *openOrders) endName(name key) {
+	o.count(name, -1)
+	if o.counts[name] == 0 {
+		delete(o.namedSince, name)
 	}
 }
 
@@ -383,7 +400,7 @@ func (q *Queue) Followed(statements []block.Statement) {
 				change -= o.end(account, orders[i], outcome.ClientID)
 				ended++
 			case outcome.Status != block.Done && outcome.Status != block.Refused:
-				change += o.open(account, orders[i], outcome.ClientID)
+				change += o.open(account, orders[i], outcome.ID, outcome.ClientID)
 			}
 		}
 		orders = orders[len(statement.Outcomes):]
@@ -408,7 +425,7 @@ func NewBook() *Book {
 // Add notes one open order.
 func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID) {
 	account := b.orders.accountKey(address)
-	b.orders.count(account, b.orders.open(account, orderKey(account, id), name))
+	b.orders.count(account, b.orders.open(account, orderKey(account, id), id, name))
 }
 
 // Adopt gives the Queue the summary of a new book, which has followed a block with that time.

@@ -60,6 +60,7 @@ type Gate struct {
 	recoveries recoveryCores
 	forwarder  Forwarder // nil on a validator
 	keeper     Keeper    // nil on an observer
+	appraiser  Appraiser // nil on an observer
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -76,9 +77,11 @@ func New(node Node) *Gate {
 	state, _ := node.Ledger()
 	forwarder, _ := node.(Forwarder)
 	keeper, _ := node.(Keeper)
+	appraiser, _ := node.(Appraiser)
 	return &Gate{
 		forwarder: forwarder,
 		keeper:    keeper,
+		appraiser: appraiser,
 
 		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
@@ -288,11 +291,9 @@ func (g *Gate) publish(c candidate, v view) error {
 		return err
 	}
 	now := time.Now()
-	allowance := g.limiter.latecomers
-	if !c.late {
-		allowance = g.limiter.allowance(v.state, c.Account, now)
-	}
-	c, err := allowance.fit(g.credit(c), now)
+	c = g.credit(c)
+	allowance := g.allowanceFor(c, v.state, now)
+	c, err := allowance.fit(c, now)
 	if err != nil {
 		return err
 	}

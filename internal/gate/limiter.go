@@ -25,6 +25,7 @@ const (
 	// latecomersRate is shared by all envelopes from before the nonce window. A
 	// cancel is never too old, so anyone can replay one. Were it charged to its
 	// account, that would be a way to stop a trader from cancelling.
+	// Those that would end an open order do not depend on it; see lateAllowances.
 	latecomersRate = 100
 	// Changes of an account's keys, which only its owner can sign, have a small
 	// allowance too: a stolen key must not spend what it takes to revoke it.
@@ -47,6 +48,7 @@ type limiter struct {
 type allowance struct {
 	ledger                unit.Hash // the state that the rates are from
 	cancels, others, keys *rate.Limiter
+	late                  *lateAllowances // nil until the account needs them
 }
 
 func newLimiter() *limiter {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/admission"
 	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -21,6 +22,13 @@ func (g *Gossip) Admits(e *envelope.Envelope) error {
 	g.writerMu.Lock()
 	defer g.writerMu.Unlock()
 	return g.queue.Check(e, unit.TimeOf(time.Now()))
+}
+
+// Appraise says what the cancels of e, which is older than the nonce window, would end.
+func (g *Gossip) Appraise(e *envelope.Envelope) admission.Effect {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	return g.queue.Appraise(e)
 }
 
 // Report signs index prices, by market, into the next batch, together with this validator's load.

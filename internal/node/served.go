@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/admission"
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
@@ -62,6 +63,10 @@ func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
 var _ gate.Keeper = served{}
 
 func (s served) Keep(e *envelope.Envelope) (bool, error) { return s.gossip.Keep(e) }
+
+var _ gate.Appraiser = served{}
+
+func (s served) Appraise(e *envelope.Envelope) admission.Effect { return s.gossip.Appraise(e) }
 
 func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 
