@@ -1,6 +1,6 @@
 # Bug 136: validators that are back from lost disks stop again if one peer falls silent
 
-**Status: open.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -16,14 +16,49 @@ So it stops again at the second, though it has voted at the first. That halts th
 
 ## Fix
 
-None was tried. Where a record is lost and a peer is silent from the start, the wait is what keeps a validator from signing twice.
-Here every peer had answered from the first height, and none had precommitted a block there. That may be enough to show that nothing was signed at the second, but it has not been proved.
+Let H be the open height. The validator now takes H for the last height that it may have forgotten, if all of these hold:
+
+- Since it started, every peer has answered from H with no lock there, and none knows of blocks that it has lost.
+- Over a third of the power gave that answer from intact disks.
+- It has seen no commit of H, and no vote or proposal of its own above H.
+- It knew of its doubt from the start. Peers show their locks only to an asker in doubt.
+
+At H it still waits for every peer. At H+1 it is like any validator that has restarted with a true record, and a vote that the record lacks brings the doubt back.
+A peer that moved on while it wrote its answer could have seemed to have had no lock. Such an answer now names no height.
+
+### Proof
+
+Suppose that the validator signed at H+1 before it started. Then a quorum had precommitted a block at H, before any of those answers was given.
+An honest member of that quorum that has kept its record shows a lock at H, or answers from a later height, or says that it has lost blocks. No peer did.
+So every member lies or has lost its record. **Hence nothing was signed at H+1, unless liars and lost records are together a quorum.**
+
+Without liars even that is impossible, since every quorum includes one of the intact third. (A rollback that leaves no trace, or a wrong go-ahead, counts as a lie.) Second crashes change nothing: what was true of the past stays true,
+a peer that loses its disk after it has answered has still answered, and a validator that loses its record again starts its doubt afresh.
+
+### Where the proof stops
+
+The bare idea, that nothing can have been signed if no peer shows a lock, is false. Three liars of ten and four honest validators decide H among themselves,
+those four sign at H+1 and lose their records, and the liars deny it all. The answers are then the same as in the seed, so no rule can tell the two apart.
+
+That takes 7 faults of 10 at once, or 41 of 60, and the second wait gave no protection from it. No honest validator has kept block H or any vote above it, so the liars had only to
+answer at H+1 as well. [The limits](../docs/recovery.md#what-cannot-be-told-apart) on a vote and a block that no honest peer has kept are as they were.
+
+### What is still open
+
+The second wait remains if some peer had a lock at H before its first answer, or if at most a third are intact. With a lock, the validator may really have
+seen a commit that nobody else did, and prevoted at H+1. Honest peers at H would hand back that vote if they had it, so the wait may be needless there too.
+But the validator would then sign where it may have signed before, with fewer faults than f, and would rest on that argument alone. That was not built.
 
 ## Cost
 
-None.
+One more check of a signature, for a proposal that is handed back from a later height than any before. No message or format changed. Nothing was measured.
 
 ## Tests
 
-`TestOneSilentPeerDoesNotStopValidatorsThatAreBackFromLostDisks` in `internal/signguard` is an expected failure, with a control.
-The adversary met it in seed 118, which is not among CI's. Any long run of it may meet it again.
+`TestOneSilentPeerDoesNotStopValidatorsThatAreBackFromLostDisks` was an expected failure, and passes. So does seed 118 of the adversary.
+
+`TestTheSecondHeightStaysInDoubtWhereverItMayHaveBeenSigned` gives the guard every mix of intact, locked, decided, outdated, lost and lying peers, for six sizes of network up to ten,
+with and without a second crash. It models the answers, and not consensus. `TestWhatKeepsTheSecondHeightInDoubt` and `TestAValidatorThatWasExposedKeepsTheSecondHeightInDoubt` hold the other conditions.
+The answer of a peer that moves on meanwhile was found by reading, and has no test.
+
+`TestOneSilentPeerDoesNotStopAValidatorThatCameBackToALock` is the expected failure for what is still open, with a control.

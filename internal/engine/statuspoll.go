@@ -169,7 +169,11 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	}
 	askerIsInDoubt := q.SignsFrom > a.Open
 	if askerIsInDoubt {
-		a.Lock = p.seen.showLock(p.lock(), a.Open)
+		lock := p.lock()
+		if lock.GetHeight() > a.Open && a.Disk != signguard.Outdated {
+			a.Open = 0 // It has just moved on, and must not seem to have had no lock at the height that it left.
+		}
+		a.Lock = p.seen.showLock(lock, a.Open)
 		p.handBackFromCommit(to, a)
 	}
 	return a

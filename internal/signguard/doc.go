@@ -67,6 +67,9 @@
 // If the peers cannot be had, it waits for them or for an operator's go-ahead. The doubt ends when the chain has
 // passed the heights that rule 1 found.
 //
+// It ends a height sooner if every peer has answered from the open height with no lock, and over a third are intact.
+// No quorum had precommitted there, so the validator never reached the next. Only rules 1 to 4 then apply at that one.
+//
 // # An example
 //
 // Validator A of four restarts on last night's snapshot, at height 100. B and C answer with a commit of height 500,

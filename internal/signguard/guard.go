@@ -60,9 +60,10 @@ type Guard struct {
 	peerSignsFrom []int64 // by validator: the SignsFrom of its last answer
 	peerDisks     []Disk  // by validator: the Disk of its last answer
 
-	decidedHeight int64  // the highest block that is known to be decided
-	decidedHash   []byte // that block's hash, if a commit proved it before this validator applied it
-	highestSigned int64  // the highest height of any vote of ours that was handed back
+	decidedHeight   int64  // the highest block that is known to be decided
+	decidedHash     []byte // that block's hash, if a commit proved it before this validator applied it
+	highestSigned   int64  // the highest height of any vote of ours that was handed back
+	highestProposed int64  // the same, of any proposal
 
 	lastInDoubt int64 // the highest height at which the validator may have signed before this start
 	settled     bool  // lastInDoubt rests on a quorum's answers, and will not change again
@@ -73,6 +74,7 @@ type Guard struct {
 	remembered []*cmtproto.Vote // its recorded votes of heights that have yet to open
 	learntLock *cmtproto.Vote   // the record's LearntLock
 	hasGoAhead bool
+	exposed    bool // since this start, a peer has handed back a vote that the record should have shown
 
 	open openHeight
 }
@@ -87,6 +89,7 @@ type openHeight struct {
 	postponed  []cmtproto.Vote // in the order in which consensus asked for them
 
 	peerLocks map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
+	unlocked  map[int]Disk           // by validator: the Disk of its last answer from this height that had no Lock
 }
 
 // New returns the guard of a validator that has just started, and whose open height is the one given.
@@ -111,6 +114,7 @@ func (g *Guard) Enter(height int64, now time.Time) {
 	}
 	g.open = openHeight{height: height, since: now, handedBack: make([]bool, len(g.answered))}
 	g.open.peerLocks = map[int]*cmtproto.Vote{}
+	g.open.unlocked = map[int]Disk{}
 	g.Prove(height-1, nil)
 	g.recallRemembered()
 }
@@ -134,6 +138,9 @@ func (g *Guard) Hear(peer int, answer Answer) {
 	if answer.Open == g.open.height {
 		g.open.handedBack[peer] = true
 		g.open.peerLocks[peer] = answer.Lock
+		if answer.Lock == nil {
+			g.open.unlocked[peer] = answer.Disk
+		}
 	}
 	for _, vote := range answer.Votes {
 		g.hearVote(vote)
@@ -168,6 +175,9 @@ func (g *Guard) Recall(vote *cmtproto.Vote) {
 
 // hearProposal records a proposal that was handed back.
 func (g *Guard) hearProposal(proposal *cmtproto.Proposal) {
+	if proposal.Height > g.highestProposed && g.cfg.signedProposal(proposal) {
+		g.highestProposed = proposal.Height
+	}
 	isNew := proposal.Height == g.open.height && proposal.Round > g.open.signed.proposalRound()
 	if isNew && g.cfg.signedProposal(proposal) {
 		g.open.signed.proposal = proposal
@@ -178,6 +188,9 @@ func (g *Guard) hearProposal(proposal *cmtproto.Proposal) {
 // cleared the open height.
 func (g *Guard) Review(now time.Time) (justCleared bool) {
 	g.boundForgotten()
+	if g.neverLeftOpenHeight() {
+		g.forgotTo = g.open.height
+	}
 	justCleared = g.mayClear(now)
 	if justCleared {
 		g.open.cleared = true

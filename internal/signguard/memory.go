@@ -104,6 +104,7 @@ func (g *Guard) hearVote(vote *cmtproto.Vote) {
 	unrecorded := vote.Height > g.forgotTo && signrecord.VoteStep(vote).After(g.lastSigned)
 	if unrecorded && !g.hasGoAhead && g.cfg.signedVote(vote) {
 		g.forgotTo = unknown
+		g.exposed = true
 		g.open.cleared = false
 	}
 	g.Recall(vote)
@@ -118,6 +119,23 @@ func (g *Guard) boundForgotten() {
 	if g.cfg.Powers.QuorumWithoutSelf(intact) || g.cfg.Powers.All(g.heard) {
 		g.forgotTo = max(g.decidedHeight+heightsInDoubt, g.highestSigned)
 	}
+}
+
+// neverLeftOpenHeight reports whether the answers show that the open height was still undecided when this validator
+// started, so that it has forgotten nothing of the next. journal/bug-136-second-height-in-doubt.md has the proof.
+func (g *Guard) neverLeftOpenHeight() bool {
+	if g.Disk() != Doubted || g.decidedHeight >= g.open.height || g.highestProposed > g.open.height {
+		return false
+	}
+	if g.exposed { // Peers show their locks only to an asker in doubt, and it may have asked before it knew that.
+		return false
+	}
+	unlocked := func(peer int) bool {
+		disk, answered := g.open.unlocked[peer]
+		return answered && disk != Outdated && g.heard(peer)
+	}
+	witness := func(peer int) bool { return unlocked(peer) && g.open.unlocked[peer] == Intact }
+	return g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
 }
 
 // heard reports whether a peer has said all that it will have to say of the past. One that knows of blocks which it
