@@ -59,6 +59,12 @@ One more check of a signature, for a proposal that is handed back from a later h
 
 `TestTheSecondHeightStaysInDoubtWhereverItMayHaveBeenSigned` gives the guard every mix of intact, locked, decided, outdated, lost and lying peers, for six sizes of network up to ten,
 with and without a second crash. It models the answers, and not consensus. `TestWhatKeepsTheSecondHeightInDoubt` and `TestAValidatorThatWasExposedKeepsTheSecondHeightInDoubt` hold the other conditions.
-The answer of a peer that moves on meanwhile was found by reading, and has no test.
+The answer of a peer that moves on meanwhile was found by reading. `TestAPeerThatMovesOnWhileItAnswersDoesNotSeemToHaveHadNoLock` in `internal/engine` holds it.
 
 `TestOneSilentPeerDoesNotStopAValidatorThatCameBackToALock` is the expected failure for what is still open, with a control.
+
+## Attempts to break the fix
+
+The proof and the code were read against liars that hide locks, restored disks, stale answers, released locks, power cuts, block sync, several recoveries at once, second crashes and unequal power, and none of those broke it.
+One step of the proof was false: a peer whose record was kept only by its remote signer showed no lock until that signer connected, and that early answer ended the doubt about a height at which the old rule was safe.
+That is [bug 137](bug-137-heard-before-its-signer.md), which has a test and is fixed.

@@ -157,6 +157,9 @@ func (p *statusPoll) admit(from int, q *question) bool {
 func (p *statusPoll) answer(to int, q *question) *answer {
 	p.mu.Lock()
 	a := &answer{Asked: q.Asked, SignsFrom: p.guard.SignsFrom(), Disk: p.guard.Disk()}
+	if a.Disk == signguard.Doubted && p.awaitsSigner {
+		a.Disk = signguard.Outdated // Its signer may yet show a lock or a later height, so it must not count as heard.
+	}
 	p.mu.Unlock()
 	a.Base, a.Height = p.blocks.Base(), p.blocks.Height()
 	if a.Height > max(q.Proven, 0) {

@@ -20,6 +20,7 @@ const (
 	// Doubted is one that may have signed, at its open height or above, something that it has forgotten.
 	Doubted
 	// Outdated is one that has signed above its open height. So it knows that it has lost blocks.
+	// A Doubted validator also says this of itself until its remote signer has shown whether it is so.
 	Outdated
 )
 
