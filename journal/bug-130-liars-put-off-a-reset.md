@@ -35,3 +35,9 @@ No format or message has changed. None of this was measured at the design peak, 
 
 `TestManyLiarsPutOffAResetForNoLongerThanTwo`, `TestLiarsGainNothingByKeepingTheirOffersBack` and `TestASlowHonestCopyIsTakenAmongLiars` failed, and pass.
 `TestALiarWithATrueCopyDoesNotPutOffAReset` is an expected failure: one liar with a book of 16 MiB gets 44 s.
+
+## Attempts to break the fix
+
+The fix let liars fill the disk, and an honest copy that cannot be written fails. An anchor's age was found out only after 16,384 blocks' batches had been kept, so each try could leave those of another stretch of the chain.
+The age is now checked first, which reads those blocks once more if the anchor is over 16,384 heights back (`TestLiarsCannotFillTheDiskWithTheBatchesOfOldBlocks`).
+The code was also read for a way to spoil the shared batches, or to have a reset not wait for an honest donor's timely tries, and none was found.

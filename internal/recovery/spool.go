@@ -69,6 +69,15 @@ type spool struct {
 	mu       sync.Mutex // also held during a check, so that only one section is in memory
 	shared   *scratch   // nil until it is needed
 	byHeight map[unit.Height]extent
+
+	countMu sync.Mutex
+	count   *blockCount // nil until it is needed
+}
+
+// A blockCount says how many of the blocks after a height are not empty.
+type blockCount struct {
+	after  unit.Height
+	blocks int
 }
 
 func newSpool(cfg Config) *spool { return &spool{cfg: cfg, byHeight: map[unit.Height]extent{}} }
@@ -88,14 +97,14 @@ func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkAge(anchor.Height, head.Height); err != nil {
+		return nil, err
+	}
 	parts := []io.Reader{own.reader(extent{0, own.size})}
 	var previous *block.Block
 	for b, err := range s.cfg.Blocks.between(anchor.Height, head.Height) {
 		if err != nil {
 			return nil, err
-		}
-		if len(parts) > maxCopyBlocks {
-			return nil, errors.New("its anchor is older than any that an honest validator keeps")
 		}
 		for _, used := range b.Body.Usage {
 			expect(bytesPerWork * int64(used.Work))
@@ -108,6 +117,34 @@ func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(
 		previous = b
 	}
 	return io.MultiReader(parts...), nil
+}
+
+// checkAge refuses an anchor that is followed by over maxCopyBlocks. That must be done before any batches are kept, or
+// each liar could leave on disk those of another stretch of the chain. Each block is counted once for all donors.
+func (s *spool) checkAge(anchor, head unit.Height) error {
+	if head-anchor <= maxCopyBlocks {
+		return nil
+	}
+	s.countMu.Lock()
+	defer s.countMu.Unlock()
+	if s.count == nil {
+		s.count = &blockCount{after: head} // A later head has the same ledger, so it adds only empty blocks.
+	}
+	count := s.count
+	for count.after > anchor && count.blocks <= maxCopyBlocks {
+		b, err := s.cfg.Blocks.decoded(count.after)
+		if err != nil {
+			return err
+		}
+		if b != nil {
+			count.blocks++
+		}
+		count.after--
+	}
+	if count.blocks > maxCopyBlocks && anchor <= count.after {
+		return errors.New("its anchor is older than any that an honest validator keeps")
+	}
+	return nil
 }
 
 // takeAnchor receives the certificate, the ledger and the book.
