@@ -22,7 +22,7 @@ When the shared allowance is spent, the gate asks admission what a late cancel w
 | is of a market or of everything while the account has orders, or the validator has no book to judge by | a small allowance of its account: 8 cancels, and one more every 5 s |
 | ends nothing | the shared allowance, so it is refused as before |
 
-A replay names no open order, so it cannot spend the first of these, and none spends the allowance for fresh cancels. The first has a limit, or an owner could escape its rate by backdating.
+A replay names no open order, so it cannot spend the first of these while the book is recent, and none spends the allowance for fresh cancels. The first has a limit, or an owner could escape its rate by backdating.
 
 **What is left.** Admission does not know the markets or the age of an account's orders, so it cannot tell a late cancel of a market or of everything from a replay.
 While the shared allowance is spent, a ninth in a row is refused, and a stranger who replays that account's own old ones can have the first refused. Signed again, it passes.
@@ -40,3 +40,9 @@ An account that backdates cancels of its open orders can put twice its rate of c
 `TestLateCancelsOfOpenOrdersPassThoughTheSharedAllowanceIsSpent` shows the fix, and the probe now has all 4,000 received. The starved overload was not run again.
 `TestReplaysNeitherFloodTheLaneNorKeepOutALateCancelOfAnOpenOrder`, `TestBackdatedCancelsAreLimitedAndSpareTheUsualAllowance` and `TestAValidatorWithNoBookDoesNotTakeEveryReplayForUseful` hold the limits.
 `TestReplaysCannotKeepOutALateCancelOfEverything` shows what is left, and is an expected failure.
+
+## Attempts to break the fix
+
+The gate takes gossip's lock in the order in which it always did, and a reset or a new book replaces the new map whole. Repeated and reordered outcomes left no entry in it (`TestAClientIDIsForgottenWithItsLastOrder`).
+But a book that is far behind, as after a restart, takes any order that was signed since for open. Until it has caught up, replays of those orders' cancels pass for useful: they enter the lane at up to each account's rate,
+and can spend its second allowance (`TestReplaysCannotKeepOutALateCancelWhileTheBookTrails`, an expected failure). To give them only the small allowance would refuse true cancels with no attacker at all, so that was not done.

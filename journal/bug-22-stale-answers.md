@@ -52,6 +52,7 @@ Calls now overlap, and a source that takes over 600 ms is left, so on a link as 
 At first an observer asked only its source, and a source that held blocks back made its answers old although an honest upstream was up (`TestOneHonestUpstreamKeepsAnObserversAnswersRecent`).
 With four real validators and such a source, five answers in a row were two blocks old. Once the others were asked too, the first took a second, and all five were recent.
 A commit tells a liar that names a block too many from a source that holds one back, with no waiting.
+That change was then read, but not run, for a way to have an honest upstream shunned or a question wait for a block that does not exist. None was found beyond the source's own index, for which it is left.
 
 The promise still rests on one upstream's honesty and speed. An observer that hears only liars cannot tell a newer block from none, since they can show it just what it would see of a chain that had paused.
 Only heights that a quorum signs over the observer's own challenge would remove the 4 s. That is a new protocol, and has not been tried.

@@ -132,3 +132,25 @@ func TestReplaysCannotKeepOutALateCancelOfEverything(t *testing.T) {
 		equal(t, "the cancel that reaches the order", r.send(r.sign("ana", cancelAll).Raw), "received")
 	})
 }
+
+// A book that was read back from disk does not yet know what became of the orders that were signed since.
+func TestReplaysCannotKeepOutALateCancelWhileTheBookTrails(t *testing.T) {
+	if knownbug.Open(t, 135, "the open order's cancel: got rate_limited") {
+		return
+	}
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		r.Queue = admission.New(0, 0)
+		r.Adopt(admission.NewBook(), r.nonce.Time(), unit.TimeOf(time.Now()))
+		open := r.rest("poor", unit.ClientID{})
+		openOrders, perSecond, _ := r.state.Limits(testkit.Address("poor"))
+		_, burst := bursts(openOrders, perSecond)
+		var replays [][]byte
+		for range burst + 10 {
+			r.nonce++
+			ended := r.nonce
+			replays = append(replays, r.sign("poor", cancelOf(ended)).Raw)
+		}
+		r.send(replays...)
+		equal(t, "the open order's cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
+	})
+}
