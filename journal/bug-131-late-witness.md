@@ -32,3 +32,8 @@ No format changes. A witness that has just caught up may at once refuse a cut fo
 
 In `internal/gossip`: `TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs`, and the expected failure `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs`.
 `TestALiarCannotAgeABatchByHavingItWaitForVerification` fails with the fix that was dropped.
+
+## Attempts to break the fix
+
+Without the count of the parked time, its test fails.
+A test then showed that the fix was incomplete: only a batch's first copy counted, so a liar that relayed a cancel ahead of its origin, and kept that copy waiting in its own queue, hid the time for which the origin's was parked. The copy that has waited longest now counts, which gives a liar nothing that a parked copy alone would not. `TestALiarsEarlierCopyDoesNotHideHowLongACancelWasParked` fails without that.

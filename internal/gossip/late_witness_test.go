@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -105,4 +106,37 @@ func TestALiarCannotAgeABatchByHavingItWaitForVerification(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// A relayed copy is never parked, and a liar can keep its own waiting by what it sends ahead of it.
+func TestALiarsEarlierCopyDoesNotHideHowLongACancelWasParked(t *testing.T) {
+	for gap, want := range map[unit.Time]error{tooLong: ErrNotLevel, lane.LevelTolerance: nil} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes := stepped(4)
+			witness := nodes[0]
+			witness.parking = true
+			nodes[honestLane].cfg.Orders = outrun{direct{self: honestLane, nodes: nodes}, witness}
+			pushNew(t, nodes[honestLane], lanetest.Cancels)
+			if len(witness.inbox.queues[honestLane].parked) != 1 || len(witness.inbox.queues[lyingLane].deliveries) != 1 {
+				t.Fatal("the cancel is not both parked and queued")
+			}
+			time.Sleep(gap.Duration())
+			pushNew(t, nodes[lyingLane], lanetest.Orders)
+			witness.Followed(0, make(block.Cut, 4))
+			if err := judgeLane(t, witness, lyingLane); !errors.Is(err, want) {
+				t.Errorf("its verdict on a taker that came %v after the cancel is %v, want %v", gap.Duration(), err, want)
+			}
+		})
+	}
+}
+
+// On an outrun mesh, the liar's copy of each batch reaches the witness before the origin's.
+type outrun struct {
+	direct
+	witness *Gossip
+}
+
+func (o outrun) Broadcast(kind mesh.Kind, batch []byte) {
+	o.witness.onBatch(lyingLane, lane.Relayed, batch)
+	o.direct.Broadcast(kind, batch)
 }
