@@ -25,3 +25,8 @@ None.
 ## Tests
 
 `TestAStreamThatIsTurnedAwayTakesNoOrder` in `internal/api`.
+
+## Attempts to break the fix
+
+With the fix undone, its test fails.
+In a variant that was not kept, the waiting order shared its envelope with a cancel, and the observer forwarded it for its cancel only. By reading, the gate also refuses every envelope without a cancel there. Nothing was found.

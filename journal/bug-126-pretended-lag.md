@@ -29,3 +29,8 @@ Liars can still begin the wait by making an honest proposer's block empty after 
 ## Tests
 
 `TestALiarThatPretendsToLagCannotMakeCutsOld` in `internal/witness`.
+
+## Attempts to break the fix
+
+With the rule about a block's maker undone, its test fails.
+The rest was only read: liars that pretend to lag, and liars that pretend to keep up where a laggard is really needed, in which case an honest maker's block still begins the wait. Nothing was found beyond what is under Cost.

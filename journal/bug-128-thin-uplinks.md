@@ -27,3 +27,8 @@ That was most likely a proposer whose relay was still uploading its own direct c
 ## Tests
 
 `TestAProposerWhoseBlockFailsSendsTheNextTheOtherWay` in `internal/engine` holds the rule. The runs above need quiet cores, and are not among the tests.
+
+## Attempts to break the fix
+
+With the pause of direct copies undone, its test fails.
+The rest was only read: the state before any failure, which goroutine uses it, and liars that fail a proposer's rounds to steer its choice. Nothing was found beyond what is under Cost, and no thin network was run.

@@ -26,3 +26,8 @@ The command's line of text has changed. Its JSON has the same form, and still li
 ## Tests
 
 `TestACancelOfManyDoesNotCountOrdersThatItCannotHaveEnded` and `TestACancelOfManySaysThatItsCountMayNotBeWhole` in `internal/cli/trader`.
+
+## Attempts to break the fix
+
+With the filter and the new wording undone, both tests fail.
+The filter was read against the sweep's rule for which orders a cancel ends, and no new fault was found. The JSON does not say that more orders may follow, so a script has only the command's help for that.

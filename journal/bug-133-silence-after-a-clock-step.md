@@ -25,3 +25,8 @@ None.
 ## Tests
 
 `make test` runs three seeds of `make adversary ARGS=-extra=halts`. Two of them fail without the fix. No real machine's clock was stepped, and the step forward was only reasoned about.
+
+## Attempts to break the fix
+
+A test that was not kept gave `quorumHeard` a reading that was 3 s old and dated an hour early or late, and it gave an age of 3 s both times.
+The other users of the mesh's `LastHeard` were read, and all take only its age. The fix was not undone, and nothing was found.

@@ -30,3 +30,8 @@ While such a signer is down, a peer that must hear everyone waits for it, as it 
 
 `TestAPeerIsNotHeardBeforeItsRemoteSignerHasShownItsRecord` in `internal/engine` gives one validator's real answers to another's guard, and has a control. It does not run consensus.
 Without this fix it fails at both heights. Without the fix of bug 136 as well, it fails only at the first.
+
+## Attempts to break the fix
+
+With the fix undone, its test fails at both heights.
+In a further test, which was not kept, a peer answered three times before its signer connected, and the asker sat out throughout. It went on sitting out when the signer then showed a lock at that height or two above, and signed when the signer had lost its record too. Consensus was not run, and nothing was found.

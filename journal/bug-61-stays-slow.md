@@ -73,3 +73,8 @@ against 1.3 s and 2.7 s without the fix. That is one run of each, on a busy mach
 That workload misses its target of 0.1% stale fills, and this is not why. Its seed 619074 was run again on ten validators at a scale of 0.01, and two phases had 0.7% and 1.3%, or 21 fills.
 The report traces 15 of their cancels. Each was sent during a halt, and was received only by validators that were cut off (4) or crashed (11) before trading resumed.
 The lab's clients resend only their last 2 s, and by then those went to validators that were down too. P51 assumes that the validator stays up and connected, so no promise was broken.
+
+## Attempts to break the fix
+
+With caution made endless again, the model fails for 109 of its 486 kinds of host.
+A test of the timer alone, which was not kept, showed that the cost is wider than it was stated. An overload of 21 s already counts as a long one, since the rest after it counts towards the 30 s, and one second of overload in every 200 then kept caution off for the whole hour that was tried. That leaves cancels slower as a later overload begins, and was not changed.

@@ -28,3 +28,8 @@ An entry that fills in part in that time loses its rest, even if it could have r
 
 `TestAPauseOfTheChainDoesNotHandAStopToAFarBid` and `TestAnEmptyBookAfterCancelOnlyBlocksDoesNotEndATWAP`. The model, `lab/checker`, the audit and the thief have the rule.
 With the limit taken out, the thief finds the bug within its 16 games with ambushes.
+
+## Attempts to break the fix
+
+With the limit undone, and again with the wait of a last slice undone, the test of each fails.
+The rest was only read: stops, stop-limits, entries and slices while the book reopens, against a far bid and a bid for one lot. Nothing was found beyond what is said above.

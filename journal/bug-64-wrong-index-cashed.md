@@ -30,3 +30,8 @@ stops may have to wait. `long_volatility_margin` and `short_volatility_margin` i
 
 `TestAnIndexThatIsWrongForOneBlockCannotBeCashedThroughAFriend`, `TestMoneyCannotBeTradedOutOfAPoolWithAStalePosition`, and the script `attacks`. The ledger's model has both rules.
 With the threshold put back, the thief finds the bug within its 16 games with ambushes, and so it does without the rule for stale pools.
+
+## Attempts to break the fix
+
+With the volatility margin set to 0, and again without the rule for stale pools, the test of each fails.
+The rest was only read: the ranges at the turn of a period and after a halt, and the exemptions for fills that reduce. Nothing was found.
