@@ -34,12 +34,15 @@ Notices of each batch, from which a witness would count, were set aside on paper
 
 ## Cost
 
-No format changes. These figures are by arithmetic, and none was measured.
+No format changes. The figures in this list are by arithmetic.
 
 - An origin may upload more than `gossip.direct_kib_s`. The copies of one quota for all peers are less than a block's work: about 23 MB of usual orders, and 64 MiB at most, for each time that the lane
   takes to commit. The worst lane is one that stays just within its quota, at about 57 MB/s if that time is 0.4 s. Lanes below 24 MiB/s went directly before, and those far beyond their quota still use relays.
 - Twice as many adverts: each validator of 60 sends 200 a second instead of 100.
 - A held-back lane is read once its batch has been here for 750 ms instead of a second, since witnesses insist sooner.
+
+On [60 validators at a hundredth of the peak](../docs/performance.md#the-later-fixes-on-60-validators), this fix and the others between 8a411e6 and 0eef154 together take what a validator sends, before any crash or lie,
+from 0.40 to 0.94 MB/s, with fills no slower then. This fix's share was not measured apart, and no lane there was busy enough to use relays.
 
 A lane with more than its quota uncommitted is outside the promise, as before, and a relay can still delay its cancels by a pull. A link that takes over 250 ms with the seal adds the excess.
 
