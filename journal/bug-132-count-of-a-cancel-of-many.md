@@ -21,7 +21,7 @@ The clients, the screen and Hyperliquid's API were read for the same fault. They
 
 ## Cost
 
-The command's line of text has changed. Its JSON has the same form, and still lists one block's outcomes.
+The command's line of text has changed. Its JSON still lists one block's outcomes, and has the new field `more_may_follow`.
 
 ## Tests
 
@@ -30,4 +30,4 @@ The command's line of text has changed. Its JSON has the same form, and still li
 ## Attempts to break the fix
 
 With the filter and the new wording undone, both tests fail.
-The filter was read against the sweep's rule for which orders a cancel ends, and no new fault was found. The JSON does not say that more orders may follow, so a script has only the command's help for that.
+The filter was read against the sweep's rule for which orders a cancel ends, and no new fault was found. But the JSON did not say that more orders may follow. It now does, and `TestTheJSONOfACancelOfManySaysThatMoreMayFollow` failed before.

@@ -27,6 +27,7 @@ type leftOut struct{ api.Node }
 
 // A maker signs for one rich account of a chain.
 type maker struct {
+	json  bool // the command prints JSON
 	t     *testing.T
 	chain *solo.Chain
 	next  unit.ID
@@ -67,7 +68,7 @@ func (m *maker) report(envelopes ...*envelope.Envelope) string {
 	done := client.Outcome{
 		Cursor: client.Cursor{Height: height}, Account: cancel.Account, Outcome: block.Outcome{ID: cancel.Nonce, Status: block.Done},
 	}
-	s := &session{out: &out, client: c}
+	s := &session{out: &out, client: c, json: m.json}
 	if err := s.reportCancelled(m.t.Context(), cancel.Actions[0], client.Result{Outcome: done}); err != nil {
 		m.t.Fatal(err)
 	}
@@ -99,5 +100,14 @@ func TestACancelOfManySaysThatItsCountMayNotBeWhole(t *testing.T) {
 	said := m.report(m.sign(client.CancelAll()))
 	if !strings.HasPrefix(said, "Cancelled 32768 orders ") || !strings.Contains(said, "later block") {
 		t.Errorf("of %d orders, the command said: %s", orders, said)
+	}
+}
+
+func TestTheJSONOfACancelOfManySaysThatMoreMayFollow(t *testing.T) {
+	m := newMaker(t)
+	m.json = true
+	m.chain.Commit(m.sign(bid(1, 0)))
+	if said := m.report(m.sign(client.CancelAll())); !strings.Contains(said, `"more_may_follow": true`) {
+		t.Errorf("the command said: %s", said)
 	}
 }

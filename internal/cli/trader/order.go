@@ -424,7 +424,7 @@ func (s *session) reportCancelled(ctx context.Context, action envelope.Action, r
 		}
 		break
 	}
-	return s.report(map[string]any{"outcomes": append(cancelled, viewOutcome(result))},
+	return s.report(map[string]any{"outcomes": append(cancelled, viewOutcome(result)), "more_may_follow": true},
 		"Cancelled %d order%s so far (height %d). Any other that this cancel reaches cannot fill, and ends in a later block.",
 		len(cancelled), when(len(cancelled) != 1, "s"), result.Height)
 }
