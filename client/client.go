@@ -51,6 +51,8 @@ type Config struct {
 	Logger *slog.Logger // hears of each failover
 	Trace  Trace
 	// Verifier, if set, must be of the same genesis. Clients that share one check each commit only once.
+	// With 60 validators that takes about 33 µs for a known block, and 900 for a new one. None is shared by default,
+	// since most programs have one client. Set it if yours has many. See journal/client-trust.md.
 	Verifier *Verifier
 }
 

@@ -31,7 +31,13 @@ const { values: flags } = parseArgs({
     seconds: text("150"),
     delay: text("0"),
     "sync-after": text("256"),
+    // Pruning found two bugs. It is off because nodes may then answer that they no longer keep something, which
+    // loosens the checks. Turn it on after a change to what nodes keep. See
+    // journal/bug-111-history-outlasts-blocks.md.
     "keep-blocks": text("0"),
+    // Funding every 10 s puts its payments under faults, a gain in coverage that has no figure. It is off because
+    // traders' cash then cannot be compared with the replay. Turn it on after a change to funding. No journal entry
+    // covers it.
     funding: { type: "boolean" },
     out: { type: "string" },
     judge: { type: "string" },

@@ -62,6 +62,8 @@ func runCommand() *cobra.Command {
 		},
 	}
 	r.addFlags(cmd)
+	// This lets you look into the stores of a run that passed; there is no gain to measure. It is off because they
+	// take gigabytes. Turn it on to study or restart them. No journal entry covers it.
 	cmd.Flags().BoolVar(&r.keepHomes, "keep-homes", false, "keep the validators' home folders even if the run passes")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
@@ -75,6 +77,9 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&r.overrides.Observers, "observers", 0, "number of observers, which alone serve the clients (default: the file's)")
 	flags.Float64Var(&r.overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
 	flags.Int64Var(&r.seed, "seed", 0, "seed of every draw (default: the file's)")
+	// Variety puts stops, exits, replacements and the other order types under the run's faults. The gain is coverage,
+	// and has no figure. It is off unless the file asks, since the workload format has only plain orders. Turn it on
+	// after a change to the trading rules. See journal/lab-variety.md.
 	flags.IntVar(&r.overrides.VarietyTeams, "variety", 0,
 		"mix in so many teams of accounts that use every other order type (default: the file's)")
 	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")

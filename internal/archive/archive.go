@@ -66,9 +66,12 @@ func (e *NotKeptError) Error() string {
 type Options struct {
 	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
 	KeepBlocks   uint64        // how many of the newest to keep; 0 means all
-	KeepTxs      bool          // and those blocks' transactions too; see Txs
-	Logger       *slog.Logger
-	FS           vfs.FS // nil means the real disk
+	// KeepTxs lets a node serve whole blocks from its archive. The disk that it takes was not measured. It is off
+	// because a validator's consensus engine already stores them. Turn it on for a node with no engine, such as an
+	// observer. See journal/observers.md.
+	KeepTxs bool // and those blocks' transactions too; see Txs
+	Logger  *slog.Logger
+	FS      vfs.FS // nil means the real disk
 }
 
 // Archive is one validator's records.

@@ -29,7 +29,12 @@ func (f *genesisFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
+	// This lets Hyperliquid's bots trade here with their testnet setting; there is no gain to measure. It is off
+	// because such a signature is also good on Hyperliquid's testnet, and on any other network that accepts it. Turn
+	// it on if such bots must run here, with keys that they use nowhere else. See
+	// journal/bug-76-mainnet-signatures.md.
 	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept Hyperliquid's clients when they sign for its testnet, where those signatures are good too")
+	// The comment on mainnetReplayFlag says why this is off.
 	flags.BoolVar(&f.mainnetReplay, mainnetReplayFlag, false, mainnetReplayHelp)
 	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 }

@@ -45,6 +45,9 @@ func nodeCommand() *cobra.Command {
 	}
 	homeFlag(cmd, &dir)
 	observer.add(cmd)
+	// This leaves no node behind when its parent is killed; there is no gain to measure. It is off because a service's
+	// standard input is closed from the start. Turn it on when a devnet or a test starts the node. No journal entry
+	// covers it.
 	cmd.Flags().BoolVar(&tethered, "until-stdin-closes", false, "also stop when standard input closes, so as not to outlive a parent process")
 	return cmd
 }

@@ -42,16 +42,19 @@ type Config struct {
 	LogFormat      string     `toml:"log_format" comment:"text or json."`
 	ProposeTimeout Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
 	KeepOutcomes   Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
-	KeepBlocks     uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
-	StateSyncAfter uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
-	Listen         Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
-	API            API        `toml:"api"`
-	Signer         Signer     `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
-	Follow         Follow     `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
-	History        History    `toml:"history"`
-	Gossip         Gossip     `toml:"gossip"`
-	Prices         Prices     `toml:"prices"`
-	Peers          []Peer     `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
+	// KeepBlocks turns pruning on. Without it, blocks and fills take about 60 GiB a day at the peak; with it, a week
+	// of them fits in 1 TB. It is off because what every validator has pruned is gone for good. Turn it on if the disk
+	// cannot hold the whole chain. See journal/bug-47-disk-fills.md and journal/bug-111-history-outlasts-blocks.md.
+	KeepBlocks     uint64  `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
+	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
+	Listen         Listen  `toml:"listen" comment:"Where this validator listens, each as host:port."`
+	API            API     `toml:"api"`
+	Signer         Signer  `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
+	Follow         Follow  `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
+	History        History `toml:"history"`
+	Gossip         Gossip  `toml:"gossip"`
+	Prices         Prices  `toml:"prices"`
+	Peers          []Peer  `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
 }
 
 // Listen is the addresses of one validator's own sockets.
@@ -61,15 +64,30 @@ type Listen struct {
 	Consensus string `toml:"consensus" comment:"For other validators: votes and blocks,"`
 	Control   string `toml:"control" comment:"the witness round and repairs,"`
 	Orders    string `toml:"orders" comment:"and order gossip."`
-	Follow    string `toml:"follow" comment:"For the observers that follow this node. Empty lets none."`
+	// Follow lets observers take traders' connections off this node: one observer served 7,000 clients on under two
+	// cores. It is off because each follower costs upload and checkpoints. Turn it on to run observers, and say in the
+	// [follow] table who may connect. See journal/observers.md.
+	Follow string `toml:"follow" comment:"For the observers that follow this node. Empty lets none."`
 }
 
 // API is how this validator serves traders.
 type API struct {
-	PublicURL string   `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
+	// PublicURL lets traders find this validator, and the trading screen fail over to it. The gain was not measured.
+	// It is off because a listed port draws load and attacks to a voter. Set it if this validator is to serve the
+	// public itself, and not through observers. See journal/observers.md.
+	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
+	// Fallbacks keep the trading screen working while this observer is down. The gain was not measured. There are none
+	// by default, since only the operator knows of other observers. List them if you run several. See
+	// journal/observers.md, which covers observers but not this setting.
 	Fallbacks []string `toml:"fallbacks" comment:"Other observers' public URLs, to which the trading screen served here may fail over."`
-	Faucet    string   `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
+	// Faucet gives test money to whoever asks, so that a newcomer can trade at once; there is no gain to measure. It
+	// is off because it makes money from nothing. Only a devnet turns it on. See journal/attacks.md.
+	Faucet string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
 
+	// TLS hides traders' requests from the network, and lets a browser use WebCrypto, with which the trading screen
+	// checks a commit in 3.9 ms and not 33. Its cost to the node was not measured. It is off because it needs the
+	// operator's certificate. Turn it on for any public port that has no proxy to do it. See
+	// journal/typescript-client.md.
 	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder."`
 	TLSKey         string `toml:"tls_key"`
 
@@ -81,6 +99,10 @@ type API struct {
 
 // Signer says where a remote signer connects, by CometBFT's protocol.
 type Signer struct {
+	// Listen turns the remote signer on. A thief on this machine then cannot take the consensus key, and the signer's
+	// record is a second guard against signing twice. Its delay was not measured. It is off because it needs a second
+	// machine, without which the validator cannot vote. Turn it on where real money is guarded. See
+	// journal/operators.md.
 	Listen   string `toml:"listen" comment:"tcp://HOST:PORT or unix:///PATH. If empty, votes are signed with validator.key."`
 	Identity string `toml:"identity" comment:"Over TCP, the public key in hex by which the signer is known. If empty, the consensus key, as halyard signer uses."`
 }

@@ -17,9 +17,17 @@ import (
 
 // Follow says whom this node follows, and who may follow it.
 type Follow struct {
-	Upstreams []string   `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas HOST:PORT, or as KEY@HOST:PORT to insist on its node key."`
-	Admit     []unit.Key `toml:"admit" comment:"The node keys of the observers that may follow this node, on listen.follow."`
-	Strangers int        `toml:"strangers" comment:"How many others may follow it at a time. This and the list above are read again when the file changes."`
+	// Upstreams make the node an observer, which serves traders with no seat in the genesis: 7,000 of them on under
+	// two cores. There are none by default, since a node with any does not vote. Set them to add capacity for traders.
+	// See journal/observers.md.
+	Upstreams []string `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas HOST:PORT, or as KEY@HOST:PORT to insist on its node key."`
+	// Admit gives those observers each block's orders before it commits, so that they match ahead and answer sooner.
+	// The gain was not measured alone. It is empty because that shows them orders early. List the observers that you
+	// run or trust. See journal/observers.md.
+	Admit []unit.Key `toml:"admit" comment:"The node keys of the observers that may follow this node, on listen.follow."`
+	// Strangers lets anyone run an observer without asking; there is no gain to measure. It is 0 because each one
+	// costs this node upload. Raise it on an observer that is meant for the public. See journal/observers.md.
+	Strangers int `toml:"strangers" comment:"How many others may follow it at a time. This and the list above are read again when the file changes."`
 }
 
 // Bounds on the links of one node.

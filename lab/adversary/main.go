@@ -33,11 +33,19 @@ var (
 	seeds    = flag.Uint64("seeds", 100, "how many seeds to run")
 	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once; each may need 2 GB of memory")
 	failures = flag.Int("failures", 20, "stop after this many")
-	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
-	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
-	verbose  = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
-	debug    = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
-	only     = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
+	// Expecting a failure shows that the checks can find a bug. It is off because sound code must pass. Turn it on
+	// with a bug planted or a fix undone. See journal/adversary.md.
+	expect = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
+	// Running twice shows whether a seed replays exactly. It is off because it doubles the work. Turn it on after a
+	// change that adds a goroutine, a timer or a map. See journal/adversary.md.
+	twice   = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
+	verbose = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
+	debug   = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
+	only    = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
+	// The next three run the worst cases, which the rota leaves out; a seed of -row=60 -spoil takes 7 minutes. Rows
+	// measured the longest stall, 14.7 s. Turn them on after a change to turns or deadlines, and -extra after one to
+	// the budget or to halts. See journal/bug-44-turns-in-a-row.md, journal/bug-61-stays-slow.md and
+	// journal/bug-113-slow-blocks-never-trade.md.
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
 	extra    = flag.String("extra", "", "run only this scenario, which is not in the rota: crawl, halts or relapse")

@@ -29,15 +29,22 @@ var planted string
 const hangAfter = 10 * time.Minute
 
 var (
-	first    = flag.Uint64("first", 1, "the first seed")
-	seeds    = flag.Uint64("seeds", 100, "how many seeds to run")
-	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once")
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 100, "how many seeds to run")
+	jobs  = flag.Int("jobs", runtime.NumCPU(), "how many to run at once")
+	// Running twice shows whether a seed replays exactly. It is off because it doubles the work. Turn it on after a
+	// change that adds a goroutine, a timer or a map. See journal/simulator.md.
 	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless the traces are equal")
 	failures = flag.Int("failures", 20, "stop after this many")
-	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
-	verbose  = flag.Bool("v", false, "print the faults, the blocks and the validators' logs")
-	wallets  = flag.Bool("eip712", false, "have half of the traders sign EIP-712 requests")
-	child    = flag.Bool("child", false, "run the first seed in this process")
+	// Expecting a failure shows that the checks can find a bug. It is off because sound code must pass. Turn it on
+	// with a bug planted or a fix undone. See journal/simulator.md.
+	expect  = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
+	verbose = flag.Bool("v", false, "print the faults, the blocks and the validators' logs")
+	// Wallets add the path of Hyperliquid's bots, a gain in coverage that has no figure. They are off because the
+	// native path is the usual one; `make test` runs both. Turn them on after a change to that path. See
+	// journal/eip712.md.
+	wallets = flag.Bool("eip712", false, "have half of the traders sign EIP-712 requests")
+	child   = flag.Bool("child", false, "run the first seed in this process")
 )
 
 // A result is what a seed that passed did.

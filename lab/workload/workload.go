@@ -86,6 +86,8 @@ type Accounts struct {
 // Clients is the file's [clients] table.
 type Clients struct {
 	// Shipped gives each account a client.Client of its own, whose rules replace those below.
+	// That tests what traders really run, and has no figure for its gain. It is off because the format defines its
+	// own, plainer clients. Turn it on to measure sessions, proofs and resending. See journal/sessions.md.
 	Shipped bool
 
 	ValidatorZipf float64
@@ -93,6 +95,9 @@ type Clients struct {
 	Failover      time.Duration
 	// SeekOutcomes extends the format: an account also leaves a validator which says that it
 	// lacks what was asked of it, as Halyard's own clients do.
+	// In one run with lag, it cut the p99 of a cancel from 13.1 s to 2.4 s. It is off because the format's clients
+	// stay, and so it flatters the results. Turn it on to see what Halyard's own clients would. See
+	// journal/lab-load.md.
 	SeekOutcomes bool
 }
 

@@ -75,6 +75,9 @@ export interface Subscription extends Abortable {
   /**
    * Makes the validator prove that it leaves nothing out. For outcomes that costs two neighbouring statements for each
    * account that has none; for fills it means downloading everyone's. A subscription to everything is always complete.
+   * It is off because of that cost: for outcomes, a median of 558 bytes a block for an idle account on a devnet. It was
+   * not measured at the peak. Turn it on if you act on what you do not hear, such as that an order had no fill. See
+   * journal/client-trust.md.
    */
   complete?: boolean;
 }

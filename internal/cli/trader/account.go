@@ -38,6 +38,8 @@ func transferCommand() *cobra.Command {
 		}
 		return s.announce(ctx, client.Transfer(to, amount), "Transferred %v USD to %v", amount, to)
 	})
+	// This lets a transfer open an account; there is no gain to measure. It is off because money sent to a mistyped
+	// address is gone. Turn it on for a first payment to an address that you have checked. No journal entry covers it.
 	cmd.Flags().BoolVar(&open, "open", false, "allow an address that has no account yet")
 	return cmd
 }

@@ -15,6 +15,8 @@ import (
 )
 
 // showVariable makes marked tests run as ordinary ones, so that they show their bugs.
+// It is unset by default, since they then fail. Set it while fixing one. There is no gain to measure;
+// journal/README.md lists the bugs.
 const showVariable = "HALYARD_SHOW_BUGS"
 
 // Open marks a test or subtest as that of the open bug with this number. Symptom is a regular expression that the

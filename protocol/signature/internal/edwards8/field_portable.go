@@ -2,6 +2,10 @@
 
 package edwards8
 
+// The tag purego selects this file on amd64 too, which tests the Go that other processors run. It gains no speed, and
+// is off because the assembly is faster. Turn it on to check the one against the other. See journal/signature-
+// review.md.
+
 var useIFMA = false
 
 // Supported reports whether this processor has the instructions that make the
