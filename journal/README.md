@@ -160,3 +160,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | **partly fixed** |
 | 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | **partly fixed** |
 | 137 | [A validator with a lost record counted as heard before its remote signer had shown its lock](bug-137-heard-before-its-signer.md) | fixed |
+| 141 | [Liars held up a lone survivor's ledger, one after another](bug-141-liars-hold-up-a-survivors-ledger.md) | fixed |

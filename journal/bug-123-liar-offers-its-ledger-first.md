@@ -14,7 +14,7 @@ It then dripped its junk for over a minute. The validator asked nobody meanwhile
 ## Fix
 
 During a download from one peer the validator goes on asking. It gives that download up as soon as a third of the power offers a ledger, and fetches that one at once, so liars cannot make it change its mind again.
-A lone honest survivor's offer is still there when the liar's download has failed, and has the next turn.
+A lone honest survivor's offer is still there when the liar's download has failed, and had the next turn. Since [bug 141](bug-141-liars-hold-up-a-survivors-ledger.md) it waits for no turn.
 
 ## Cost
 

@@ -13,7 +13,7 @@ A ledger needed f+1 offers, though a committed block gives its root.
 ## Fix
 
 Every fetched ledger is now checked against its block: the header's root, or for an empty block the root in CometBFT's header. A validator that cannot get its next
-block takes a ledger from one peer. Such peers are tried in turn, the smallest offer first (`recovery/ledger.go`, `finder.lone`).
+block takes a ledger from one peer. Such peers were tried in turn, the smallest offer first, until [bug 141](bug-141-liars-hold-up-a-survivors-ledger.md).
 
 ## Cost
 
@@ -21,7 +21,7 @@ The block is fetched before the ledger, and the ledger is hashed once more. Each
 
 ## Tests
 
-`TestAWipedQuorumRecoversFromItsOnlySurvivor`, `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks` and `TestLoneDonorsTakeTurns`. The adversary no longer excuses this halt.
+`TestAWipedQuorumRecoversFromItsOnlySurvivor` and `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks`. The adversary no longer excuses this halt.
 
 ## Attempts to break the fix
 

@@ -19,7 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// copyWindow is the window of a copy's download. It is small, since every donor may have one.
+// copyWindow is the window of a download of a copy, or of a lone donor's ledger. It is small, since every donor may have one.
 const copyWindow = 2 * maxAsked
 
 // A copySeeker gathers offers of copies, and fetches them.

@@ -244,8 +244,21 @@ func (d *download) late(index uint32, p *pendingChunk, waited time.Duration) {
 		for _, s := range d.sources {
 			d.ask(s.donor, get{d.checkpoint.Height, index})
 		}
+	} else if index == d.next {
+		d.askUntried(waited)
 	}
 	p.missed = true
+}
+
+// askUntried asks for the awaited chunk of every donor that has yet to be asked for any. A short download would otherwise
+// go to one liar after another. Each counts as late until its chunk comes, so this happens to it only once.
+func (d *download) askUntried(waited time.Duration) {
+	for _, s := range d.sources {
+		if s.delay == 0 && s.owed == 0 {
+			s.failed(waited)
+			d.ask(s.donor, get{d.checkpoint.Height, d.next})
+		}
+	}
 }
 
 // quickest is the donor with the least delay, of those that have been tried.

@@ -169,3 +169,22 @@ func TestAPeerCannotGetChunksForEver(t *testing.T) {
 		}
 	})
 }
+
+// Bug 141. With fewer chunks than donors, most donors are asked for nothing at first, and the honest one may be the last.
+func TestLiarsCannotTakeTurnsWithAShortDownload(t *testing.T) {
+	for chunks := 1; chunks <= 4; chunks++ {
+		bubble.Test(t, func(t *testing.T) {
+			d := newDonors(func(donor unit.Validator, _ uint32) time.Duration {
+				if donor == 19 {
+					return 100 * time.Millisecond
+				}
+				return never
+			})
+			d.tree = merkle.Build(chunks, func(int) unit.Hash { return merkle.Leaf([]byte{1}) })
+			time.AfterFunc(time.Millisecond, func() { d.onOffer(19, &offer{true, []checkpoint{d.book()}}) })
+			if took, err := d.timeFetch(t, validators(0, 19)); err != nil || took > 5*time.Second {
+				t.Errorf("the liars held %d chunks for too long", chunks)
+			}
+		})
+	}
+}

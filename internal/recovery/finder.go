@@ -1,10 +1,8 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,8 +24,7 @@ type finder struct {
 	Config
 	getKind  mesh.Kind
 	download atomic.Pointer[download]
-	failures int                    // of fetch, in a row
-	tries    map[unit.Validator]int // how often lone has chosen each peer
+	failures int // of fetch, in a row
 
 	mu     sync.Mutex
 	offers map[unit.Validator]heard
@@ -39,7 +36,7 @@ type heard struct {
 }
 
 func newFinder(cfg Config, getKind mesh.Kind) *finder {
-	return &finder{Config: cfg, getKind: getKind, tries: map[unit.Validator]int{}, offers: map[unit.Validator]heard{}}
+	return &finder{Config: cfg, getKind: getKind, offers: map[unit.Validator]heard{}}
 }
 
 func (f *finder) onOffer(from unit.Validator, o *offer) {
@@ -68,26 +65,6 @@ func (f *finder) survey() survey {
 		}
 	}
 	return survey{f.Genesis.Validators, offers}
-}
-
-// lone picks a checkpoint for which only its donor vouches, so the caller must check what it holds. Donors take
-// turns, the smallest offer first: a liar then wastes one download for each of an honest donor's, and no larger one.
-func (f *finder) lone(s survey, usable func(checkpoint) bool) (best checkpoint, donors []unit.Validator) {
-	for _, v := range slices.Sorted(maps.Keys(s.offers)) {
-		for _, c := range slices.Backward(s.offers[v].Checkpoints) {
-			if !usable(c) {
-				continue
-			}
-			if donors == nil || cmp.Or(cmp.Compare(f.tries[v], f.tries[donors[0]]), cmp.Compare(c.Chunks.Count, best.Chunks.Count)) < 0 {
-				best, donors = c, []unit.Validator{v}
-			}
-			break // Only the newest of each donor counts.
-		}
-	}
-	if donors != nil {
-		f.tries[donors[0]]++
-	}
-	return best, donors
 }
 
 // fetch has read consume a checkpoint as it arrives. Each failure quarters the pace

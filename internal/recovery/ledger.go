@@ -60,6 +60,7 @@ type Ledgers struct {
 	Config
 	shelf  *shelf
 	finder *finder
+	lone   *loneSeeker
 
 	mu     sync.Mutex
 	ration *ration // apart from the book's, since a validator that jumps needs both
@@ -71,12 +72,13 @@ func NewLedgers(cfg Config) *Ledgers {
 		Config: cfg,
 		shelf:  newShelf(cfg, mesh.KindLedgerChunk),
 		finder: newFinder(cfg, mesh.KindLedgerGet),
+		lone:   newLoneSeeker(cfg),
 		ration: newRation(len(cfg.Genesis.Validators)),
 	}
 	cfg.Control.Handle(mesh.KindLedgerWant, mesh.Decoded(l.onWant))
 	cfg.Control.Handle(mesh.KindLedgerOffer, mesh.Decoded(l.finder.onOffer))
 	cfg.Control.Handle(mesh.KindLedgerGet, mesh.Decoded(l.shelf.onGet))
-	cfg.Orders.Handle(mesh.KindLedgerChunk, mesh.Decoded(l.finder.onChunk))
+	cfg.Orders.Handle(mesh.KindLedgerChunk, mesh.Decoded(l.onChunk))
 	return l
 }
 
@@ -87,8 +89,18 @@ func (l *Ledgers) onWant(from unit.Validator, w *want) {
 	l.Control.Send(int(from), mesh.KindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
 }
 
+func (l *Ledgers) onChunk(from unit.Validator, c *chunk) {
+	l.finder.onChunk(from, c)
+	l.lone.onChunk(from, c)
+}
+
 // Fetched is how many chunks of a ledger have come, of how many. Both are 0 unless one is coming.
-func (l *Ledgers) Fetched() (done, total uint32) { return l.finder.fetched() }
+func (l *Ledgers) Fetched() (done, total uint32) {
+	if done, total = l.finder.fetched(); total > 0 {
+		return done, total
+	}
+	return l.lone.fetched()
+}
 
 // Serve writes out the ledger for the peers that are due one, until ctx ends.
 func (l *Ledgers) Serve(ctx context.Context) error {
@@ -132,50 +144,68 @@ func (l *Ledgers) prepare(s Snapshot, halted bool) *shelved {
 // block cannot be had. It then returns a ledger to jump to, for which chain has
 // been prepared. Blocks go on being applied meanwhile, and may win the race.
 func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snapshot, error) {
+	defer l.lone.stop()
 	need := jumpNeed{farBehind: farBehind}
 	var wants wantRun
 	for watch.Sleep(ctx, askEvery/2) == nil {
-		targets, needed := l.targets(chain, &need)
-		if !needed {
+		f := l.lone.found()
+		if f == nil {
+			f = l.search(ctx, chain, &need, &wants)
+		}
+		if f == nil {
 			continue
 		}
-		l.ask(targets.from)
-		if wants.extend(time.Now()) < freshOffersAfter {
-			continue
-		}
-		offers := l.finder.survey()
-		best, donors := offers.best(func(h unit.Height) bool { return h >= targets.from })
-		isVouched := donors != nil
-		if !isVouched && targets.urgent {
-			best, donors = l.finder.lone(offers, func(c checkpoint) bool {
-				return targets.from <= c.Height && c.Height <= targets.to && c.Chunks.Count <= maxLedgerChunks
-			})
-		}
-		if donors == nil {
-			continue
-		}
-		began := time.Now()
-		var state *ledger.State
-		var err error
-		if isVouched {
-			state, err = l.fetch(ctx, chain, best, donors)
-		} else {
-			best, state, err = l.fetchLone(ctx, chain, best, donors, targets.from)
-		}
-		if err != nil {
-			l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
+		if err := prepareJump(ctx, chain, f.Height); err != nil {
+			l.Logger.Warn("could not fetch the ledger", "height", f.Height, "err", err)
 			continue
 		}
 		// A jump costs the book in memory, so it is made only if the blocks have not come meanwhile.
 		behind, stranded := chain.Behind()
 		if !stranded && behind <= farBehind/2 {
-			l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", best.Height)
+			l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", f.Height)
 			continue
 		}
-		l.Logger.Info("fetched the ledger", "height", best.Height, "chunks", best.Chunks.Count, "took", time.Since(began))
-		return Snapshot{best.Height, state}, nil
+		l.Logger.Info("fetched the ledger", "height", f.Height, "chunks", f.Chunks.Count, "took", time.Since(f.began))
+		return Snapshot{f.Height, f.state}, nil
 	}
 	return Snapshot{}, ctx.Err()
+}
+
+// A fetchedLedger has the root that its committed block gives.
+type fetchedLedger struct {
+	checkpoint
+	state *ledger.State
+	began time.Time // its download
+}
+
+// search asks for ledgers if one is needed, and fetches one that a third of the power offers. Failing that, it may begin
+// tries of the others, and does not wait for them: peers discard a ledger for which nobody asks.
+func (l *Ledgers) search(ctx context.Context, chain Chain, need *jumpNeed, wants *wantRun) *fetchedLedger {
+	targets, needed := l.targets(chain, need)
+	if !needed {
+		return nil
+	}
+	l.ask(targets.from)
+	if wants.extend(time.Now()) < freshOffersAfter {
+		return nil
+	}
+	offers := l.finder.survey()
+	best, donors := offers.best(func(h unit.Height) bool { return h >= targets.from })
+	if donors == nil {
+		if targets.urgent {
+			rootAt := func(ctx context.Context, h unit.Height) (unit.Hash, error) { return l.awaitRoot(ctx, chain, h) }
+			l.lone.beginTries(ctx, offers, targets.allowLone, rootAt)
+		}
+		return nil
+	}
+	l.lone.stop()
+	began := time.Now()
+	state, err := l.fetch(ctx, chain, best, donors)
+	if err != nil {
+		l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
+		return nil
+	}
+	return &fetchedLedger{best, state, began}
 }
 
 func (l *Ledgers) ask(from unit.Height) {
@@ -215,6 +245,11 @@ type targets struct {
 	urgent   bool        // the next block cannot be had, so nothing but a jump will do
 }
 
+// allowLone reports whether a ledger is worth a try though only its donors vouch for it.
+func (t targets) allowLone(c checkpoint) bool {
+	return t.from <= c.Height && c.Height <= t.to && c.Chunks.Count <= maxLedgerChunks
+}
+
 func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders bool, now time.Time) (t targets, needed bool) {
 	if !stranded || n.following.IsZero() {
 		n.following = now
@@ -240,47 +275,13 @@ func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors [
 		state, err = ReadLedgerWithRoot(r, l.Genesis, root)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
+	return state, err
+}
+
+func prepareJump(ctx context.Context, chain Chain, height unit.Height) error {
 	ctx, cancel := context.WithTimeout(ctx, landingWait)
 	defer cancel()
-	return state, chain.PrepareJump(ctx, uint64(c.Height))
-}
-
-// fetchLone is fetch for a ledger that only its donor vouches for. It turns to another as soon as a third of the power
-// offers that, and returns the checkpoint that it tried last.
-func (l *Ledgers) fetchLone(ctx context.Context, chain Chain, lone checkpoint, donor []unit.Validator, from unit.Height) (checkpoint, *ledger.State, error) {
-	var (
-		asking   sync.WaitGroup
-		vouched  checkpoint
-		vouchers []unit.Validator
-	)
-	loneCtx, cancel := context.WithCancel(ctx)
-	asking.Go(func() {
-		vouched, vouchers = l.askUntilVouched(loneCtx, from)
-		if vouched != lone {
-			cancel()
-		}
-	})
-	state, err := l.fetch(loneCtx, chain, lone, donor)
-	cancel()
-	asking.Wait()
-	if err == nil || vouchers == nil {
-		return lone, state, err
-	}
-	state, err = l.fetch(ctx, chain, vouched, vouchers)
-	return vouched, state, err
-}
-
-// askUntilVouched returns no donors if ctx ends first. Peers discard a ledger for which nobody asks, and a liar needs no
-// time to write one. So if a seeker fell silent during a liar's download, only liars would have an offer at its end.
-func (l *Ledgers) askUntilVouched(ctx context.Context, from unit.Height) (best checkpoint, donors []unit.Validator) {
-	for donors == nil && watch.Sleep(ctx, askEvery) == nil {
-		l.ask(from)
-		best, donors = l.finder.survey().best(func(h unit.Height) bool { return h >= from })
-	}
-	return best, donors
+	return chain.PrepareJump(ctx, uint64(height))
 }
 
 // awaitRoot waits for the block that gives a ledger's root. Every peer may have pruned that block,

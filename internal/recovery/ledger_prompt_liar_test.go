@@ -2,18 +2,15 @@ package recovery
 
 import (
 	"context"
-	"io"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // A haltedChain has the block of its head, and none that would lead there.
@@ -30,32 +27,10 @@ func (c haltedChain) BlockAhead(context.Context, uint64) ([][]byte, []byte, erro
 }
 
 // dripJunk has a liar offer a false ledger at once, and send it as slowly as the seeker will bear.
-func dripJunk(t *testing.T, liar, seeker *Ledgers) {
+func dripJunk(t *testing.T, liar *Ledgers) {
 	const chunks = 64
-	junk, err := liar.shelf.write(haltedAt, func(w io.Writer) error {
-		_, err := w.Write(make([]byte, chunks*chunkBytes))
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	liar.shelf.restock(junk)
-	t.Cleanup(liar.shelf.close)
-	liar.Control.Handle(mesh.KindLedgerGet, func(int, []byte) {})
-	go func() {
-		for t.Context().Err() == nil {
-			d := seeker.finder.download.Load()
-			if d == nil {
-				time.Sleep(leastPace)
-				continue
-			}
-			time.Sleep(d.pace + giveUpAfter/(2*chunks))
-			next, _ := seeker.finder.fetched()
-			if c, err := wire.Decode[chunk](liar.shelf.chunk(&get{haltedAt, next})); err == nil {
-				seeker.finder.onChunk(liar.Self, c)
-			}
-		}
-	}()
+	offerAtOnce(t, liar, haltedAt, make([]byte, chunks*chunkBytes))
+	drip(t, liar, lonePace+giveUpAfter/(2*chunks))
 }
 
 // Bug 123. Honest peers need a second to write out their ledger, and discard it when nobody has asked for a minute.
@@ -70,7 +45,7 @@ func TestALiarThatOffersItsLedgerFirstDoesNotHoldUpAJump(t *testing.T) {
 	}{
 		"control: nobody lies":      {honest: 2, within: 5 * time.Second},
 		"a third have the ledger":   {honest: 2, lies: true, within: 5 * time.Second},
-		"one survivor alone has it": {honest: 1, lies: true, within: 5 * time.Minute},
+		"one survivor alone has it": {honest: 1, lies: true, within: 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -78,13 +53,11 @@ func TestALiarThatOffersItsLedgerFirstDoesNotHoldUpAJump(t *testing.T) {
 				state := ledger.New(g)
 				all := newLedgerNetwork(t, g)
 				seeker := all[0]
-				// At the slowest pace, a small ledger takes the liar over a minute. At the first, it takes 512 MiB.
-				seeker.finder.failures = maxFailures
 				for _, donor := range all[1 : 1+test.honest] {
 					go serveSlowly(t, donor, Snapshot{haltedAt, state})
 				}
 				if test.lies {
-					dripJunk(t, all[3], seeker)
+					dripJunk(t, all[3])
 				}
 				t.Cleanup(func() { time.Sleep(time.Minute) }) // for the goroutines that are asleep
 

@@ -63,9 +63,9 @@ func (s switchboard) Broadcast(kind mesh.Kind, msg []byte) {
 	}
 }
 
-// newLedgerNetwork connects four validators, none of which serves a ledger yet.
+// newLedgerNetwork connects the validators, none of which serves a ledger yet.
 func newLedgerNetwork(t *testing.T, g *genesis.Genesis) (all []*Ledgers) {
-	handlers := make([]map[mesh.Kind]func(int, []byte), 4)
+	handlers := make([]map[mesh.Kind]func(int, []byte), len(g.Validators))
 	for v := range handlers {
 		handlers[v] = map[mesh.Kind]func(int, []byte){}
 		network := switchboard{self: v, handlers: handlers}

@@ -110,18 +110,6 @@ func TestWhenAJumpIsNeeded(t *testing.T) {
 	}
 }
 
-func TestLoneDonorsTakeTurns(t *testing.T) {
-	small, large := checkpoint{Height: 16}, checkpoint{Height: 16}
-	small.Chunks.Count, large.Chunks.Count = 1, 1000
-	offers := surveyOf(group{1, holding(large)}, group{1, holding(small)})
-	f := newFinder(Config{}, mesh.KindLedgerGet)
-	for _, want := range []unit.Validator{1, 0, 1, 0} {
-		if _, donors := f.lone(offers, func(checkpoint) bool { return true }); len(donors) != 1 || donors[0] != want {
-			t.Fatalf("chose %v, want %d", donors, want)
-		}
-	}
-}
-
 // A slowChain has ten blocks that this validator lacks. Some peer has the first of them, but has yet to deliver it.
 type slowChain struct{ Chain }
 
