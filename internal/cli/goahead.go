@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/node"
@@ -41,7 +43,11 @@ The validator must be running, and its newest block must be the one that you nam
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), goAheadWait)
 			defer cancel()
-			if err := (node.GoAhead{Height: unit.Height(height), Root: root}).Give(ctx, home.DataDir()); err != nil {
+			err = node.GoAhead{Height: unit.Height(height), Root: root}.Give(ctx, home.DataDir())
+			if errors.Is(err, node.ErrNoVerdict) {
+				return fmt.Errorf("%w: %w: see `halyard status --home` and its log", client.ErrUnknownOutcome, err)
+			}
+			if err != nil {
 				return fmt.Errorf("%w: the go-ahead was not taken: %w", errNotReady, err)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The validator goes on from block %d.\n", height)

@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/durable"
@@ -17,14 +19,22 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A go-ahead reaches a running validator through these files in its data folder. So it takes the right to write
-// there, and not merely the reach of the admin port.
+// A go-ahead reaches a running validator through a file in its data folder. So it takes the right to write there,
+// and not merely the reach of the admin port. Each has files of its own, so that no giver reads another's verdict.
+//
+// Whoever removes the request owns it. So a giver that has removed it knows that it will never be taken.
 const (
-	goAheadFile = "go-ahead"
-	verdictFile = "go-ahead-verdict" // empty if the go-ahead was taken, and else why not
+	goAheadPrefix = "go-ahead-"
+	requestSuffix = ".request"
+	verdictSuffix = ".verdict" // The file is empty if the go-ahead was taken, and else says why not.
 
 	goAheadEvery = 250 * time.Millisecond
+	// verdictGrace is how long a giver that has been told to stop still waits for a validator that has its request.
+	verdictGrace = time.Second
 )
+
+// ErrNoVerdict says that a validator may have taken a go-ahead, but has not said so.
+var ErrNoVerdict = errors.New("the validator may have read the go-ahead, and has not answered")
 
 // A GoAhead is an operator's word that a block is the newest that was ever decided. It lets a validator which may
 // have forgotten what it signed go on without the peers that it cannot reach.
@@ -34,54 +44,90 @@ type GoAhead struct {
 }
 
 // Give hands the go-ahead to the validator that runs on a data folder, and returns nil once that has taken it.
+// After any error but [ErrNoVerdict], it has not been taken and never will be.
 func (g GoAhead) Give(ctx context.Context, dir string) error {
-	request, verdict := filepath.Join(dir, goAheadFile), filepath.Join(dir, verdictFile)
-	if err := removeIfThere(verdict); err != nil {
-		return err
-	}
+	stem := filepath.Join(dir, goAheadPrefix+rand.Text())
+	request, verdict := stem+requestSuffix, stem+verdictSuffix
 	text, _ := json.Marshal(g) // A number and a string cannot fail.
-	if err := durable.WriteFile(request, text, 0o644); err != nil {
+	// Nothing may fail once the request has its name, as a sync of the folder could.
+	if err := durable.WriteFile(stem, text, 0o644); err != nil {
 		return err
 	}
-	defer os.Remove(request)
-	defer os.Remove(verdict)
+	if err := os.Rename(stem, request); err != nil {
+		return err
+	}
+	err := awaitVerdict(ctx, verdict)
+	if !errors.Is(err, ErrNoVerdict) {
+		return err
+	}
+	if os.Remove(request) == nil {
+		return errors.New("no validator has read the go-ahead: it must be running")
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), verdictGrace)
+	defer cancel()
+	return awaitVerdict(grace, verdict)
+}
+
+// awaitVerdict returns what the validator writes to that file, or ErrNoVerdict if ctx ends first.
+func awaitVerdict(ctx context.Context, verdict string) error {
 	for watch.Sleep(ctx, goAheadEvery) == nil {
 		refusal, err := os.ReadFile(verdict)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
+		if err != nil {
 			continue
-		case err == nil && len(refusal) > 0:
+		}
+		os.Remove(verdict)
+		if len(refusal) > 0 {
 			return errors.New(string(refusal))
 		}
-		return err
+		return nil
 	}
-	return errors.New("no validator has read the go-ahead: it must be running")
+	return ErrNoVerdict
 }
 
 // takeGoAheads passes the operator's go-aheads to the engine. One that was there before the start is dropped, since
 // it may have come from a backup.
 func (n *node) takeGoAheads(ctx context.Context, consensus *engine.Engine) error {
-	request := filepath.Join(n.Dir, goAheadFile)
-	if err := removeIfThere(request); err != nil {
-		return err
-	}
-	for watch.Sleep(ctx, goAheadEvery) == nil {
-		text, err := os.ReadFile(request)
-		if err != nil {
-			continue // There is none, or its giver will report that it was not read.
-		}
+	for _, request := range goAheadRequests(n.Dir) {
 		if err := removeIfThere(request); err != nil {
 			return err
 		}
-		var refusal []byte
-		if err := n.takeGoAhead(text, consensus); err != nil {
-			refusal = []byte(err.Error())
-		}
-		if err := durable.WriteFile(filepath.Join(n.Dir, verdictFile), refusal, 0o644); err != nil {
+	}
+	take := func(text []byte) error { return n.takeGoAhead(text, consensus) }
+	for watch.Sleep(ctx, goAheadEvery) == nil {
+		if err := answerGoAheads(n.Dir, take); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// answerGoAheads has take judge each request that waits in a data folder, and writes the verdicts.
+func answerGoAheads(dir string, take func(text []byte) error) error {
+	for _, request := range goAheadRequests(dir) {
+		text, err := os.ReadFile(request)
+		if err != nil || os.Remove(request) != nil {
+			continue // Its giver has withdrawn it, or will report that it was not read.
+		}
+		var refusal []byte
+		if err := take(text); err != nil {
+			refusal = []byte(err.Error())
+		}
+		verdict := strings.TrimSuffix(request, requestSuffix) + verdictSuffix
+		if err := durable.WriteFile(verdict, refusal, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func goAheadRequests(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir) // If the folder cannot be read, a giver reports that its request was not.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), goAheadPrefix) && strings.HasSuffix(entry.Name(), requestSuffix) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths
 }
 
 func (n *node) takeGoAhead(text []byte, consensus *engine.Engine) error {
