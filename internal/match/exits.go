@@ -251,6 +251,30 @@ func (r *run) dropSiblings(t *trader, bracket unit.ID) {
 	}
 }
 
+// noteFilledExit notes that the present walk has taken all that was left of a resting order, if that is an exit
+// in a bracket. The same walk may meet its sibling, before settleExits can drop that.
+func (r *run) noteFilledExit(t *trader, h book.Handle, signed *envelope.Order) {
+	if !signed.IsExit() {
+		return
+	}
+	o, _ := r.book.Order(h)
+	wasCutDown := o.Size < signed.Size && !signed.ClosesWholePosition()
+	if bracket := r.book.Bracket(h); bracket != 0 && !wasCutDown {
+		if r.exitedBrackets == nil {
+			r.exitedBrackets = map[subject]bool{}
+		}
+		r.exitedBrackets[subject{t, bracket}] = true
+	}
+}
+
+// endsWithSibling reports whether the present walk has filled the sibling of a resting order, and so ended it.
+func (r *run) endsWithSibling(t *trader, h book.Handle, signed *envelope.Order) bool {
+	if r.exitedBrackets == nil || signed.ClosesWholePosition() {
+		return false
+	}
+	return r.exitedBrackets[subject{t, r.book.Bracket(h)}]
+}
+
 // dropOrphans ends the exits that wait for an entry which is no longer open. It comes
 // last in a block, because until then a replacement may take the entry's place.
 func (r *run) dropOrphans(d *desk) {

@@ -209,6 +209,14 @@ func (m *model) settleExits() {
 	}
 }
 
+// siblingHasFilled reports whether the taker that meets o has already filled the other exit of its bracket.
+func (m *model) siblingHasFilled(o *modelOrder) bool {
+	isSibling := func(other *modelOrder) bool {
+		return other.x.Account == o.x.Account && other.bracket == o.bracket && other.Link != envelope.Entry
+	}
+	return o.x.Action.Order.Size != envelope.WholePosition && slices.ContainsFunc(m.completed, isSibling)
+}
+
 func (m *model) followCompleted(completed, other *modelOrder) {
 	switch {
 	case completed.Link != envelope.Entry:
