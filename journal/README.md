@@ -138,10 +138,10 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | fixed |
 | 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | fixed |
 | 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | fixed |
-| 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | partly fixed |
-| 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | open |
-| 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | open |
-| 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | open |
+| 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | **partly fixed** |
+| 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | **open** |
+| 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | **open** |
+| 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | **open** |
 | 120 | [A liar could have an observer shun all its honest upstreams](bug-120-honest-upstreams-shunned.md) | fixed |
 | 121 | [A stream that was turned away could still take its orders](bug-121-stream-turned-away-takes-orders.md) | fixed |
 | 122 | [A lock whose block had gone with the disk halted the chain for good](bug-122-lock-without-its-block.md) | fixed |
@@ -151,7 +151,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
 | 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **partly fixed** |
 | 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |
-| 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | open |
+| 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | **open** |
 | 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | **partly fixed** |
 | 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | **partly fixed** |
 | 132 | [The command gave a wrong count for a cancel of many orders](bug-132-count-of-a-cancel-of-many.md) | fixed |
@@ -161,3 +161,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | **partly fixed** |
 | 137 | [A validator with a lost record counted as heard before its remote signer had shown its lock](bug-137-heard-before-its-signer.md) | fixed |
 | 141 | [Liars held up a lone survivor's ledger, one after another](bug-141-liars-hold-up-a-survivors-ledger.md) | fixed |
+| 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
+| 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
