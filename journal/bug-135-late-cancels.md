@@ -18,31 +18,46 @@ When the shared allowance is spent, the gate asks admission what a late cancel w
 
 | The cancel | Is charged to |
 |---|---|
-| names an open order by its ID, or by a client ID that was in use before the cancel was signed | a second allowance of its account, as large as that for fresh cancels |
-| is of a market or of everything while the account has orders, or the validator has no book to judge by | a small allowance of its account: 8 cancels, and one more every 5 s |
+| reaches an open order: by its ID, or by its client ID, market or account if the order's ID is below the cancel's | a second allowance of its account, as large as that for fresh cancels |
+| may reach an order from a time that a trailing book has yet to follow | a third allowance of its account, as large again |
+| cannot be judged, because the validator has no book, or the account has orders on their way that may be older | a small allowance of its account: 8 cancels, and one more every 5 s |
 | ends nothing | the shared allowance, so it is refused as before |
 
-A replay names no open order, so it cannot spend the first of these while the book is recent, and none spends the allowance for fresh cancels. The first has a limit, or an owner could escape its rate by backdating.
+A replay reaches no open order, so it cannot spend the first of these, and none spends the allowance for fresh cancels. Each has a limit, or an owner could escape its rate by backdating.
 
-**What is left.** Admission does not know the markets or the age of an account's orders, so it cannot tell a late cancel of a market or of everything from a replay.
-While the shared allowance is spent, a ninth in a row is refused, and a stranger who replays that account's own old ones can have the first refused. Signed again, it passes.
-To tell them apart, admission would need the oldest open order of each account in each market. That was not built.
-Likewise, if orders under one client ID overlap without a break, the replays of its cancels pass for useful, and can spend that account's second allowance.
+At first admission knew neither the markets nor the age of an account's orders. So every cancel of a market or of everything had only the small allowance, which a stranger's replays could spend.
+It now keeps the IDs of each account's orders by market, and of those that share a client ID, with the lowest first (`admission/oldest.go`). No block can place an order from before the nonce window,
+so for a cancel that is older than that at the book's time the answer is exact.
+
+**What is left.** A validator whose book is over 30 s behind, or which has none, cannot tell whether an order that was signed since is open. A late cancel of such an order shares its allowance
+with the replays of that account's other cancels from that time, or of any time if there is no book, and they can have it refused. Signed again, it passes.
 An observer keeps no summary of the book, and still has only the shared allowance. P50 speaks of validators.
+
+Two ways to close that were weighed, on paper, and both are worse than the bug. To the validator the true cancel and the replays look alike, so it must take all or refuse some.
+
+- **Take them all.** They count as urgent, since their orders may be open. Half a minute of the peak's cancels is more than the million urgent envelopes that may wait,
+  so replays, or one owner's backdating, would then have everybody's fresh cancels refused.
+- **Keep them until the book has caught up.** The room for that is bounded too, and the validator would call a cancel received and then hold it for longer than P51 allows.
 
 ## Cost
 
-Admission keeps one more map entry for each client ID in use, and updates it when such an order opens or ends. That was not measured.
-An account that backdates cancels of its open orders can put twice its rate of cancels into a lane. Replays can add 8 cancels for each account that has orders, and one every 5 s. No format changed.
+Admission keeps one more map entry for each client ID in use, and the ID of each open order once more, with up to as many of orders that have ended. By arithmetic that is 25 to 100 MB
+for 3 million orders, and about 100 bytes for each account that has any. The time to keep them was not measured.
+An account that backdates cancels of its open orders can put twice its rate of cancels into a lane, and three times while the book trails. No format changed.
 
 ## Tests
 
 `TestLateCancelsOfOpenOrdersPassThoughTheSharedAllowanceIsSpent` shows the fix, and the probe now has all 4,000 received. The starved overload was not run again.
 `TestReplaysNeitherFloodTheLaneNorKeepOutALateCancelOfAnOpenOrder`, `TestBackdatedCancelsAreLimitedAndSpareTheUsualAllowance` and `TestAValidatorWithNoBookDoesNotTakeEveryReplayForUseful` hold the limits.
-`TestReplaysCannotKeepOutALateCancelOfEverything` shows what is left, and is an expected failure.
+
+`TestReplaysCannotKeepOutALateCancelOfEverything` and `TestReplaysCannotKeepOutALateCancelWhileTheBookTrails` were expected failures, and pass.
+`TestAnOldWideCancelIsUsefulExactlyIfItWouldEndAnOrder` compares admission with a plain list of orders, and `TestOrdersThatEndBehindOneThatStaysAreForgotten` bounds the memory.
+On four real validators, a cancel of a market that was 36 s old came behind 2,600 old cancels that ended nothing. It was refused before. It is now received and ends its orders, also at a validator that has restarted since.
+
+`TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks` shows what is left, and is an expected failure.
 
 ## Attempts to break the fix
 
-The gate takes gossip's lock in the order in which it always did, and a reset or a new book replaces the new map whole. Repeated and reordered outcomes left no entry in it (`TestAClientIDIsForgottenWithItsLastOrder`).
-But a book that is far behind, as after a restart, takes any order that was signed since for open. Until it has caught up, replays of those orders' cancels pass for useful: they enter the lane at up to each account's rate,
-and can spend its second allowance (`TestReplaysCannotKeepOutALateCancelWhileTheBookTrails`, an expected failure). To give them only the small allowance would refuse true cancels with no attacker at all, so that was not done.
+The gate takes gossip's lock in the order in which it always did, and a reset or a new book replaces the new maps whole. Repeated and reordered outcomes left no entry in them (`TestAClientIDIsForgottenWithItsLastOrder`).
+A book that is far behind takes any order that was signed since for open, so replays of those orders' cancels could spend the allowance of orders that the book does have. That is why they have one of their own.
+Replays of wide cancels also counted as a backlog, which is [bug 142](bug-142-replays-as-a-backlog.md).

@@ -4,44 +4,55 @@ package admission
 
 import "github.com/halyard-exchange/halyard/protocol/envelope"
 
-// An Effect is what the cancels of an old envelope would do to the book.
+// An Effect is what the cancels of an envelope would do to the book.
 type Effect uint8
 
 const (
 	// EndsNothing is the effect of cancels whose orders have ended.
 	EndsNothing Effect = iota
-	// MayEndOrders is that of a cancel that cannot be told from a replay. Such is any cancel of a market or of
-	// everything while its account has orders, since the summary does not know their markets or their age.
+	// MayEndOrders is that of a cancel for which the validator has no book to judge by, and that
+	// of a wide one that reaches no order in the book while the account has others on their way.
 	MayEndOrders
-	// EndsAnOrder is that of a cancel that names an open order, by its ID or its client ID.
+	// MayEndUnseenOrders is that of a cancel of orders from a time that the book has yet to reach.
+	MayEndUnseenOrders
+	// EndsAnOrder is that of a cancel that reaches an open order.
 	EndsAnOrder
 )
 
-// Appraise returns the greatest effect of any cancel in e, which is older than the nonce window.
+// Appraise returns the greatest effect of any cancel in e.
 func (q *Queue) Appraise(e *envelope.Envelope) Effect {
 	effect := EndsNothing
 	for t := range q.orders.targetsOf(e) {
-		effect = max(effect, q.orders.effectOf(t, e))
+		effect = max(effect, q.orders.effectOf(t))
 	}
 	return effect
 }
 
-func (o *openOrders) effectOf(t target, e *envelope.Envelope) Effect {
-	if !o.mayBeOpen(t) {
-		return EndsNothing
-	}
-	// With no book, every order that there ever was may be open.
-	isKnown := o.hasBook || o.keys.has(t.orders)
-	if !t.isWide() && isKnown {
-		return EndsAnOrder
-	}
-	since, isNameInUse := o.namedSince[t.orders]
+func (o *openOrders) effectOf(t target) Effect {
 	switch {
-	case !isNameInUse:
-		return MayEndOrders
-	case since < e.ID(0):
+	case !o.mayBeOpen(t):
+		return EndsNothing
+	case t.isWide():
+		return o.effectOfWide(t)
+	case o.isRemembered(t):
 		return EndsAnOrder
+	case o.hasBook:
+		return MayEndUnseenOrders
 	}
-	// The client ID has been used again since, and a cancel never reaches an order that was signed after it.
+	return MayEndOrders // With no book, every order that there ever was may be open.
+}
+
+// effectOfWide is effectOf for a wide cancel whose orders may be open.
+func (o *openOrders) effectOfWide(t target) Effect {
+	bookTrails := o.hasBook && o.mayHaveMissed(t)
+	bookMayLackOrders := !o.hasBook || o.fetchedTime > o.bookTime || o.isRemembered(t)
+	switch {
+	case bookTrails && !o.hasAllOrdersBelow(t.id):
+		return MayEndUnseenOrders
+	case o.hasOlderOrder(t):
+		return EndsAnOrder
+	case bookMayLackOrders:
+		return MayEndOrders
+	}
 	return EndsNothing
 }

@@ -49,9 +49,14 @@ type openOrders struct {
 	replacedAt unit.Time
 	// counts is how many orders the book has of each account, and under each client ID.
 	counts map[key]int32
-	// namedSince has, for each client ID in counts, an ID that none of its open orders is below.
-	namedSince map[key]unit.ID
-	hasBook    bool
+	// byMarket has the orders of each account, but for those that are known only from fetched outcomes.
+	byMarket map[key][]marketOrders
+	// named has the order under each client ID in counts. Once two have been open together, namesakes has them all.
+	named     map[key]unit.ID
+	namesakes map[key]*idHeap
+	hasBook   bool
+	// nonceBehind is how much older than a block an order may be, and still be placed in it.
+	nonceBehind unit.Time
 	// bookTime is that of the last block that the book has followed, and fetchedTime
 	// that of the newest whose outcomes came from a peer before the book got there.
 	bookTime, fetchedTime unit.Time
@@ -81,11 +86,17 @@ type target struct {
 	orders  key
 	claim   key     // equal for cancels that would end the same orders
 	order   unit.ID // or 0 if the cancel names no single order
+
+	// These say which orders a wide cancel reaches: those of its kind and market that are below its own ID.
+	id     unit.ID
+	kind   envelope.Kind
+	market unit.Market
 }
 
-func newOpenOrders() *openOrders {
+func newOpenOrders(nonceBehind unit.Time) *openOrders {
 	return &openOrders{
-		keys: newKeySet(), counts: map[key]int32{}, namedSince: map[key]unit.ID{},
+		keys: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
+		byMarket: map[key][]marketOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
 		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
 	}
 }
@@ -127,7 +138,7 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 	wide := func(orders key, kind envelope.Kind, market unit.Market) target {
 		moment := uint64(e.Nonce.Time() / (100 * unit.Millisecond))
 		claim := maphash.Comparable(seed, [4]uint64{uint64(orders), uint64(kind), uint64(market), moment})
-		return target{account: account, orders: orders, claim: key(claim)}
+		return target{account: account, orders: orders, claim: key(claim), id: e.ID(i), kind: kind, market: market}
 	}
 	if name, named := e.ReplacedName(i); named {
 		return wide(o.nameKey(account, name), envelope.CancelByClientID, 0)
@@ -146,12 +157,24 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 
 func (o *openOrders) mayBeOpen(t target) bool {
 	switch {
-	case o.keys.has(t.orders), o.replaced != nil && o.replaced.has(t.orders):
+	case t.isWide() && o.hasAllOrdersBelow(t.id):
+		return o.hasOlderOrder(t)
+	case o.isRemembered(t):
 		return true
 	case t.isWide() && o.counts[t.orders] > 0:
 		return true
 	}
 	return o.mayHaveMissed(t)
+}
+
+// hasAllOrdersBelow reports whether an ID is so old that no block after the book's could place an order with a lower one.
+func (o *openOrders) hasAllOrdersBelow(id unit.ID) bool {
+	return o.hasBook && id.Time() < o.bookTime-o.nonceBehind
+}
+
+// isRemembered reports whether an order of t has lately been heard of, or its single order is in the book.
+func (o *openOrders) isRemembered(t target) bool {
+	return o.keys.has(t.orders) || o.replaced != nil && o.replaced.has(t.orders)
 }
 
 // mayHaveMissed reports whether the orders of t might be open without this validator knowing.
@@ -319,7 +342,7 @@ func (o *openOrders) open(account, order key, id unit.ID, name unit.ClientID) in
 		return 0
 	}
 	if name != (unit.ClientID{}) {
-		o.openName(o.nameKey(account, name), id)
+		o.openName(account, o.nameKey(account, name), id)
 	}
 	return 1
 }
@@ -331,23 +354,9 @@ func (o *openOrders) end(account, order key, name unit.ClientID) int32 {
 		return 0
 	}
 	if name != (unit.ClientID{}) {
-		o.endName(o.nameKey(account, name))
+		o.endName(account, o.nameKey(account, name))
 	}
 	return 1
-}
-
-func (o *openOrders) openName(name key, id unit.ID) {
-	o.count(name, 1)
-	if since, inUse := o.namedSince[name]; !inUse || id < since {
-		o.namedSince[name] = id
-	}
-}
-
-func (o *openOrders) endName(name key) {
-	o.count(name, -1)
-	if o.counts[name] == 0 {
-		delete(o.namedSince, name)
-	}
 }
 
 func (o *openOrders) count(k key, change int32) {
@@ -375,11 +384,12 @@ func (q *Queue) Fetched(cutTime unit.Time, statements []block.Statement, now uni
 		o.forgottenUntil = now
 	}
 	o.fetchedTime = max(o.fetchedTime, cutTime)
-	q.Followed(statements)
+	q.Followed(statements, nil)
 }
 
-// Followed tells the Queue of outcomes in a block that the book has followed.
-func (q *Queue) Followed(statements []block.Statement) {
+// Followed tells the Queue of outcomes in a block that the book has followed. Markets has the
+// market of each of the block's outcomes, by its sequence, or is nil if they are not known.
+func (q *Queue) Followed(statements []block.Statement, markets []unit.Market) {
 	o := q.orders
 	o.news++
 	o.pending = o.pending[:0]
@@ -401,12 +411,16 @@ func (q *Queue) Followed(statements []block.Statement) {
 				ended++
 			case outcome.Status != block.Done && outcome.Status != block.Refused:
 				change += o.open(account, orders[i], outcome.ID, outcome.ClientID)
+				if markets != nil {
+					o.noteMarket(account, outcome.ID, markets[int(statement.First)+i])
+				}
 			}
 		}
 		orders = orders[len(statement.Outcomes):]
 		if change != 0 {
 			o.count(account, change)
 		}
+		o.pruneMarkets(account)
 		o.giveBack(account, ended)
 	}
 }
@@ -417,21 +431,23 @@ type Book struct{ orders *openOrders }
 
 // NewBook returns an empty summary.
 func NewBook() *Book {
-	orders := newOpenOrders()
+	orders := newOpenOrders(0) // Adopt gives it the nonce window.
 	orders.hasBook = true
 	return &Book{orders}
 }
 
 // Add notes one open order.
-func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID) {
+func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
 	account := b.orders.accountKey(address)
 	b.orders.count(account, b.orders.open(account, orderKey(account, id), id, name))
+	b.orders.noteMarket(account, id, market)
 }
 
 // Adopt gives the Queue the summary of a new book, which has followed a block with that time.
 func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
 	old, o := q.orders, b.orders
 	old.forgetReplaced()
+	o.nonceBehind = old.nonceBehind
 	o.bookTime = cutTime
 	o.fetchedTime = old.fetchedTime
 	o.replaced = old.keys

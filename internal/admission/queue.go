@@ -106,14 +106,14 @@ type waiting struct {
 }
 
 // New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
-// HaltGap is that of the genesis.
-func New(self unit.Validator, haltGap unit.Time) *Queue {
+// HaltGap and nonceBehind are those of the genesis.
+func New(self unit.Validator, haltGap, nonceBehind unit.Time) *Queue {
 	return &Queue{
 		self:      self,
 		haltGap:   haltGap,
 		trouble:   trouble{cameLate: map[unit.Address]bool{}},
 		allowance: newAllowance(),
-		orders:    newOpenOrders(),
+		orders:    newOpenOrders(nonceBehind),
 		copies:    newCopies(),
 		urgent:    newTurns(),
 		standby:   newStandby(),
@@ -137,7 +137,7 @@ func (q *Queue) Check(e *envelope.Envelope, now unit.Time) error {
 func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	w := waiting{Envelope: e, since: now}
 	way, verdict := q.route(w, now)
-	if way.entersTheLane() && q.isUseful(e) {
+	if way.entersTheLane() && q.Appraise(e) != EndsNothing {
 		q.trouble.noteUsefulCancel(e, now)
 	}
 	if !q.isFitForTrial(w, way, now) {

@@ -17,7 +17,12 @@ const (
 	rate    unit.Work = 4_000
 	tick              = 50 * unit.Millisecond
 	haltGap           = 5 * unit.Second
+
+	nonceBehind = 30 * unit.Second
 )
+
+// oneMarket is the markets of a block with one outcome.
+var oneMarket = []unit.Market{0}
 
 // A rig is a Queue with an empty book, a clock, and a lane whose blocks keep up unless it is halted.
 type rig struct {
@@ -32,7 +37,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, Queue: New(0, haltGap), now: 1_000_000 * unit.Second}
+	r := &rig{T: t, Queue: New(0, haltGap, nonceBehind), now: 1_000_000 * unit.Second}
 	r.Adopt(NewBook(), r.now, r.now)
 	r.SetTerms(Terms{Rate: rate, CutTime: r.now})
 	r.wait(10 * unit.Second)
@@ -102,7 +107,7 @@ func cancel(id unit.ID) envelope.Action { return envelope.Action{Kind: envelope.
 
 // rest puts an order into the committed book.
 func (r *rig) rest(owner int, id unit.ID) {
-	r.Followed([]block.Statement{{Account: account(owner), Outcomes: []block.Outcome{{ID: id, Status: block.Resting}}}})
+	r.Followed([]block.Statement{{Account: account(owner), Outcomes: []block.Outcome{{ID: id, Status: block.Resting}}}}, oneMarket)
 }
 
 // fill has many accounts place orders until even a new one is refused.
@@ -207,7 +212,7 @@ func TestOnlyCancelsOfOpenOrdersPassAFullQueue(t *testing.T) {
 	r := newRig(t)
 	r.rest(1, 7)
 	r.rest(1, 8)
-	r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{{ID: 8, Status: block.Filled}}}})
+	r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{{ID: 8, Status: block.Filled}}}}, oneMarket)
 	inOtherLane, inThisLane := r.envelope(2, place), r.envelope(3, place)
 	r.hear(inOtherLane)
 	_ = r.offer(inThisLane)
@@ -484,7 +489,7 @@ func TestAnEarlyCancelOutlastsAChangeOfBook(t *testing.T) {
 	e := r.envelope(1, cancel(7))
 	_ = r.offer(e)
 	book := NewBook()
-	book.Add(account(1), 7, unit.ClientID{})
+	book.Add(account(1), 7, unit.ClientID{}, 0)
 	r.Adopt(book, r.now, r.now)
 	r.wait(lookInterval + tick)
 	if !r.hasCarried(e) {
@@ -538,7 +543,7 @@ func TestARevocationPassesAFullQueueAndAHalt(t *testing.T) {
 
 func TestWithNoBookEveryCancelPasses(t *testing.T) {
 	r := newRig(t)
-	r.Queue = New(0, haltGap)
+	r.Queue = New(0, haltGap, nonceBehind)
 	r.wait(unit.Second)
 	r.fill()
 	if err := r.offer(r.envelope(1, cancel(7))); err != nil {
@@ -679,7 +684,7 @@ func TestAMakerCanCancelAllItsOrdersByName(t *testing.T) {
 	}
 	report := func(id unit.ID, status block.Status) {
 		outcome := block.Outcome{ID: id, Status: status, ClientID: nameOf(id)}
-		r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{outcome}}})
+		r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{outcome}}}, oneMarket)
 	}
 	for id := unit.ID(1); id <= orders; id++ {
 		report(id, block.Resting)
@@ -774,7 +779,7 @@ func TestAValidatorWithNoCurrentBookDoubtsOnlyOrdersThatItMayHaveMissed(t *testi
 	for _, hasOldBook := range []bool{false, true} {
 		r := newRig(t)
 		if !hasOldBook {
-			r.Queue = New(0, haltGap)
+			r.Queue = New(0, haltGap, nonceBehind)
 		}
 		r.halted = true // The test makes the blocks, and the book follows none.
 		older := r.envelope(1, place).Nonce

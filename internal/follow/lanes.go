@@ -331,13 +331,13 @@ func (l *Lanes) Forgotten(height unit.Height, _ bool) bool {
 func (l *Lanes) Matched(unit.Work, time.Duration) {}
 
 // Took passes on what a block took.
-func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement) {
+func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement, _ []unit.Market) {
 	l.cfg.Took(cutTime, envelopes)
 }
 
 // Summarise has a new book read. An observer keeps no summary of it.
-func (l *Lanes) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(unit.Time)) {
-	list(func(unit.Address, unit.ID, unit.ClientID) {})
+func (l *Lanes) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(unit.Time)) {
+	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
 	return func(unit.Time) { l.cfg.Skipped() }
 }
 

@@ -28,10 +28,12 @@ type Appraiser interface {
 
 // lateAllowances are one account's, for when the allowance that all latecomers share is spent.
 type lateAllowances struct {
-	// useful is for cancels that name an open order. A replay names none, since its first copy has ended it.
+	// useful is for cancels that reach an open order. A replay reaches none, since its first copy has ended them.
 	// There is a limit all the same, or an owner could escape its rate by backdating its cancels.
 	useful *allowance
-	// unsure is for cancels that may end orders, and may be replays.
+	// unseen is as large, and is for cancels of orders that a trailing book cannot know. Replays can spend it.
+	unseen *allowance
+	// unsure is for other cancels that may end orders, and may be replays.
 	unsure *allowance
 }
 
@@ -47,6 +49,8 @@ func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) *al
 	switch g.appraiser.Appraise(c.Envelope) {
 	case admission.EndsAnOrder:
 		return g.limiter.lateAllowances(state, c, now).useful
+	case admission.MayEndUnseenOrders:
+		return g.limiter.lateAllowances(state, c, now).unseen
 	case admission.MayEndOrders:
 		return g.limiter.lateAllowances(state, c, now).unsure
 	}
@@ -57,13 +61,16 @@ func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) *al
 func (l *limiter) lateAllowances(state *ledger.State, c candidate, now time.Time) *lateAllowances {
 	openOrders, perSecond, exists := state.Limits(c.Account)
 	if !exists {
-		return &lateAllowances{useful: l.latecomers, unsure: l.latecomers}
+		return &lateAllowances{useful: l.latecomers, unseen: l.latecomers, unsure: l.latecomers}
 	}
 	a := l.allowance(state, c.Account, now)
 	if a.late == nil {
-		a.late = &lateAllowances{useful: newAllowance(openOrders, perSecond), unsure: newAllowance(0, 0)}
+		a.late = &lateAllowances{
+			useful: newAllowance(openOrders, perSecond), unseen: newAllowance(openOrders, perSecond), unsure: newAllowance(0, 0),
+		}
 		a.late.unsure.cancels = rate.NewLimiter(rate.Every(unsureInterval), unsureBurst)
 	}
 	a.late.useful.earn(openOrders, perSecond, now)
+	a.late.unseen.earn(openOrders, perSecond, now)
 	return a.late
 }

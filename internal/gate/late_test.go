@@ -29,7 +29,8 @@ type lateRig struct {
 // withLateRig runs a test on a clock that stands still, so that no allowance fills again.
 func withLateRig(t *testing.T, test func(*testing.T, *lateRig)) {
 	bubble.Test(t, func(t *testing.T) {
-		r := &lateRig{validator: newValidator(traders()), Queue: admission.New(0, 0), t: t}
+		r := &lateRig{validator: newValidator(traders()), t: t}
+		r.Queue = r.newQueue()
 		r.nonce -= unit.ID((2 * time.Hour).Microseconds())
 		now := unit.TimeOf(time.Now())
 		r.Adopt(admission.NewBook(), now, now-unit.Second*60)
@@ -39,8 +40,19 @@ func withLateRig(t *testing.T, test func(*testing.T, *lateRig)) {
 	})
 }
 
+func (r *lateRig) newQueue() *admission.Queue {
+	return admission.New(0, 0, r.state.Genesis().Rules.NonceBehind)
+}
+
+// burstOf is how many cancels an account may send at once.
+func (r *lateRig) burstOf(owner string) int {
+	openOrders, perSecond, _ := r.state.Limits(testkit.Address(owner))
+	_, burst := bursts(openOrders, perSecond)
+	return burst
+}
+
 func (r *lateRig) report(owner string, outcome block.Outcome) {
-	r.Followed([]block.Statement{{Account: testkit.Address(owner), Outcomes: []block.Outcome{outcome}}})
+	r.Followed([]block.Statement{{Account: testkit.Address(owner), Outcomes: []block.Outcome{outcome}}}, []unit.Market{0})
 }
 
 func (r *lateRig) rest(owner string, name unit.ClientID) unit.ID {
@@ -96,7 +108,7 @@ func TestReplaysNeitherFloodTheLaneNorKeepOutALateCancelOfAnOpenOrder(t *testing
 		open := r.rest("poor", name)
 		equal(t, "replays by ID", r.received(byID...), 0)
 		equal(t, "replays of a client ID that is in use again", r.received(byName...), 0)
-		equal(t, "replays of cancels of everything", r.received(ofAll...), unsureBurst)
+		equal(t, "replays of cancels of everything", r.received(ofAll...), 0)
 		equal(t, "the open order's, by ID", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
 		equal(t, "and by client ID", r.send(r.sign("poor", cancelNamed(name)).Raw), "received")
 	})
@@ -105,8 +117,7 @@ func TestReplaysNeitherFloodTheLaneNorKeepOutALateCancelOfAnOpenOrder(t *testing
 func TestBackdatedCancelsAreLimitedAndSpareTheUsualAllowance(t *testing.T) {
 	withLateRig(t, func(t *testing.T, r *lateRig) {
 		open := r.rest("poor", unit.ClientID{})
-		openOrders, perSecond, _ := r.state.Limits(testkit.Address("poor"))
-		_, burst := bursts(openOrders, perSecond)
+		burst := r.burstOf("poor")
 		equal(t, "backdated cancels", r.received(r.signMany("poor", burst+10, cancelOf(open))...), burst)
 
 		r.nonce = unit.ID(time.Now().UnixMicro())
@@ -116,15 +127,12 @@ func TestBackdatedCancelsAreLimitedAndSpareTheUsualAllowance(t *testing.T) {
 
 func TestAValidatorWithNoBookDoesNotTakeEveryReplayForUseful(t *testing.T) {
 	withLateRig(t, func(t *testing.T, r *lateRig) {
-		r.Queue = admission.New(0, 0)
+		r.Queue = r.newQueue()
 		equal(t, "replays", r.received(r.signMany("ana", 50, cancelOf(1))...), unsureBurst)
 	})
 }
 
 func TestReplaysCannotKeepOutALateCancelOfEverything(t *testing.T) {
-	if knownbug.Open(t, 135, "the cancel that reaches the order: got rate_limited") {
-		return
-	}
 	withLateRig(t, func(t *testing.T, r *lateRig) {
 		replays := r.signMany("ana", 50, cancelAll)
 		r.rest("ana", unit.ClientID{})
@@ -133,24 +141,80 @@ func TestReplaysCannotKeepOutALateCancelOfEverything(t *testing.T) {
 	})
 }
 
-// A book that was read back from disk does not yet know what became of the orders that were signed since.
+func TestLateCancelsOfMarketsPassExactlyIfTheyReachAnOrder(t *testing.T) {
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		const markets = 20
+		book := admission.NewBook()
+		for market := range unit.Market(markets) {
+			book.Add(testkit.Address("ana"), 1+unit.ID(market), unit.ClientID{}, market)
+		}
+		r.Adopt(book, unit.TimeOf(time.Now()), unit.TimeOf(time.Now()))
+		ofMarket := func(market unit.Market) envelope.Action {
+			return envelope.Action{Kind: envelope.CancelMarket, Order: envelope.Order{Market: market}}
+		}
+		equal(t, "replays, of a market with no orders", r.received(r.signMany("ana", 50, ofMarket(markets))...), 0)
+		for market := range unit.Market(markets) {
+			equal(t, "of a market with an order", r.send(r.sign("ana", ofMarket(market)).Raw), "received")
+		}
+	})
+}
+
+func TestReplaysCannotKeepOutALateCancelOfAClientIDThatIsNeverOutOfUse(t *testing.T) {
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		name := unit.ClientID{1}
+		ended := r.rest("poor", name)
+		replays := r.signMany("poor", r.burstOf("poor")+10, cancelNamed(name))
+		r.rest("poor", name)
+		r.report("poor", block.Outcome{ID: ended, ClientID: name, Status: block.Cancelled})
+		equal(t, "replays", r.received(replays...), 0)
+		equal(t, "the open order's cancel", r.send(r.sign("poor", cancelNamed(name)).Raw), "received")
+	})
+}
+
+// trail gives the validator a book from before all that the rig will sign, as if it had been read back from disk.
+func (r *lateRig) trail() {
+	r.Queue = r.newQueue()
+	r.Adopt(admission.NewBook(), r.nonce.Time(), unit.TimeOf(time.Now()))
+}
+
+// replayUnseen sends more cancels than an allowance covers, of orders that have ended since the time of a trailing book.
+func (r *lateRig) replayUnseen(owner string) {
+	var replays [][]byte
+	for range r.burstOf(owner) + 10 {
+		r.nonce++
+		ended := r.nonce
+		replays = append(replays, r.sign(owner, cancelOf(ended)).Raw, r.sign(owner, cancelAll).Raw)
+	}
+	r.send(replays...)
+}
+
 func TestReplaysCannotKeepOutALateCancelWhileTheBookTrails(t *testing.T) {
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		r.trail()
+		open := r.rest("poor", unit.ClientID{})
+		r.replayUnseen("poor")
+		equal(t, "the open order's cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
+	})
+}
+
+func TestLateCancelsOfOrdersThatATrailingBookLacksPass(t *testing.T) {
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		r.trail()
+		equal(t, "by ID", r.received(r.signMany("poor", 20, cancelOf(r.nonce))...), 20)
+		equal(t, "of everything", r.received(r.signMany("poor", 20, cancelAll)...), 20)
+	})
+}
+
+// The validator knows no more of the open order than of those that have ended.
+func TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks(t *testing.T) {
 	if knownbug.Open(t, 135, "the open order's cancel: got rate_limited") {
 		return
 	}
 	withLateRig(t, func(t *testing.T, r *lateRig) {
-		r.Queue = admission.New(0, 0)
-		r.Adopt(admission.NewBook(), r.nonce.Time(), unit.TimeOf(time.Now()))
-		open := r.rest("poor", unit.ClientID{})
-		openOrders, perSecond, _ := r.state.Limits(testkit.Address("poor"))
-		_, burst := bursts(openOrders, perSecond)
-		var replays [][]byte
-		for range burst + 10 {
-			r.nonce++
-			ended := r.nonce
-			replays = append(replays, r.sign("poor", cancelOf(ended)).Raw)
-		}
-		r.send(replays...)
+		r.trail()
+		r.nonce++
+		open := r.nonce
+		r.replayUnseen("poor")
 		equal(t, "the open order's cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
 	})
 }

@@ -33,6 +33,7 @@ type listedOrder struct {
 	account unit.Address
 	id      unit.ID
 	name    unit.ClientID
+	market  unit.Market
 }
 
 // followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
@@ -66,13 +67,14 @@ func (g *Gossip) Matched(work lane.Work, took time.Duration) {
 }
 
 // Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
-func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement) {
+// Markets has the market of each outcome, by its sequence in the block.
+func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market) {
 	g.postBookNews(func() {
 		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
 			g.write(func(unit.Time) { g.queue.Committed(part) })
 		}
 		for part := range slices.Chunk(statements, statementsAtOnce) {
-			g.write(func(unit.Time) { g.queue.Followed(part) })
+			g.write(func(unit.Time) { g.queue.Followed(part, markets) })
 		}
 		g.write(func(unit.Time) { g.queue.Reached(cutTime) })
 	})
@@ -91,20 +93,20 @@ func (g *Gossip) Fetched(cutTime unit.Time, statements []block.Statement) {
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
 //
 // The orders are counted on another goroutine, beside the restoring of the book that lists them.
-func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(cutTime unit.Time)) {
+func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time)) {
 	summary := admission.NewBook()
 	parts := make(chan []listedOrder, partsAhead)
 	var counting sync.WaitGroup
 	counting.Go(func() {
 		for part := range parts {
 			for _, o := range part {
-				summary.Add(o.account, o.id, o.name)
+				summary.Add(o.account, o.id, o.name, o.market)
 			}
 		}
 	})
 	var part []listedOrder
-	list(func(account unit.Address, id unit.ID, name unit.ClientID) {
-		part = append(part, listedOrder{account, id, name})
+	list(func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
+		part = append(part, listedOrder{account, id, name, market})
 		if len(part) == ordersAtOnce {
 			parts <- part
 			part = make([]listedOrder, 0, ordersAtOnce)

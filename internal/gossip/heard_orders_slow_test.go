@@ -43,7 +43,7 @@ func hearOrdersForLong(t *testing.T, cutsCommit bool) {
 	height := unit.Height(1)
 	g.Committed(height, ledger, nil)
 	g.Followed(height, cut)
-	g.Took(ledger.time, nil, nil)
+	g.Took(ledger.time, nil, nil, nil)
 
 	key, account := testkit.Key("nobody"), testkit.Address("nobody")
 	var orders uint64
@@ -76,7 +76,7 @@ func hearOrdersForLong(t *testing.T, cutsCommit bool) {
 			}
 			g.Committed(height, ledger, nil)
 			g.Followed(height, cut)
-			g.Took(ledger.time, nil, nil)
+			g.Took(ledger.time, nil, nil, nil)
 		}
 		time.Sleep(300 * time.Millisecond)
 		var memory runtime.MemStats

@@ -32,6 +32,6 @@ func TestAKeptForgeryNeverEntersTheLane(t *testing.T) {
 			t.Fatal("a copy was not kept")
 		}
 	}
-	g.Took(unit.TimeOf(time.Now().Add(time.Second)), nil, nil)
+	g.Took(unit.TimeOf(time.Now().Add(time.Second)), nil, nil, nil)
 	net.choose(1, good.Nonce)
 }

@@ -26,11 +26,11 @@ func (m *Matcher) Checkpoint() *Checkpoint {
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.
 func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
-	return RestoreListing(g, r, func(unit.Address, unit.ID, unit.ClientID) {})
+	return RestoreListing(g, r, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
 }
 
 // RestoreListing is Restore, and also tells list of each open order as it is read.
-func RestoreListing(g *genesis.Genesis, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID)) (*Matcher, error) {
+func RestoreListing(g *genesis.Genesis, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market)) (*Matcher, error) {
 	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
 	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
@@ -42,7 +42,7 @@ func RestoreListing(g *genesis.Genesis, r io.Reader, list func(unit.Address, uni
 		case x.Account != account || !describes(x, o):
 			return book.Ends{}, errors.New("it is not the order that was signed")
 		}
-		list(account, o.ID, o.ClientID)
+		list(account, o.ID, o.ClientID, o.Market)
 		return commonEnds(x, o.Evidence), nil
 	})
 	if err != nil {

@@ -275,22 +275,22 @@ func (c *comparison) restore() {
 	if !bytes.Equal(saved, encode(c, c.steady)) {
 		c.Fatalf("height %d: the checkpoints differ", c.traffic.height)
 	}
-	listed := map[unit.Address]map[unit.ID]unit.ClientID{}
+	listed := map[unit.Address]map[unit.ID]envelope.Order{}
 	count := uint64(0)
-	list := func(account unit.Address, id unit.ID, name unit.ClientID) {
+	list := func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
 		if listed[account] == nil {
-			listed[account] = map[unit.ID]unit.ClientID{}
+			listed[account] = map[unit.ID]envelope.Order{}
 		}
-		listed[account][id] = name
+		listed[account][id] = envelope.Order{ClientID: name, Market: market}
 		count++
 	}
 	restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(saved), list)
 	c.equal("restoring", err, nil)
 	c.equal("orders listed", count, restored.Summary().Orders)
 	for account, names := range listed {
-		open := map[unit.ID]unit.ClientID{}
+		open := map[unit.ID]envelope.Order{}
 		for _, o := range restored.UnfinishedOrders(account) {
-			open[o.ID] = o.Order.ClientID
+			open[o.ID] = envelope.Order{ClientID: o.Order.ClientID, Market: o.Order.Market}
 		}
 		c.equal("an account's listed orders", names, open)
 	}

@@ -26,10 +26,10 @@ func (noLanes) Followed(unit.Height, block.Cut) {}
 
 func (noLanes) Matched(unit.Work, time.Duration) {}
 
-func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement) {}
+func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement, []unit.Market) {}
 
-func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
-	list(func(unit.Address, unit.ID, unit.ClientID) {})
+func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, unit.Market))) func(unit.Time) {
+	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
 	return func(unit.Time) {}
 }
 

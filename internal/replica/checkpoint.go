@@ -160,7 +160,7 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 
 // readBook makes a matcher from a checkpoint. If that becomes the book, the caller calls adopted, for the sake of admission.
 func (r *Replica) readBook(g *genesis.Genesis, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
-	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID)) {
+	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {
 		matcher, err = match.RestoreListing(g, checkpoint, add)
 	})
 	return matcher, adopted, err

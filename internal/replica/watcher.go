@@ -14,8 +14,16 @@ import (
 // A Watcher hears what the book does, for the sake of admission; see package gossip.
 type Watcher interface {
 	Matched(work unit.Work, took time.Duration)
-	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement)
-	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(cutTime unit.Time))
+	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market)
+	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time))
+}
+
+func marketsOf(terms []match.Terms) []unit.Market {
+	markets := make([]unit.Market, len(terms))
+	for i := range terms {
+		markets[i] = terms[i].Market
+	}
+	return markets
 }
 
 // InputOf is the input of a block whose cut reads span.
@@ -55,7 +63,7 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	defer r.mu.Unlock()
 	r.matcher = matcher
 	r.trials = nil
-	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID)) {})
+	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {})
 	adopted(state.Time())
 	r.beginPeriod()
 	r.arrive(height, state)

@@ -1,0 +1,142 @@
+package admission
+
+// This file finds the oldest open order that a wide cancel could reach. Such a cancel ends only orders with a
+// lower ID than its own. So once it has done its work there is none, and a replay of it is seen to end nothing.
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// spareIDs is how many IDs may be kept beyond twice the number of their open orders, before the others are removed.
+const spareIDs = 16
+
+// An idHeap holds the IDs of some of an account's orders, with the lowest first. An ID is not removed when its
+// order ends, which would need a search for every order. It goes when it is the first, or with many others at once.
+type idHeap []unit.ID
+
+func (h *idHeap) Len() int           { return len(*h) }
+func (h *idHeap) Less(i, j int) bool { return (*h)[i] < (*h)[j] }
+func (h *idHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *idHeap) Push(id any)        { *h = append(*h, id.(unit.ID)) }
+
+func (h *idHeap) Pop() any {
+	last := len(*h) - 1
+	id := (*h)[last]
+	*h = (*h)[:last]
+	return id
+}
+
+// marketOrders is the orders of one account in one market.
+type marketOrders struct {
+	market unit.Market
+	ids    idHeap
+}
+
+func (o *openOrders) isInBook(account key, id unit.ID) bool {
+	l, _ := o.keys.find(orderKey(account, id))
+	return l == forever
+}
+
+// hasOlderOrder reports whether the book has an order that the wide cancel t would end.
+func (o *openOrders) hasOlderOrder(t target) bool {
+	switch t.kind {
+	case envelope.CancelByClientID:
+		if ids := o.namesakes[t.orders]; ids != nil {
+			return o.hasOrderBelow(ids, t)
+		}
+		id, isInUse := o.named[t.orders]
+		return isInUse && id < t.id
+	case envelope.CancelMarket, envelope.CancelAll:
+		markets := o.byMarket[t.account]
+		for i := range markets {
+			isReached := t.kind == envelope.CancelAll || markets[i].market == t.market
+			if isReached && o.hasOrderBelow(&markets[i].ids, t) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (o *openOrders) hasOrderBelow(ids *idHeap, t target) bool {
+	for len(*ids) > 0 && (*ids)[0] < t.id {
+		if o.isInBook(t.account, (*ids)[0]) {
+			return true
+		}
+		heap.Pop(ids)
+	}
+	return false
+}
+
+// withoutEnded returns the IDs of the orders that are still open, each once. They are sorted, and so are a heap.
+func (o *openOrders) withoutEnded(account key, ids idHeap) idHeap {
+	ids = slices.DeleteFunc(ids, func(id unit.ID) bool { return !o.isInBook(account, id) })
+	slices.Sort(ids)
+	return slices.Clone(slices.Compact(ids))
+}
+
+// noteMarket records the market of an open order. It may be told of one order more than once.
+func (o *openOrders) noteMarket(account key, id unit.ID, market unit.Market) {
+	markets := o.byMarket[account]
+	i := slices.IndexFunc(markets, func(m marketOrders) bool { return m.market == market })
+	if i < 0 {
+		i = len(markets)
+		markets = append(markets, marketOrders{market: market})
+		o.byMarket[account] = markets
+	}
+	heap.Push(&markets[i].ids, id)
+}
+
+// pruneMarkets forgets an account's orders that have ended, if those are most of what is kept of it.
+func (o *openOrders) pruneMarkets(account key) {
+	open := int(o.counts[account])
+	if open == 0 {
+		delete(o.byMarket, account)
+		return
+	}
+	markets := o.byMarket[account]
+	kept := 0
+	for _, m := range markets {
+		kept += len(m.ids)
+	}
+	if kept <= 2*open+spareIDs {
+		return
+	}
+	for i := range markets {
+		markets[i].ids = o.withoutEnded(account, markets[i].ids)
+	}
+}
+
+// openName notes an order that has just opened under a client ID.
+func (o *openOrders) openName(account, name key, id unit.ID) {
+	o.count(name, 1)
+	first, isInUse := o.named[name]
+	if !isInUse {
+		o.named[name] = id
+		return
+	}
+	ids := o.namesakes[name]
+	if ids == nil {
+		ids = &idHeap{first}
+		o.namesakes[name] = ids
+	}
+	heap.Push(ids, id)
+}
+
+// endName notes that an order under a client ID has just ended.
+func (o *openOrders) endName(account, name key) {
+	o.count(name, -1)
+	open := int(o.counts[name])
+	if open == 0 {
+		delete(o.named, name)
+		delete(o.namesakes, name)
+		return
+	}
+	if ids := o.namesakes[name]; ids != nil && len(*ids) > 2*open+spareIDs {
+		*ids = o.withoutEnded(account, *ids)
+	}
+}
