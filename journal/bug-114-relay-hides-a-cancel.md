@@ -58,3 +58,6 @@ the direct push, the earlier batches, the lower tolerance and the wait for verif
 
 A witness that verifies a cancel late still lets a taker pass it, which is [bug 131](bug-131-late-witness.md). The direct copies were only read: no batch goes straight to the peers twice, and none does so for a cancel's sake while its lane is beyond its quota.
 On seven real validators at a small load, with round trips of up to 233 ms, no witness refused an honest cut in `wasted-turns.toml`, and `false-order.toml` and `always-on.toml` kept every promise.
+
+A reviewer later asked whether it is a bug that these copies ignore `gossip.direct_kib_s`. It is the cost that is listed above, and the setting's own comment names the exception.
+To ration them would give the cancels back to the relays, and so undo the fix. `TestCancelsBeyondTheQuotaStillGoThroughRelays` allows the origin no direct upload at all, and finds that no more than the quota goes directly.

@@ -16,16 +16,29 @@ Cancel-only blocks ended once a quorum had reported. They waited for a backlog o
 After a halt in which a quorum was lost, blocks stay cancel-only while any validator reports a backlog, for up to 10 s (`Mode.Next` in `internal/budget`).
 A quorum counts as lost if a third of the power says that it was out of touch or has just started. Liars cannot bring that about, so they cannot add to a gap that they have made with their own turns.
 
+That first fix did not see cancels that were already sealed, as a reviewer found by reading. A report goes behind them in its lane, so it came too late to tell of them: on the ledger alone,
+trading resumed after 1 s while such a lane took 6 s to read. So a lane now also counts as backed up if the block reads some of it, and the ledger has no report of its from after the halt (`readsSealedBacklog`).
+The lane of a crashed validator stops moving, so it is not waited for.
+
 **What is left.** A lone backlog that needs over 10 s, or that follows a gap of the liars' making, is still not waited for. No rule can wait for every such lane. A liar can report what that lane does, and fill
-its own with real cancels, for as long as it likes. So any bound on stopping trading (P40, P53) cuts some honest lane short. Ten seconds is our choice of where, and 20 s is the most that P53 would allow.
+its own with real cancels, for as long as it likes. So any bound on stopping trading (P40, P53) cuts some honest lane short. Ten seconds is our choice of where.
+A sealed backlog is also missed if it arrives so slowly that a block reads none of it, since its validator then looks like one that has crashed.
+
+Three ways to go further were weighed on paper, and set aside.
+
+- **Wait for 20 s,** the most that P53 allows. But the first cut may take 15 s to come once a quorum is back, so a single liar could then break P40, which promises a fill within 30 s.
+- **Wait for every validator's report.** Each halt after which one validator stays down would then cost the whole wait.
+- **Protect only the quotes whose cancels wait.** The lane would have to name them, which is as much work as carrying the cancels, and a liar could name anybody's.
 
 ## Cost
 
 After more than f validators have been away, one liar or one slow lane can keep blocks cancel-only for 10 s where it was about 1.5 s. Stops and liquidations wait meanwhile. The ledger's head has one more byte.
+A validator whose clock is slow, or whose lane carries cancels before its reports have begun, can cost the same. The rule for a block's kind has changed, so all validators must change together.
 
 ## Tests
 
-`TestAfterAHaltTradingWaitsForTheCancelsOfOneLane` failed before. `TestOneLaneCannotKeepBlocksCancelOnlyForLong` holds the two bounds. `TestTradingWaitsForALoneBacklogOfAnyLength` shows what is left, and is expected to fail.
+`TestAfterAHaltTradingWaitsForTheCancelsOfOneLane` failed before. `TestOneLaneCannotKeepBlocksCancelOnlyForLong` holds the two bounds. `TestAfterAHaltTradingWaitsForABacklogThatIsAlreadySealed`, in `internal/ledger`,
+failed before the second fix, and holds the same bounds for it. `TestTradingWaitsForALoneBacklogOfAnyLength` shows what is left, and is expected to fail.
 
 ## Attempts to break the fix
 

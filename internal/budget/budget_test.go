@@ -200,7 +200,7 @@ func (c *modeChain) block(after unit.Time, reporting, backedUp int) bool {
 		c.reports[v] = &block.Report{Validator: unit.Validator(v), Time: c.now - c.reportAge, Load: load}
 		carried = append(carried, *c.reports[v])
 	}
-	c.Mode = c.Next(&g, c.reports, carried, last, c.now)
+	c.Mode = c.Next(&g, c.reports, carried, nil, last, c.now)
 	return c.CancelOnly
 }
 

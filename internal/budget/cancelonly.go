@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -55,7 +57,10 @@ func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.re
 
 // Next is the mode of a block that has the time now, and follows one of the time last.
 // Reports holds each validator's recent report, or nil if it has none. Carried holds those that are in this block.
-func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.Report, last, now unit.Time) Mode {
+// Read lists the validators of whose lanes this block reads anything.
+func (m Mode) Next(
+	g *genesis.Genesis, reports []*block.Report, carried []block.Report, read []unit.Validator, last, now unit.Time,
+) Mode {
 	isFirstBlock := last == unit.TimeOf(g.Time)
 	isLongGap := g.Rules.HaltGap > 0 && now-last > g.Rules.HaltGap && !isFirstBlock
 	mayBeSlow := m.MayBeSlow(last) && now-last <= longestSlowGap
@@ -81,7 +86,8 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.
 	if unsettled >= g.Validators.OneHonest() {
 		m.quorumWasLost = true
 	}
-	awaitsBacklog := m.quorumWasLost && backedUp > 0 && now-m.resumed < loneBacklogTime
+	hasBacklog := backedUp > 0 || m.readsSealedBacklog(reports, read)
+	awaitsBacklog := m.quorumWasLost && hasBacklog && now-m.resumed < loneBacklogTime
 	// Liars are too few to withhold a quorum's word, or to say that a quorum was lost.
 	isOver := heardSinceHalt >= g.Validators.Quorum() && !awaitsBacklog
 	if isOver || now-m.resumed > maxSpell {
@@ -109,6 +115,12 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, carried []block.
 		m.reopeningUntil = now + reopeningTime
 	}
 	return m
+}
+
+// readsSealedBacklog reports whether a block reads a lane without coming to a report from after the halt. The lane may then hold
+// more cancels from the halt. Its validator cannot say so in time, because a report goes behind all that it has sealed.
+func (m Mode) readsSealedBacklog(reports []*block.Report, read []unit.Validator) bool {
+	return slices.ContainsFunc(read, func(v unit.Validator) bool { return reports[v] == nil || reports[v].Time < m.resumed })
 }
 
 // MayBeSlow reports whether a long gap that begins at that time could count as a slow block, and not as a halt.

@@ -42,9 +42,19 @@ func (d *Draft) recentReports() []*block.Report {
 	return reports
 }
 
-// chooseMode decides, from the reports, whether the block is cancel-only.
+// chooseMode decides, from the reports and the cut, whether the block is cancel-only.
 func (d *Draft) chooseMode() {
-	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.body.Reports, d.parent.time, d.time)
+	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
+}
+
+// lanesRead lists the validators in whose lanes the block's cut has moved on.
+func (d *Draft) lanesRead() (read []unit.Validator) {
+	for i, before := range d.parent.cut {
+		if i < len(d.cut) && d.cut[i] != before {
+			read = append(read, unit.Validator(i))
+		}
+	}
+	return read
 }
 
 // Charge records what each lane carried in this block. It must come before Seal.
