@@ -19,7 +19,7 @@
 //   - An order is not sent once it is older than Config.StaleAfter. If it was to replace
 //     another, that one is then cancelled. It stays if either has a trigger or is reduce-only,
 //     or the old one is in a bracket. The Client knows that only of orders that it sent,
-//     and leaves any other to the exchange if a validator has taken the replacement's cancel.
+//     so any other stays too, as does one that has taken the place of such an order.
 //
 // # What is proved
 //

@@ -248,7 +248,7 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 }
 
 // giveUp stops sending all of a parcel but its cancels. If a replacement has grown
-// stale, so has the quote that it was to replace, and that is cancelled.
+// stale, so has the quote that it was to replace, and that is cancelled unless it may be a guard.
 func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
 	var cancels []envelope.Action
 	for _, t := range p.remove(func(t *Ticket) bool { return !t.cancels() }) {

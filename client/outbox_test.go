@@ -176,9 +176,12 @@ func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
 	expect(t, ticket.Wait, ending{2, block.Dropped, refusal.PlacementsShed, true})
 
 	swallowed := newRehearsal()
+	quote := swallowed.send(Place(distantBid))[0]
+	swallowed.commit(quote.opening(block.Outcome{Status: block.Resting}))
+	replacement.Replaces = quote.ID
 	swallowed.send(Place(replacement))
 	offers := swallowed.run(time.Minute, receiving)
-	if last := offers[len(offers)-1]; !slices.Equal(last.Actions, []envelope.Action{Cancel(7)}) || last.at < 57*time.Second {
+	if last := offers[len(offers)-1]; !slices.Equal(last.Actions, []envelope.Action{Cancel(quote.ID)}) || last.at < 57*time.Second {
 		t.Errorf("the last offer, at %v, was %+v", last.at, last.Actions)
 	}
 }
@@ -236,6 +239,27 @@ func TestAShedReplacementDoesNotCancelAnOrderThatTheClientDoesNotKnow(t *testing
 		cancels := func(o offered) bool { return slices.Contains(o.Actions, Cancel(replacement.Replaces)) }
 		if isCancelled := slices.ContainsFunc(r.run(time.Minute, shedding), cancels); isCancelled != isOwnQuote {
 			t.Errorf("the old order is the client's own quote: %v. The client cancels it: %v", isOwnQuote, isCancelled)
+		}
+	}
+}
+
+// Another program, or an earlier run of this one, has placed order 7. It may be a stop, or the entry of a bracket.
+// If it is an entry, the order that replaces it is one too.
+func TestAStaleReplacementDoesNotCancelWhatMayBeAnotherProgramsGuard(t *testing.T) {
+	for name, answer := range map[string]func(*envelope.Envelope) error{"received": receiving, "overloaded": overloaded} {
+		for moves := 1; moves <= 3; moves++ {
+			r := newRehearsal()
+			replacement := distantBid
+			replacement.Replaces = 7
+			for range moves {
+				replacement.Replaces = r.send(Place(replacement))[0].ID
+			}
+			for _, offer := range r.run(time.Minute, answer) {
+				if offer.OnlyCancels() {
+					t.Errorf("%d moves were answered %q, and after %v the client cancels order %d", moves, name, offer.at, offer.Actions[0].Target)
+					break
+				}
+			}
 		}
 	}
 }

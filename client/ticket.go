@@ -52,7 +52,8 @@ type Ticket struct {
 	// A ticket does not hold its envelope, which it may outlive by hours.
 	account     unit.Address
 	fingerprint unit.Fingerprint
-	inBracket   bool // by its own link, or as the replacement of an order that is
+	// mayBeInBracket is so by the order's own link, or if it replaces an order that may be in a bracket.
+	mayBeInBracket bool
 
 	// The tracker's lock guards these.
 	taken    bool      // it has had an outcome
@@ -256,7 +257,7 @@ func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 			continue
 		}
 		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
-		t.inBracket = k.joinsBracket(&action.Order)
+		t.mayBeInBracket = k.mayJoinBracket(&action.Order)
 		tickets = append(tickets, t)
 		k.open[t.ID] = t
 		k.unsettled = append(k.unsettled, t)
@@ -288,31 +289,32 @@ func (k *tracker) mayRenumber(cancel *Ticket) bool {
 }
 
 // leavesStaleQuote reports whether t is a replacement whose old order should go, though the new one is given up.
-// A guard must stay. If the new order is reduce-only, the old one is taken for a guard too.
+// A guard must stay, and any order that the client did not send may be one.
+// If the new order is reduce-only, the old one is taken for a guard too.
 func (k *tracker) leavesStaleQuote(t *Ticket) bool {
 	if !t.replaces() || t.parted || t.Action.Order.ReduceOnly {
 		return false
 	}
 	old := k.open[t.Action.Order.Replaces]
-	if old == nil {
-		return !t.shed // A validator has the cancel, and only its block can tell whether the old order is a guard.
-	}
-	return !old.isGuard()
+	return old != nil && old.places() && !old.mayBeGuard()
 }
 
-// isGuard reports whether the order has a trigger, is reduce-only or is in a bracket.
-func (t *Ticket) isGuard() bool {
+// mayBeGuard reports whether the order has a trigger, is reduce-only or may be in a bracket.
+func (t *Ticket) mayBeGuard() bool {
 	o := &t.Action.Order
-	return o.Trigger != envelope.NoTrigger || o.ReduceOnly || t.inBracket
+	return o.Trigger != envelope.NoTrigger || o.ReduceOnly || t.mayBeInBracket
 }
 
-// joinsBracket reports whether an order has a link, or can inherit one from the order that it replaces.
-func (k *tracker) joinsBracket(o *envelope.Order) bool {
+// mayJoinBracket reports whether an order has a link, or may inherit one from the order that it replaces.
+func (k *tracker) mayJoinBracket(o *envelope.Order) bool {
 	if o.Link != envelope.Unlinked {
 		return true
 	}
 	old := k.open[o.Replaces]
-	if old == nil || !old.inBracket {
+	if old == nil {
+		return o.Replaces != 0 // The client cannot tell what it replaces.
+	}
+	if !old.mayBeInBracket {
 		return false
 	}
 	return old.Action.Order.Market == o.Market && old.Action.Order.Side == o.Side

@@ -164,3 +164,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
 | 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
 | 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
+| 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |

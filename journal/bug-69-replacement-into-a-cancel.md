@@ -38,7 +38,7 @@ A liar that alone has a quote's replacement and carries just its cancel is not t
 A later attempt found three more ways to lose a stop, against P58. A split cancel ended one that was on its way (`TestAShedReplacementSparesAStopOnItsWay`), or that shared its client id with an older quote
 (`TestAShedModificationSparesAStopBehindAQuoteOfItsName`). And both clients cancelled the stop themselves when its replacement went stale (`TestAReplacementThatGoesStaleDoesNotCancelAStop`).
 All three are fixed, and `TestReplacementsInAnyOrderWholeOrSplit` passed 20,000 random orders of delivery (it keeps 400). A client cannot tell that an order of another program is a stop, so it still cancels that for a stale replacement that is a plain order, unless a validator had shed it.
-That exception was missing at first, against P58 (`TestAShedReplacementDoesNotCancelAnOrderThatTheClientDoesNotKnow`).
+That exception was missing at first, against P58 (`TestAShedReplacementDoesNotCancelAnOrderThatTheClientDoesNotKnow`). Since the fix of [bug 138](bug-138-client-cancels-an-unknown-stop.md), it never cancels such an order.
 
 A third attempt restored the book from its checkpoint before every block of 100 random families of replacements, and got the same blocks (`TestCancelsThatAwaitOrdersSurviveARestart`).
 By reading, a whole replacement that has expired still ends a stop that is on its way or in the same block, and so does a whole modification by client id that finds no open order. Neither places its new order, and the trader gets both outcomes.

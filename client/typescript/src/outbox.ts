@@ -306,7 +306,7 @@ export class Outbox {
 
   /**
    * Stops sending all of a parcel but its cancels. If a replacement has grown stale, so has the quote that it was to
-   * replace, and that is cancelled.
+   * replace, and that is cancelled unless it may be a guard.
    */
   #giveUp(p: Parcel, refused: boolean, now: Time): void {
     const actions: Action[] = [];

@@ -75,8 +75,8 @@ export interface Entry {
   copies: { id: ID; fingerprint: string }[];
   /** The one order that the action removes, if any. */
   target?: ID;
-  /** By its own link, or as the replacement of an order that is. */
-  inBracket: boolean;
+  /** By its own link, or as the replacement of an order that may be. */
+  mayBeInBracket: boolean;
   /** A validator took its envelope's cancels, and had no room for it. */
   shed: boolean;
   /** A replacement's cancel may have been carried out alone. The new order can still be placed. */
@@ -153,7 +153,7 @@ export class Tracker {
         fingerprint,
         copies: [],
         target: targetOf(action),
-        inBracket: action.kind === "place" && this.#joinsBracket(action),
+        mayBeInBracket: action.kind === "place" && this.#mayJoinBracket(action),
         shed: false,
         parted: false,
         receipt: new Verdict(),
@@ -198,16 +198,16 @@ export class Tracker {
     const { action } = entry;
     if (action.kind !== "place" || !replaces(entry) || entry.parted || action.reduceOnly) return false;
     const old = this.#open.get(entry.target!);
-    // If it was shed, a validator has the cancel, and only its block can tell whether the old order is a guard.
-    if (old?.action.kind !== "place") return !entry.shed;
-    return !(old.action.trigger || old.action.reduceOnly || old.inBracket);
+    if (old?.action.kind !== "place") return false; // An order that the client did not send may be a guard.
+    return !(old.action.trigger || old.action.reduceOnly || old.mayBeInBracket);
   }
 
-  /** Whether an order has a link, or can inherit one from the order that it replaces. */
-  #joinsBracket(order: Order): boolean {
+  /** Whether an order has a link, or may inherit one from the order that it replaces. */
+  #mayJoinBracket(order: Order): boolean {
     if (order.link) return true;
     const old = this.#open.get(order.replaces ?? 0);
-    if (!old?.inBracket || old.action.kind !== "place") return false;
+    if (!old) return Boolean(order.replaces); // The client cannot tell what it replaces.
+    if (!old.mayBeInBracket || old.action.kind !== "place") return false;
     return old.action.market === order.market && old.action.side === order.side;
   }
 

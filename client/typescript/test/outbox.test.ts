@@ -109,8 +109,9 @@ test("a replacement always removes the old order", async () => {
   assert.equal((await ticket!.final).reason, "placements_shed");
 
   const swallowed = new Rehearsal();
-  swallowed.send({ ...order, replaces: 7 });
-  assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [cancel]);
+  const [quote] = swallowed.send(order);
+  swallowed.send({ ...order, replaces: quote!.id });
+  assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [{ kind: "cancel", order: quote!.id }]);
 });
 
 test("a replacement that goes stale does not cancel a bracket's entry that was moved", () => {
@@ -142,6 +143,19 @@ test("a shed replacement does not cancel an order that the client does not know,
     const sent = r.run(60, shedding).flatMap(({ envelope }) => envelope.actions);
     const isCancelled = sent.some(({ kind }) => kind === "cancel");
     assert.equal(isCancelled, isOwnQuote);
+  }
+});
+
+// Order 7 may be a stop, or the entry of a bracket. If it is an entry, the order that replaces it is one too.
+test("a stale replacement does not cancel what may be another program's guard", () => {
+  for (const answer of [receiving, overloaded]) {
+    for (const moves of [1, 2, 3]) {
+      const r = new Rehearsal();
+      let old = 7;
+      for (let i = 0; i < moves; i++) old = r.send({ ...order, replaces: old })[0]!.id;
+      const sent = r.run(60, answer).flatMap(({ envelope }) => envelope.actions);
+      assert.ok(!sent.some(({ kind }) => kind === "cancel"), `after ${moves} moves, answered by ${answer.name}`);
+    }
   }
 });
 
