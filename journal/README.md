@@ -165,3 +165,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
 | 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
 | 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
+| 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |

@@ -80,7 +80,7 @@ export default function replaysAndForgeries() {
   it("never fills an order that is held back until its client id has been cancelled", async () => {
     const params = { clientOrderId: cloid(1) };
     const request = taker.createOrdersRequest([{ symbol: AVAX, type: "market", side: "buy", amount: 1, price: 28, params }]);
-    await refused(taker.cancelOrder(undefined, AVAX, params), ccxt.OrderNotFound, /never placed/);
+    await refused(taker.cancelOrder(undefined, AVAX, params), ccxt.OrderNotFound, /never placed.*the cancel is in force/);
     await refused(taker.privatePostExchange(request), ccxt.ExchangeError, /cancelled in block \d+, with nothing filled/);
     await assertBought(3);
   });

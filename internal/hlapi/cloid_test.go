@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -32,5 +33,22 @@ func TestAnOrderThatFilledInAGapIsNotCalledCanceled(t *testing.T) {
 					moved.Nonce, got.at("order.status"), got.at("order.order.oid"), got.at("order.order.sz"), got.at("order.order.origSz"))
 			}
 		})
+	}
+}
+
+// The cancel finds no order, but it stays in force. Clients choose their exception by the stock text, so that must remain.
+func TestACancelByCloidThatOvertakesItsOrderSaysThatItStillCancels(t *testing.T) {
+	v := newChain(t).serve()
+	order := v.sign(ana, buy(1, 990, named))
+	answer := v.trade(v.sign(ana, cancelNamed))
+	v.commit(order.Envelope)
+	v.about(ana, "openOrders").has("#", 0)
+
+	answer.has("status", "ok", first+".code", "order_closed", first+".error", neverOpen, first+".inForce", true)
+	answer.says(first+".error", "is still on its way will be canceled when it arrives")
+
+	tooLate := v.trade(v.sign(ana, cancel(order.Nonce))).has(first+".code", "order_closed")
+	if strings.Contains(string(tooLate.text), "inForce") {
+		t.Errorf("a cancel by oid that came too late can do nothing more, but its answer is %s", tooLate.text)
 	}
 }

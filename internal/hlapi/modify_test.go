@@ -150,3 +150,19 @@ func TestAModifyOfAnOrderThatHasEndedFailsAsAWhole(t *testing.T) {
 	m.Type = eip712.Modify
 	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "err", "code", "order_closed")
 }
+
+// Such a modify is in time, so its cancel ends even a stop. The answer must name that stop.
+func TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo(t *testing.T) {
+	v := newChain(t).serve()
+	isStop := func(o *envelope.Order) { o.Trigger, o.TriggerPrice = envelope.Stop, o.Price }
+	stop := v.sign(ana, buy(1, 1050, named, isStop))
+	moved := buy(1, 1060, isStop, func(o *envelope.Order) { o.Replaces = stop.Nonce })
+	m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), moved))
+	m.Type = eip712.Modify
+	m.Items[0].Target, m.Items[0].TargetName = 0, stop.Actions[0].Order.ClientID
+	answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+	v.commit(stop.Envelope)
+
+	v.about(ana, "openOrders").has("#", 0)
+	(<-answered).has("status", "ok", first+".canceled", stop.Nonce).says(first+".error", "has been canceled all the same")
+}

@@ -25,6 +25,8 @@ type result struct {
 	foreign bool
 	// replaced is the order that the action named to be replaced, if that block cancelled it.
 	replaced unit.ID
+	// inForce says that a cancel by client ID ended no order in that block, but will end any that it has overtaken.
+	inForce bool
 }
 
 // traded sums an order's fills.
@@ -140,6 +142,7 @@ func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 		if a.Kind == envelope.CancelByClientID && r.Status == block.Done && !n.cancelledByName(a.Order.ClientID, id) {
 			r.Status = block.Refused
 			r.Reason = refusal.OrderClosed
+			r.inForce = true
 		}
 	case a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]),
 		a.Kind == envelope.CancelByClientID && n.cancelledByName(a.Order.ClientID, id):
@@ -176,6 +179,8 @@ type itemStatus struct {
 	Code    string  `json:"code,omitempty"`
 	// Canceled is Halyard's own: the old order that a modification ended, although its new one failed.
 	Canceled unit.ID `json:"canceled,omitempty"`
+	// InForce is Halyard's own too: a cancel by cloid found no open order, but ends any that is still on its way.
+	InForce bool `json:"inForce,omitempty"`
 }
 
 type placed struct {
@@ -195,6 +200,10 @@ func (r *result) problem(x *explainer, i int) *failure {
 		return duplicate(e.ID(i))
 	case r.Status == block.Done, r.Status.IsOpen(), r.traded.size > 0:
 		return nil
+	case r.inForce:
+		const text = "block %d found no open order with this cloid, but the cancel is in force: " +
+			"any that was signed before it and is still on its way will be canceled when it arrives"
+		return refuse(r.Reason, withStockText(r.Reason, fmt.Sprintf(text, r.height)))
 	case r.Status == block.Cancelled, r.Status == block.Expired:
 		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))
 	case r.Reason == refusal.CancelOnly:
@@ -230,7 +239,7 @@ func (r *result) status(x *explainer, i int) any {
 	e := x.request
 	a := &e.Actions[i]
 	if f := r.problem(x, i); f != nil {
-		status := itemStatus{Error: f.Response, Code: f.Code, Canceled: r.replaced}
+		status := itemStatus{Error: f.Response, Code: f.Code, Canceled: r.replaced, InForce: r.inForce}
 		switch {
 		case r.replaced != 0:
 			status.Error += fmt.Sprintf(" (The old order %d has been canceled all the same.)", r.replaced)
