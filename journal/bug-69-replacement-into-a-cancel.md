@@ -41,7 +41,7 @@ All three are fixed, and `TestReplacementsInAnyOrderWholeOrSplit` passed 20,000 
 That exception was missing at first, against P58 (`TestAShedReplacementDoesNotCancelAnOrderThatTheClientDoesNotKnow`). Since the fix of [bug 138](bug-138-client-cancels-an-unknown-stop.md), it never cancels such an order.
 
 A third attempt restored the book from its checkpoint before every block of 100 random families of replacements, and got the same blocks (`TestCancelsThatAwaitOrdersSurviveARestart`).
-By reading, a whole replacement that has expired still ends a stop that is on its way or in the same block, and so does a whole modification by client id that finds no open order. Neither places its new order, and the trader gets both outcomes.
+By reading, a whole replacement that has expired still ends a stop that is on its way or in the same block, and so does a whole modification by client id that finds no open order. Neither places its new order, and the trader gets both outcomes. The first is now fixed, as [bug 140](bug-140-expired-replacement-ends-a-stop.md).
 
 The Go client's tickets were held to a real book through 1,500 random races of an order, its replacements and its cancels, each carried whole, split, again or never (`TestTicketsAgreeWithTheBookWhateverOvertakesAnOrder` keeps 40).
 Every ticket ended, and none was contradicted by a later block. The TypeScript client was not run through them.

@@ -36,16 +36,15 @@ func (r *run) cancelAlone(t *trader, e posting) {
 // order is placed when the envelope comes whole. Any validator can carry the cancels of an envelope that it has seen.
 func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 	id, target := e.ID(i), e.Actions[i].Order.Replaces
-	mayAwait := func() bool { return r.book.CountAwaited(t.Account) < r.idsInWindow(t) } // which bounds those marks
 	var ended bool
 	switch name, byName := e.ReplacedName(i); {
-	case byName && mayAwait():
+	case byName && r.mayAwait(t):
 		ended = r.cancelNamed(t, name, id, stale, refusal.Replaced) // which leaves no mark of its own
 		r.mark(t, book.AwaitedName(name), id)
 	case byName:
 		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
 	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
-	case target < id && r.isOnItsWay(t, target) && mayAwait():
+	case target < id && r.isOnItsWay(t, target) && r.mayAwait(t):
 		r.mark(t, book.Awaited(target), id)
 	default:
 		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
@@ -55,6 +54,9 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 		r.mark(t, book.Parted(id, e.Fingerprint), id)
 	}
 }
+
+// mayAwait reports whether one more of a trader's cancels may wait for its order. The message rate bounds their marks.
+func (r *run) mayAwait(t *trader) bool { return r.book.CountAwaited(t.Account) < r.idsInWindow(t) }
 
 // isOnItsWay reports whether an order may yet be placed, in this block or a later one.
 func (r *run) isOnItsWay(t *trader, id unit.ID) bool {

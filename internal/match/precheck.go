@@ -83,7 +83,7 @@ func (r *run) useID(p *placement) {
 		r.conclude(p, block.Cancelled, reason)
 	case c == throttled:
 		r.conclude(p, block.Dropped, refusal.RateLimited)
-	case r.meetsAwaitingCancel(p):
+	case r.meetsAwaitingCancel(p), r.meetsLateCancel(p):
 		r.conclude(p, block.Cancelled, refusal.Replaced)
 	}
 }
