@@ -167,3 +167,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
 | 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
 | 140 | [An expired replacement ended a stop that was on its way](bug-140-expired-replacement-ends-a-stop.md) | fixed |
+| 147 | [A cancel that was received in a halt was kept back, and its quote was taken](bug-147-cancel-shelved-in-a-halt.md) | **partly fixed** |

@@ -10,6 +10,7 @@
 //   - Any other waits its turn for about half a second at most, or is refused.
 //     The accounts that send most are refused first. Its cancels are still kept for
 //     some seconds, and become urgent if their orders appear (early.go).
+//     If they repeat an urgent one, they are carried while the lane has room to spare.
 //
 // Urgent envelopes cannot grow without bound, because each needs an open order,
 // and orders are opened only as fast as placements are admitted.

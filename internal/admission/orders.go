@@ -3,6 +3,7 @@ package admission
 import (
 	"hash/maphash"
 	"iter"
+	"math"
 	"math/bits"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -87,6 +88,8 @@ type target struct {
 	claim   key     // equal for cancels that would end the same orders
 	order   unit.ID // or 0 if the cancel names no single order
 
+	// scope is like claim, but equal for wide cancels whenever they were signed.
+	scope key
 	// These say which orders a wide cancel reaches: those of its kind and market that are below its own ID.
 	id     unit.ID
 	kind   envelope.Kind
@@ -130,15 +133,24 @@ func (o *openOrders) targetsOf(e *envelope.Envelope) iter.Seq[target] {
 }
 
 func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
+	// A replacement may leave its order open, and a request may lapse before a block takes it.
+	// Their claims are kept apart, so that they cannot stand for a cancel that is sure to work.
+	claimant := account
+	if e.Actions[i].Kind == envelope.Place || e.Lapsed(math.MaxInt64) {
+		claimant = ^account
+	}
 	byID := func(id unit.ID) target {
-		return target{account: account, orders: orderKey(account, id), claim: ^orderKey(account, id), order: id}
+		return target{account: account, orders: orderKey(account, id), claim: ^orderKey(claimant, id), order: id}
 	}
 	// A cancel that names no single order also reaches the orders that were signed since the last
 	// one like it. So each kind of such cancel can be urgent again after a tenth of a second.
 	wide := func(orders key, kind envelope.Kind, market unit.Market) target {
-		moment := uint64(e.Nonce.Time() / (100 * unit.Millisecond))
-		claim := maphash.Comparable(seed, [4]uint64{uint64(orders), uint64(kind), uint64(market), moment})
-		return target{account: account, orders: orders, claim: key(claim), id: e.ID(i), kind: kind, market: market}
+		scope := key(maphash.Comparable(seed, [4]uint64{uint64(claimant), uint64(orders), uint64(kind), uint64(market)}))
+		moment := unit.ID(e.Nonce.Time() / (100 * unit.Millisecond))
+		return target{
+			account: account, orders: orders, claim: orderKey(scope, moment),
+			scope: scope, id: e.ID(i), kind: kind, market: market,
+		}
 	}
 	if name, named := e.ReplacedName(i); named {
 		return wide(o.nameKey(account, name), envelope.CancelByClientID, 0)
@@ -199,7 +211,11 @@ func (t target) isWide() bool { return t.order == 0 }
 
 // mayClaim reports whether a cancel may be given priority. It may not if this lane has lately
 // given that to an equal cancel, or to many wide ones of the same account that ended nothing.
+// But the first in its scope to reach an order in the book needs no trust.
 func (o *openOrders) mayClaim(t target) bool {
+	if t.isWide() && !o.keys.has(t.scope) && o.hasOlderOrder(t) {
+		return true
+	}
 	if t.isWide() && o.hasBook && o.onTrust[t.account] >= o.counts[t.account]+spareWideCancels {
 		return false
 	}
@@ -236,6 +252,9 @@ func (o *openOrders) claim(e *envelope.Envelope, now unit.Time) {
 		if t.isWide() {
 			o.onTrust[t.account]++
 		}
+		if t.isWide() && o.hasOlderOrder(t) {
+			o.keys.put(t.scope, leaseUntil(now+inFlightTime))
+		}
 	}
 }
 
@@ -243,6 +262,7 @@ func (o *openOrders) unclaim(e *envelope.Envelope) {
 	for t := range o.targetsOf(e) {
 		o.keys.remove(t.claim)
 		if t.isWide() {
+			o.keys.remove(t.scope)
 			o.giveBack(t.account, 1)
 		}
 	}

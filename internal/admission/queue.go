@@ -176,14 +176,14 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	case early:
 		q.keepEarly(w, now)
 		return
-	case urgentCancelsOnly:
+	case urgentCancelsOnly, ordinaryCancelsOnly:
 		w.Envelope = w.WithoutPlacements()
 	}
 	if w.HasCancel() {
 		q.demand.cancels += costOf(w.Envelope)
 	}
 	q.orders.hear(now, w.Envelope)
-	if way == ordinary {
+	if !way.isUrgent() {
 		q.allowance.take(w.Envelope)
 		q.ordinary.push(w)
 		return

@@ -27,6 +27,7 @@ const (
 	refused   route = iota
 	redundant       // it is refused because the validator has it already, or all that it has room for
 	ordinary
+	ordinaryCancelsOnly
 	urgent
 	urgentCancelsOnly
 	early
@@ -35,7 +36,7 @@ const (
 
 func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly }
 
-func (r route) entersTheLane() bool { return r == ordinary || r.isUrgent() }
+func (r route) entersTheLane() bool { return r == ordinary || r == ordinaryCancelsOnly || r.isUrgent() }
 
 // route decides on an envelope that has just come, and gives the answer for its sender.
 func (q *Queue) route(w waiting, now unit.Time) (route, error) {
@@ -56,7 +57,7 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 // routeOwn decides on an envelope that no other lane is relied on to carry.
 //
 // The lane takes the whole envelope if it can afford to. Otherwise only the cancels are left. Those
-// are carried all the same if one of them ends an open order, and are kept for a while if none does.
+// are carried all the same if one of them ends an open order, and are otherwise kept for a while.
 func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 	q.earn(now)
 	q.noteTrouble(now)
@@ -131,10 +132,19 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 		return redundant, errHasIt
 	case hasTheCancels:
 		return redundant, ErrPlacementsShed
+	case q.hasSpareRoomFor(w) && q.isUseful(w.Envelope):
+		return ordinaryCancelsOnly, shedVerdict(w)
 	case !q.early.hasRoom(w):
 		return refused, reason
 	}
 	return early, shedVerdict(w)
+}
+
+// hasSpareRoomFor reports whether the lane can carry cancels of w that have no priority, and keep its reserve for those that do.
+// An earlier cancel may have claimed their order and yet fail to end it, so they are better carried than kept.
+func (q *Queue) hasSpareRoomFor(w waiting) bool {
+	hasReserve := q.terms.Room >= q.terms.Rate.During(reserveTime)
+	return hasReserve && !q.Overloaded() && q.allowance.admits(w.Account, idleCancelDebt)
 }
 
 // shedVerdict is the answer for an envelope of which only the cancels were taken.

@@ -1,0 +1,41 @@
+# Bug 147: a cancel that was received in a halt was kept back, and its quote was taken
+
+**Status: partly fixed.**
+
+## How it showed
+
+A tester of the trading core paused two of four real validators for 12 s. Makers sent cancels to a third, which called each received. Three had their quotes filled after the halt, with no liar and no overload. That breaks P51 and P52.
+
+- One had renewed its dead-man switch 30 times, and then cancelled everything.
+- One had cancelled each of 40 markets in turn.
+- One had tried to replace the entry of a bracket, and then cancelled it by its ID.
+
+## Cause
+
+A halted lane carried only urgent cancels, and kept any other as if its order were nowhere to be seen. A cancel of an open order could fail to be urgent in two ways.
+
+An account has only a few wide cancels on trust, and renewals and cancels of empty markets had used those up. No order ends in a halt, so they came back slowly.
+And the first cancel of an order claims it, so that further ones have no priority. But a replacement that is carried alone does not end a guard, and a wallet's request may lapse.
+
+## Fix
+
+All of it is in `internal/admission`.
+
+- **The first wide cancel of its kind that reaches an order in the book needs no trust.** Admission knows that exactly since [bug 135](bug-135-late-cancels.md).
+- **The claim of a replacement, or of a request that can lapse, does not count against a plain cancel.** Both of these hold in an overload too.
+- **A lane that takes no placements carries every cancel whose order may be open,** urgent or not, at its usual rate. It stops when it is overloaded or has only 2 s of credit left, which is kept for urgent ones.
+
+**What is left.** A lane with no such room still keeps back a cancel that follows one which claimed its order and then failed, if both can lapse, or if the first one's key is revoked before a block takes it.
+It is carried when the claim ends, up to about 5 s after blocks have resumed. So is a wide cancel beyond the account's trust whose order is not yet in the book, but that one as soon as a block places the order.
+
+To let every such cancel be urgent was weighed on paper, and so was a claim that ends with its request. Open orders would then no longer bound the urgent envelopes. In a long halt, accounts that cancel
+the same orders again and again could fill their queue, and have everybody's cancels refused.
+
+## Cost
+
+One order can make two cancels by ID urgent where it made one, and a few wide ones. In a halt, repeated cancels of open orders can use a lane's credit down to its last 2 s. No format changed.
+
+## Tests
+
+`TestACancelIsUrgentAfterOthersThatMayLeaveItsOrderOpen` and `TestAHaltedLaneCarriesAnyCancelOfAnOpenOrderWhileItHasCreditToSpare` failed before. `TestOneOpenOrderMakesFewWideCancelsUrgent` holds the bound.
+In the tester's case on real validators, all three quotes are now cancelled in the same block as the controls. `TestALaneShortOfCreditCarriesACancelThatFollowsALapsedOne` shows what is left, and is an expected failure.
