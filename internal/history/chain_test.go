@@ -36,15 +36,16 @@ type orderKey struct {
 
 // A chain is random trading through the real matcher, and a plain record of it.
 type chain struct {
-	t       *testing.T
-	random  *rand.Rand
-	genesis *genesis.Genesis
-	matcher *match.Matcher
-	state   *ledger.State
-	price   unit.Ticks
-	pace    unit.Time // the longest pause between two blocks
-	blocks  []made    // by height, from 1
-	signed  map[orderKey]envelope.Order
+	t         *testing.T
+	random    *rand.Rand
+	genesis   *genesis.Genesis
+	matcher   *match.Matcher
+	state     *ledger.State
+	price     unit.Ticks
+	pace      unit.Time // the longest pause between two blocks
+	notBefore unit.Time // the earliest time of the next block
+	blocks    []made    // by height, from 1
+	signed    map[orderKey]envelope.Order
 }
 
 type made struct {
@@ -74,7 +75,7 @@ func (c *chain) grow(n int) unit.Height {
 			c.blocks = append(c.blocks, made{Block: archive.Block{Height: c.height() + 1, Time: 7}})
 			continue
 		}
-		now := c.state.Time() + 250*unit.Millisecond
+		now := max(c.state.Time()+250*unit.Millisecond, c.notBefore)
 		if c.random.IntN(3) == 0 {
 			now += unit.Time(c.random.Int64N(int64(c.pace)))
 		}

@@ -53,7 +53,7 @@ func lastFundingDue(state *ledger.State) unit.Time {
 func (x *Index) FundingOfAllTime(account unit.Address, upTo *ledger.State) (FundingTotals, bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if x.db == nil || x.damage.Load() != nil {
+	if x.isUnavailable() {
 		return nil, false
 	}
 	s := x.values

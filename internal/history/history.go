@@ -73,6 +73,7 @@ type Index struct {
 	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
 	replacing            atomic.Bool // No block is indexed meanwhile.
+	unconfirmed          atomic.Bool // It has read blocks that the archive has yet to get: see confirm.go.
 
 	mu sync.RWMutex // held for reading while db is in use by a query
 	db *pebble.DB   // nil once closed, and while it is replaced
@@ -146,7 +147,17 @@ func (x *Index) open() (err error) {
 	case !bytes.Equal(found, identity):
 		return errOtherChain
 	}
-	return errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load())
+	if err := errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load()); err != nil {
+		return err
+	}
+	confirmed, _ := x.isConfirmedAt(x.archive.Height()) // Run looks again, and deals with any error.
+	x.unconfirmed.Store(!confirmed)
+	return nil
+}
+
+// isUnavailable reports whether queries must be refused. The caller holds x.mu.
+func (x *Index) isUnavailable() bool {
+	return x.db == nil || x.damage.Load() != nil || x.unconfirmed.Load()
 }
 
 func nameDamage(err error) error {
@@ -194,20 +205,7 @@ func (x *Index) Run(ctx context.Context) error {
 				return fmt.Errorf("history: %w", err)
 			}
 		}
-		group, following := errgroup.WithContext(ctx)
-		for _, s := range x.streams() {
-			group.Go(func() error { return contain.Panics(func() error { return s.follow(following) }) })
-		}
-		if x.options.AwaitLedger != nil {
-			group.Go(func() error { return contain.Panics(func() error { return x.values.follow(following) }) })
-		}
-		group.Go(func() error {
-			if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {
-				return fmt.Errorf("%w: %w", errUnfit, damage)
-			}
-			return nil
-		})
-		err := group.Wait()
+		err := x.follow(ctx)
 		if errors.Is(err, contain.ErrPanicked) {
 			return x.abandon(ctx, err)
 		}
@@ -218,6 +216,27 @@ func (x *Index) Run(ctx context.Context) error {
 			return fmt.Errorf("history: %w", err)
 		}
 	}
+}
+
+// follow indexes blocks as they come. It returns only an error.
+func (x *Index) follow(ctx context.Context) error {
+	if err := x.confirm(ctx); err != nil {
+		return err
+	}
+	group, following := errgroup.WithContext(ctx)
+	for _, s := range x.streams() {
+		group.Go(func() error { return contain.Panics(func() error { return s.follow(following) }) })
+	}
+	if x.options.AwaitLedger != nil {
+		group.Go(func() error { return contain.Panics(func() error { return x.values.follow(following) }) })
+	}
+	group.Go(func() error {
+		if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {
+			return fmt.Errorf("%w: %w", errUnfit, damage)
+		}
+		return nil
+	})
+	return group.Wait()
 }
 
 // abandon follows a bug in the index, which would recur at the same block. The validator goes on without a history:

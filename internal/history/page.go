@@ -122,7 +122,7 @@ func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use
 	}
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if x.db == nil || x.damage.Load() != nil {
+	if x.isUnavailable() {
 		return errUnavailable
 	}
 	v, err := s.view(wanted)

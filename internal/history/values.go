@@ -333,7 +333,7 @@ func (x *Index) Valuations(ctx context.Context, account unit.Address) (all []Val
 func (x *Index) Valuation(account unit.Address) (Valuation, error) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if x.db == nil || x.damage.Load() != nil {
+	if x.isUnavailable() {
 		return Valuation{}, errUnavailable
 	}
 	return x.values.lockedPresent(account)
