@@ -124,6 +124,8 @@ func TestADeployedValidator(t *testing.T) {
 	first := issue(t, home, time.Hour)
 	stop := u.spawn(u.command("node --home " + home))
 	u.run("status --home %s --wait ready --timeout %v", home, patience)
+	u.isNotTakenForAnother(settings.Listen.Admin, "")
+	u.isNotTakenForAnother(settings.Listen.Admin, "--chain-id "+chainOf(t, home))
 	public, admin := "https://"+settings.Listen.API, "http://"+settings.Listen.Admin
 	for url, want := range map[string]string{
 		public + "/readyz": "HTTP/2.0 200 ready", public + "/healthz": "HTTP/2.0 200 alive", admin + "/readyz": "HTTP/1.1 200 ready",
@@ -173,4 +175,22 @@ func TestADeployedValidator(t *testing.T) {
 			t.Errorf("this is not JSON: %s", line)
 		}
 	}
+}
+
+// isNotTakenForAnother makes a home that names the admin port of a running validator, and asks for that home's status.
+func (u *user) isNotTakenForAnother(admin, initFlags string) {
+	dir := filepath.Join(u.t.TempDir(), "net")
+	u.run("init --dir %s --hosts 127.0.0.1 %s", dir, initFlags)
+	home := config.HomeOf(dir, 0)
+	settings, err := config.ReadConfig(home)
+	must(u.t, err)
+	settings.Listen.Admin = admin
+	must(u.t, config.WriteConfig(home, settings))
+	u.fails("status --home "+home, "not_ready: the validator is not running, or does not answer at listen.admin: another node answers")
+}
+
+func chainOf(t *testing.T, home string) string {
+	g, err := config.ReadGenesis(filepath.Join(home, config.GenesisFile))
+	must(t, err)
+	return g.ChainID
 }

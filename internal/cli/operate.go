@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -23,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 var errNotReady = errors.New("not_ready")
@@ -176,7 +178,7 @@ func (s ownStatus) run(ctx context.Context, out io.Writer, asJSON bool) error {
 func (s ownStatus) poll(ctx context.Context, admin string) (last *health.Report, err error) {
 	const askEvery = 250 * time.Millisecond
 	for {
-		if report, failed := health.Fetch(ctx, admin); failed == nil {
+		if report, failed := s.fetch(ctx, admin); failed == nil {
 			last, err = &report, nil
 		} else if ctx.Err() == nil || last == nil && err == nil {
 			last, err = nil, failed
@@ -185,6 +187,28 @@ func (s ownStatus) poll(ctx context.Context, admin string) (last *health.Report,
 			return last, err
 		}
 	}
+}
+
+// fetch gets a report, and refuses one that is not of the home's own node. All homes have the same admin port by default.
+func (s ownStatus) fetch(ctx context.Context, admin string) (health.Report, error) {
+	r, err := health.Fetch(ctx, admin)
+	if err == nil && s.isOfAnotherNode(&r) {
+		err = fmt.Errorf("another node answers at %s: %s on %s", admin, r.Name, r.ChainID)
+	}
+	return r, err
+}
+
+// isOfAnotherNode holds a report against the home's genesis and its key, as far as the caller may read those.
+func (s ownStatus) isOfAnotherNode(r *health.Report) bool {
+	if g, err := config.ReadGenesis(filepath.Join(s.home, config.GenesisFile)); err == nil && g.ChainID != r.ChainID {
+		return true
+	}
+	key, err := config.ReadKey(filepath.Join(s.home, config.NodeKeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err = config.ReadKey(filepath.Join(s.home, config.KeyFile))
+	}
+	namesItsKey := r.NodeKey != unit.Key{} // An older release does not.
+	return err == nil && namesItsKey && r.NodeKey != signature.KeyOf(key)
 }
 
 func (s ownStatus) shortfall(r *health.Report) error {

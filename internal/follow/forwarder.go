@@ -109,6 +109,12 @@ func NewForwarder(ups *Upstreams) *Forwarder {
 	return f
 }
 
+// Inherit takes over the cancels that an earlier Forwarder was keeping. That one must have stopped.
+// They are sent again, since neither knows what the blocks in between have taken.
+func (f *Forwarder) Inherit(earlier *Forwarder) {
+	f.tracker.inherit(earlier.tracker)
+}
+
 // Forward is that of gate.Forwarder. The verdicts take a few seconds at the most.
 func (f *Forwarder) Forward(envelopes []*envelope.Envelope) (await func() []error) {
 	var done sync.WaitGroup

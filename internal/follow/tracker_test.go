@@ -87,3 +87,20 @@ func TestACancelOutlastsALongHaltAndTheRestartOfItsOnlyUpstream(t *testing.T) {
 		}
 	})
 }
+
+func TestACancelOutlastsTheObserversJump(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		before, cancel := trackedCancel(t, 1, nil)
+		time.Sleep(time.Minute)
+		after := NewForwarder(before.ups)
+		after.Inherit(before)
+		after.route(after.tracker.sweep(time.Now()))
+		if len(answerQueued(after, nil)) != 1 {
+			t.Fatal("the cancel is not sent again")
+		}
+		after.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{cancel.Envelope})
+		if len(after.tracker.tracked) > 0 {
+			t.Error("a block has taken the cancel, and it is still tracked")
+		}
+	})
+}

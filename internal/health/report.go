@@ -18,6 +18,8 @@ type Report struct {
 	Name    string `json:"name"`
 	ChainID string `json:"chain_id"`
 	Version string `json:"version"`
+	// NodeKey tells this node from any other that might have the same admin port.
+	NodeKey unit.Key `json:"node_key,omitzero"`
 	// Started is false while it reads its disk. Only Machine is then filled in below.
 	Started bool `json:"started"`
 

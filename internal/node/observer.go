@@ -49,17 +49,19 @@ type observer struct {
 	follower  *follow.Follower
 	readIndex *follow.IndexAsker
 	lanes     *follow.Lanes
-	forwarder *follow.Forwarder
+	forwarder *follow.Forwarder // until assemble, that of the observer's last life, if any
 	previews  *watch.Value[*follow.Preview]
 	seeker    *recovery.ObserverSeeker
 }
 
 // runObserver is Run for an observer. Its upstreams can replace all that its disk holds.
 func runObserver(ctx context.Context, cfg Config) error {
+	var forwarder *follow.Forwarder
 	for ctx.Err() == nil {
 		n := &node{Config: cfg, started: time.Now(), running: watch.New[*served](nil)}
-		n.observer = &observer{shared: shared{n}}
+		n.observer = &observer{shared: shared{n}, forwarder: forwarder}
 		err := n.observer.live(ctx)
+		forwarder = n.observer.forwarder
 		stopped := ctx.Err() != nil && errors.Is(err, ctx.Err())
 		if stopped || errors.Is(err, errJump) {
 			continue
@@ -108,7 +110,11 @@ func (o *observer) assemble() error {
 	o.previews = watch.New[*follow.Preview](nil)
 	o.voter = voter.New(height, state)
 	o.readIndex = follow.NewIndexAsker(o.upstreams, o.voter.Head, o.commits)
-	o.forwarder = follow.NewForwarder(o.upstreams)
+	forwarder := follow.NewForwarder(o.upstreams)
+	if o.forwarder != nil {
+		forwarder.Inherit(o.forwarder)
+	}
+	o.forwarder = forwarder
 
 	lanes := follow.LanesConfig{
 		Genesis: o.Genesis, Upstreams: o.upstreams, Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
@@ -246,6 +252,7 @@ func (o *observer) describe() *health.Observer {
 // readiness is node.readiness for an observer.
 func (o *observer) readiness() health.Report {
 	r := health.Report{Name: "observer", ChainID: o.Genesis.ChainID, Version: o.Version, Observer: new(health.Observer)}
+	r.NodeKey = signature.KeyOf(o.Key)
 	if o.running.Load() == nil {
 		return r
 	}

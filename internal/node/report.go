@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/health"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -17,6 +18,7 @@ func (n *node) readiness() health.Report {
 		return n.observer.readiness()
 	}
 	r := health.Report{Name: n.Genesis.Validators[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version}
+	r.NodeKey = signature.KeyOf(n.Key)
 	s := n.running.Load()
 	if s == nil {
 		return r
