@@ -138,6 +138,20 @@ func TestRestartReplaysWhatTheAppLost(t *testing.T) {
 	w.reach(w.apps[0].height()+3, w.all()...)
 }
 
+// A node sets its data aside only if it can tell that the error is damage.
+func TestAnErrorOfTheAppDuringAReplayKeepsItsIdentity(t *testing.T) {
+	w := newNetwork(t, 1)
+	w.start(0)
+	w.reach(2, 0)
+	w.engines[0].Stop()
+	errOfTheApp := errors.New("the archive is damaged")
+	w.apps[0].durable = 1
+	w.apps[0].onApply = func(Decided) error { return errOfTheApp }
+	if _, err := Start(w.configs[0], w.apps[0]); !errors.Is(err, errOfTheApp) {
+		t.Errorf("Start returned %v, in which the app's error cannot be found", err)
+	}
+}
+
 func TestLateValidatorSyncsAndThenVotes(t *testing.T) {
 	w := newNetwork(t, 4)
 	for i := range w.configs {
