@@ -152,12 +152,35 @@ func TestTheOperatingGuide(t *testing.T) {
 			t.Errorf("%s did not stop cleanly and go on with the new release", m.root)
 		}
 	}
+	load.through("going back", func() { operators[0].goBack() })
 	load.finish()
+	operators[0].failsToBackUpAndKeepsTheLastBackup()
 	bank.do(fmt.Sprintf("cp -r '%s' .", organiser.path("halyard-net")))
 	followTheCustodyGuide(bank)
 	for step := range g.steps {
 		if _, ran := g.ran.Load(step); !ran {
 			t.Errorf("the step %q was not run", step)
+		}
+	}
+}
+
+// goBack undoes an upgrade as the guide says.
+func (m *machine) goBack() {
+	m.env = append(m.env, "NEW="+m.path("bin/halyard.old"))
+	m.follow("upgrade")
+	if log := read(m.t, m.path("log")); !strings.Contains(log, "msg=stopped\nrelease one\n") {
+		m.t.Errorf("%s did not go back to the old release", m.root)
+	}
+}
+
+func (m *machine) failsToBackUpAndKeepsTheLastBackup() {
+	last := read(m.t, m.path("backup.tgz"))
+	for _, wrongFolder := range []string{"DIR=missing", "DIR="} {
+		if out, err := m.shell(wrongFolder + "\n" + m.steps["back up"]); err == nil {
+			m.t.Errorf("with %s the backup succeeds: %s", wrongFolder, out)
+		}
+		if read(m.t, m.path("backup.tgz")) != last {
+			m.t.Errorf("with %s the last backup is lost", wrongFolder)
 		}
 	}
 }
