@@ -160,14 +160,13 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | **partly fixed** |
 | 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | **partly fixed** |
 | 137 | [A validator with a lost record counted as heard before its remote signer had shown its lock](bug-137-heard-before-its-signer.md) | fixed |
+| 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
+| 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
+| 140 | [An expired replacement ended a stop that was on its way](bug-140-expired-replacement-ends-a-stop.md) | fixed |
 | 141 | [Liars held up a lone survivor's ledger, one after another](bug-141-liars-hold-up-a-survivors-ledger.md) | fixed |
 | 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
 | 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
 | 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
-| 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
-| 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
-| 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
-| 140 | [An expired replacement ended a stop that was on its way](bug-140-expired-replacement-ends-a-stop.md) | fixed |
 | 147 | [A cancel that was received in a halt was kept back, and its quote was taken](bug-147-cancel-shelved-in-a-halt.md) | **partly fixed** |
 | 148 | [History listed the fills of blocks that had been given up](bug-148-history-of-given-up-blocks.md) | fixed |
 | 149 | [An observer that jumped threw away the cancels that it had received](bug-149-jump-drops-cancels.md) | fixed |
