@@ -135,9 +135,37 @@ About 3,000 new seeds, on code that changed as they ran, found bugs [95](bug-95-
 | 1 | `lost-disks` | 137 |
 | 3 | `forgotten-lock` | 26 |
 | 5 | `dripped-block` | 24 |
-| 36 | `9-spent-credit` | 1 |
+| 36 | `9-spent-credit` | 1. The patch later stopped restoring the bug, and [was mended](#a-patch-that-no-longer-restored-its-bug) |
 | 38 | `too-few-books` | 5 |
 | 40 | `8-postdated-cut` | 22 |
 
 **A seed does not always repeat itself.** One cause is gone: the order of Go's global run queue depended on the collector. Yet one seed of about 40 that were run twice
 since then gave two histories, both of which passed. That was not traced.
+
+## A patch that no longer restored its bug
+
+On 91aba953, about 720 seeds with `9-spent-credit` did not find [bug 36](bug-36-spent-credit.md). Seed 118 had been taken for a hit, but that was
+[bug 136](bug-136-second-height-in-doubt.md).
+
+The liars were as able as before. But the fix of bug 44 (55a308ff) had added two more rules, and either one is enough against these liars:
+
+- A validator *chases* a batch that its peers name and it lacks. So all come to hold the large batch, and none insists on the restart behind it.
+- After a wasted turn, a proposer takes a restart for a fork and sends the proof. That excuses the lane.
+
+| Undone | Seeds of `spenders` that stalled, of the first 9 |
+|---|---|
+| The fix of bug 36, and the chase | 0 |
+| The fix of bug 36, and the proof of a restart | 0 |
+| All three | 2 |
+
+The patch now undoes all three. The liars' trap also often fails by chance: after one refused cut, the next proposer is wary and may read nothing fresh, and such a cut is level.
+So they now try three or four times in a seed, where they tried once or twice. No check changed. Seeds 1 to 400 have 20 of `spenders`:
+
+| Undone | Of those 20, stalled |
+|---|---|
+| All three, as the patch does | 14, among them seeds 1, 41 and 81 |
+| The two later rules, with the fix of bug 36 in | 0 |
+| Nothing | 0 |
+
+Each of the 14 ends with no cut for 15 s, while witnesses refuse cuts that leave out the first batch of a liar's restarted lane. That is bug 36 as it first showed.
+With only its own fix undone, the adversary does not find it, and we know of no attack that would.

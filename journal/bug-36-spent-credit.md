@@ -27,7 +27,8 @@ for 15 s for a stale cut. No format changed.
 
 `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood`, on 16 whole validators, failed before and passes with its control.
 `TestAWitnessDoesNotInsistOnANewIncarnationThatAProposerMayBeUnableToReach` and `TestALongRunOfEmptyBlocksBringsACutThatReadsNothing` show the two rules.
-The adversary now has liars that spend their credit. With the fix undone (`9-spent-credit`), it found the stall in 2 of 6 such seeds.
+The adversary now has liars that spend their credit. Two rules from the fix of bug 44 have since come to prevent this stall as well, so `9-spent-credit` undoes those too.
+With that patch it [finds the stall](adversary.md#a-patch-that-no-longer-restored-its-bug) in 14 of 20 such seeds, and with this fix alone put back, in none.
 
 ## Attempts to break the fix
 

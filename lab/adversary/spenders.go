@@ -46,7 +46,8 @@ func (w *world) runSpenders() {
 		}
 	}()
 	time.Sleep(8 * time.Second) // for the credit that they had saved to fade
-	for range between(1, 2) {
+	// They try several times, since a cut that happens to read nothing fresh is level whatever it leaves out.
+	for range between(3, 4) {
 		w.spendCredit(liars[1:])
 	}
 	w.endLies()
