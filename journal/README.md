@@ -174,3 +174,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 151 | [`status --home` answered for another node](bug-151-status-of-another-node.md) | fixed |
 | 152 | [The guide's way back from an upgrade destroyed the old binary](bug-152-rollback-destroys-the-old-binary.md) | fixed |
 | 153 | [A backup that failed destroyed the last one](bug-153-backup-destroys-the-last.md) | fixed |
+| 154 | [A `cancelByCloid` was answered `success` before any block had taken it](bug-154-cancel-by-cloid-answered-too-soon.md) | fixed |
+| 155 | [A `cancelByCloid` called an order closed that rested under a higher ID](bug-155-cancel-by-cloid-spares-a-later-id.md) | fixed |

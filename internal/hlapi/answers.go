@@ -203,14 +203,22 @@ func (a *answers) read(ctx context.Context, r *reader, height unit.Height) error
 	accounts := slices.Collect(maps.Keys(a.tickets))
 	a.mu.Unlock()
 	for _, account := range accounts {
-		i, found := slices.BinarySearchFunc(outcomes.Statements, account, func(s block.Statement, account unit.Address) int {
-			return bytes.Compare(s.Account[:], account[:])
-		})
-		if found {
-			a.settle(r, newNews(a.genesis, record, &outcomes.Statements[i], terms))
+		if s := statementOf(outcomes, account); s != nil {
+			a.settle(r, newNews(a.genesis, record, s, terms))
 		}
 	}
 	return nil
+}
+
+// statementOf is an account's statement in a block, or nil.
+func statementOf(outcomes *archive.Outcomes, account unit.Address) *block.Statement {
+	i, found := slices.BinarySearchFunc(outcomes.Statements, account, func(s block.Statement, account unit.Address) int {
+		return bytes.Compare(s.Account[:], account[:])
+	})
+	if !found {
+		return nil
+	}
+	return &outcomes.Statements[i]
 }
 
 func (a *answers) settle(r *reader, n *news) {

@@ -1,11 +1,15 @@
 package hlapi
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A bot moves its quote with modify and keeps the cloid, so several orders have had that name. The last of them fills
@@ -51,4 +55,71 @@ func TestACancelByCloidThatOvertakesItsOrderSaysThatItStillCancels(t *testing.T)
 	if strings.Contains(string(tooLate.text), "inForce") {
 		t.Errorf("a cancel by oid that came too late can do nothing more, but its answer is %s", tooLate.text)
 	}
+}
+
+// Promise P86. A maker requotes under one cloid, and then pulls the new quote. That second cancel misses the block.
+func TestACancelByCloidIsNotAnsweredByAnEarlierCancelsEffect(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ana, buy(1, 990, named))
+	earlier, quote := v.sign(ana, cancelNamed), v.sign(ana, buy(1, 991, named))
+	answered := v.send(v.sign(ana, cancelNamed))
+	pull := v.TakeLane()[0]
+	v.commit(earlier.Envelope, quote.Envelope)
+	v.rest(ben, sell(1, 991))
+	v.commit(pull)
+	(<-answered).has(first+".code", "order_closed")
+}
+
+// Promise P86. The order's clock is ahead of the cancel's, so the cancel does not reach it.
+func TestACancelByCloidNamesAnOpenOrderThatItsNonceDoesNotReach(t *testing.T) {
+	for _, hasOlderNamesake := range []bool{false, true} {
+		v := newChain(t).serve()
+		if hasOlderNamesake {
+			v.rest(ana, buy(1, 989, named))
+		}
+		slowCancel := v.sign(ana, cancelNamed)
+		order := v.rest(ana, buy(1, 990, named))
+		v.commit()
+
+		answer := v.trade(slowCancel).has(first+".code", "nonce_too_old")
+		answer.says(first+".error", fmt.Sprintf("Order %d has this cloid and is still open", order.Nonce))
+		if strings.Contains(string(answer.text), "already canceled") {
+			t.Errorf("the order rests, and the answer is %s", answer.text)
+		}
+		v.trade(v.sign(ana, cancelNamed)).has(first, "success")
+	}
+}
+
+func TestAModifyByCloidNamesAnOpenOrderThatItsNonceDoesNotReach(t *testing.T) {
+	v := newChain(t).serve()
+	m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), buy(1, 991, func(o *envelope.Order) { o.Replaces = 1 })))
+	order := v.rest(ana, buy(1, 990, named))
+	m.Type = eip712.Modify
+	m.Items[0].Target, m.Items[0].TargetName = 0, order.Actions[0].Order.ClientID
+	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).says(first+".error", "is still open")
+}
+
+// A later order that has ended, or that follows the cancel as a new quote does, is no reason to send the cancel again.
+func TestACancelByCloidIsNotFaultedForSparingANewQuote(t *testing.T) {
+	v := newChain(t).serve()
+	slowCancel := v.sign(ana, cancelNamed)
+	v.rest(ana, buy(1, 990, named))
+	v.rest(ben, sell(1, 990))
+	answered := v.send(slowCancel)
+	v.commit(v.sign(ana, buy(1, 991, named)).Envelope)
+	(<-answered).has(first+".error", neverOpen)
+
+	answered = v.send(v.sign(ana, cancelNamed))
+	delayed := v.TakeLane()[0]
+	v.rest(ana, buy(1, 992, named))
+	v.commit(delayed)
+	(<-answered).has(first, "success")
+}
+
+func TestACancelByCloidIsNotCalledTooLateByAValidatorThatMissedItsOrder(t *testing.T) {
+	v := newChain(t).serve()
+	slowCancel := v.sign(ana, cancelNamed)
+	v.Decide(v.sign(ana, buy(1, 990, named)).Envelope)
+	v.commit()
+	v.trade(slowCancel).has(first+".code", "unknown_outcome")
 }

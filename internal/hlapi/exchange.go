@@ -214,6 +214,7 @@ func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
 	s.answers.withdraw(t)
 	switch {
 	case slices.ContainsFunc(t.results, func(r result) bool { return r.decided }):
+		s.answers.noteSpared(t)
 		return s.describeResults(t.Envelope, t.results)
 	case t.blind:
 		return nil, unknown(t.Envelope, "this validator lost its book while the request was on its way")

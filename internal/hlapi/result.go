@@ -27,6 +27,10 @@ type result struct {
 	replaced unit.ID
 	// inForce says that a cancel by client ID ended no order in that block, but will end any that it has overtaken.
 	inForce bool
+	// spared is an open order that has the cloid to be cancelled, but an ID that the cancel does not reach.
+	spared unit.ID
+	// mayHaveSpared says that this validator lacks the blocks that could show such an order.
+	mayHaveSpared bool
 }
 
 // traded sums an order's fills.
@@ -144,8 +148,10 @@ func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 			r.Reason = refusal.OrderClosed
 			r.inForce = true
 		}
-	case a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]),
-		a.Kind == envelope.CancelByClientID && n.cancelledByName(a.Order.ClientID, id):
+	case a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]):
+		r.Outcome = block.Outcome{ID: id, Status: block.Done}
+	case a.Kind == envelope.CancelByClientID && here && n.cancelledByName(a.Order.ClientID, id):
+		// Many orders can have one name. So the end of one proves nothing, unless the block is known to have had this cancel.
 		r.Outcome = block.Outcome{ID: id, Status: block.Done}
 	case runsUnderAUsedID(e, i):
 		return result{}
@@ -198,6 +204,12 @@ func (r *result) problem(x *explainer, i int) *failure {
 		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used before", e.ID(i)))
 	case r.foreign, r.Reason == refusal.Replayed:
 		return duplicate(e.ID(i))
+	case r.spared != 0:
+		const text = "Order %d has this cloid and is still open after block %d: its nonce is later than this request's, " +
+			"which reaches only earlier orders. Name it by its oid, or check your clocks and sign again."
+		return refuse(refusal.NonceTooOld, fmt.Sprintf(text, r.spared, r.height))
+	case r.mayHaveSpared:
+		return unknown(e, fmt.Sprintf("block %d found no earlier order with this cloid, but this validator cannot tell whether a later one is open", r.height))
 	case r.Status == block.Done, r.Status.IsOpen(), r.traded.size > 0:
 		return nil
 	case r.inForce:
