@@ -176,3 +176,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 153 | [A backup that failed destroyed the last one](bug-153-backup-destroys-the-last.md) | fixed |
 | 154 | [A `cancelByCloid` was answered `success` before any block had taken it](bug-154-cancel-by-cloid-answered-too-soon.md) | fixed |
 | 155 | [A `cancelByCloid` called an order closed that rested under a higher ID](bug-155-cancel-by-cloid-spares-a-later-id.md) | fixed |
+| 156 | [`halyard order` exited with 1 after it had removed the trader's own order](bug-156-status-one-after-a-self-trade.md) | fixed |

@@ -32,3 +32,23 @@ func TestACommandThatHasChangedSomethingDoesNotExitWithOne(t *testing.T) {
 		}
 	}
 }
+
+// An order that meets only its own account's quote fills nothing, but the quote is dropped.
+func TestAnOrderThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	quote := u.says("order buy 0.01 BTC --price 64900 --json", `"id": "(\d+)"`)
+	for _, c := range []struct {
+		line, says string
+		status     int
+	}{
+		{"order sell 0.01 BTC --price 64901 --ioc", "no_liquidity", 1},
+		{"order sell 0.01 BTC --price 64900 --ioc", "your order " + quote + " was removed", 4},
+	} {
+		cmd := u.command(c.line)
+		out, _ := cmd.CombinedOutput()
+		if status := cmd.ProcessState.ExitCode(); status != c.status || !strings.Contains(string(out), c.says) {
+			t.Errorf("halyard %s exited with %d, want %d and the words %q: %s", c.line, status, c.status, c.says, out)
+		}
+	}
+}

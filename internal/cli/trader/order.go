@@ -109,7 +109,7 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 		return err
 	}
 	exits, aboutExits, exitsErr := s.awaitExits(ctx, tickets[1:])
-	placed := result.Height
+	first := result
 	if f.wait && !result.Status.Ends() {
 		fmt.Fprintf(s.cmd.ErrOrStderr(), "Order %d is %v. Waiting for it to end; Ctrl-C leaves it open.\n", ticket.ID, result.Status)
 		if !s.cmd.Flags().Changed("timeout") {
@@ -119,12 +119,52 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 			return err
 		}
 	}
-	fills := s.fillsOf(ctx, placed, &result)
+	fills := s.fillsOf(ctx, first.Height, &result)
 	endedBadly := result.Status == block.Dropped || result.Status == block.Refused || result.Inferred
 	if endedBadly && result.Filled == 0 && !result.MayHaveFilledMore {
-		return errors.Join(s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID)), exitsErr)
+		failure := s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID))
+		return errors.Join(failure, s.checkSelfTrades(ctx, &ticket.Action.Order, first, result), exitsErr)
 	}
 	return doneInPart(errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, aboutExits), exitsErr))
+}
+
+// checkSelfTrades fails if an order that filled nothing may have removed one of the account's own resting orders.
+// It reads the blocks of the order's first and last outcomes.
+func (s *session) checkSelfTrades(ctx context.Context, o *envelope.Order, first, last client.Result) error {
+	neverMetTheBook := first.Inferred || o.TimeInForce == envelope.PostOnly
+	if neverMetTheBook {
+		return nil
+	}
+	var removals []error
+	for _, height := range slices.Compact([]unit.Height{first.Height, last.Height}) {
+		outcomes, err := s.outcomesAt(ctx, first.Account, height)
+		if err != nil {
+			return doneInPart(fmt.Errorf("it may have met and removed an order of your own: see `halyard orders`. Block %d could not be read: %v", height, err))
+		}
+		for _, own := range outcomes {
+			if own.Reason == refusal.SelfTrade && own.ID != first.ID {
+				removals = append(removals, fmt.Errorf("your order %d was removed at height %d, because a newer order of yours met it (self_trade)", own.ID, height))
+			}
+		}
+	}
+	return doneInPart(errors.Join(removals...))
+}
+
+var errOutcomesLost = errors.New("no validator has its outcomes")
+
+// outcomesAt is all of an account's outcomes in one block.
+func (s *session) outcomesAt(ctx context.Context, account unit.Address, height unit.Height) ([]client.Outcome, error) {
+	whole := client.Subscription{From: client.Cursor{Height: height}, Accounts: []unit.Address{account}, Complete: true}
+	for b, err := range s.client.Outcomes(ctx, whole) {
+		if err != nil {
+			return nil, err
+		}
+		if !b.Lost {
+			return b.Outcomes, nil
+		}
+		break
+	}
+	return nil, errOutcomesLost
 }
 
 func (s *session) atMostOne(flags ...string) error {
