@@ -28,6 +28,9 @@ func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 	if err != nil {
 		return Withdrawal{}, err
 	}
+	if b.Time < v.founded {
+		return Withdrawal{}, badProof("the receipt is older than this genesis, so it is of an earlier network with the same validators")
+	}
 	return b.Withdrawal(&halyardv1.Leaf{Index: r.Index, Item: r.Item, Path: r.Path})
 }
 

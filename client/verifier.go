@@ -41,6 +41,7 @@ type Verifier struct {
 	chainID        string
 	validators     *cmt.ValidatorSet
 	validatorsHash []byte
+	founded        unit.Time                        // the time of the genesis
 	recent         [rememberedHeights]checkedCommit // by height, modulo their number
 }
 
@@ -57,7 +58,7 @@ func NewVerifier(g *genesis.Genesis) *Verifier {
 		members[i] = cmt.NewValidator(cmted25519.PubKey(v.Key[:]), v.Power)
 	}
 	set := cmt.NewValidatorSet(members)
-	return &Verifier{chainID: g.ChainID, validators: set, validatorsHash: set.Hash()}
+	return &Verifier{chainID: g.ChainID, validators: set, validatorsHash: set.Hash(), founded: unit.TimeOf(g.Time)}
 }
 
 // Block is a block that over two thirds of the validators have committed.

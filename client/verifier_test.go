@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	cmt "github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -141,6 +142,11 @@ func TestAWithdrawalReceiptConvincesACustodianOffline(t *testing.T) {
 	}
 	if w, err := NewVerifier(chain.genesis).Withdrawal(&read); err != nil || w.Withdrawal != made {
 		t.Errorf("got %+v, %v", w, err)
+	}
+	foundedAgain := *chain.genesis
+	foundedAgain.Time = time.Now().AddDate(100, 0, 0)
+	if _, err := NewVerifier(&foundedAgain).Withdrawal(&read); !errors.Is(err, ErrBadProof) {
+		t.Errorf("a receipt of an earlier network with the same validators: %v", err)
 	}
 	made.Amount *= 100
 	read.Item = made.Append(nil)

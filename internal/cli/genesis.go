@@ -56,7 +56,7 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 	}
 	g := &genesis.Genesis{
 		ChainID:    f.chainID,
-		Time:       time.Now().UTC().Truncate(time.Second),
+		Time:       time.Now().UTC().Truncate(time.Millisecond),
 		Draw:       rand.Text(),
 		Rules:      genesis.DefaultRules(),
 		Markets:    config.DefaultMarkets(),

@@ -19,6 +19,9 @@ import (
 // cardsFile is beside an assembled genesis, and has a card for each validator.
 const cardsFile = "cards.json"
 
+// joinedFile is beside a validator's keys, and has the hash of the one genesis that they have joined.
+const joinedFile = "joined"
+
 // Enrol makes a home folder with new keys, their card, and a config with no peers yet.
 func Enrol(dir string, claims Claims, c Config) (Card, error) {
 	consensus, node := NewKey(), NewKey()
@@ -89,6 +92,9 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if old, err := ReadGenesis(filepath.Join(dir, GenesisFile)); !errors.Is(err, fs.ErrNotExist) && (err != nil || old.Hash() != g.Hash()) {
 		return nil, fmt.Errorf("%w: %s already holds another genesis", ErrInvalid, dir)
 	}
+	if err := refuseSecondGenesis(dir, hash); err != nil {
+		return nil, err
+	}
 	var cards []Card
 	if err := readJSON(filepath.Join(assembled, cardsFile), &cards); err != nil {
 		return nil, err
@@ -107,7 +113,23 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if err := h.complete(); err != nil {
 		return nil, err
 	}
+	if err := durable.WriteFile(filepath.Join(dir, joinedFile), []byte(hash), 0o644); err != nil {
+		return nil, err
+	}
 	return h, errors.Join(WriteConfig(dir, h.Config), WriteGenesis(filepath.Join(dir, GenesisFile), g))
+}
+
+// refuseSecondGenesis keeps a home's keys to one network, even if its genesis has been removed. Votes name only the
+// chain id, so a receipt of one network would be good on any other that had the same name and keys.
+func refuseSecondGenesis(dir, hash string) error {
+	joined, err := os.ReadFile(filepath.Join(dir, joinedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && string(joined) != hash {
+		return fmt.Errorf("%w: the keys in %s have joined another genesis, %s, whose receipts would be good on this one: enrol again", ErrInvalid, dir, joined)
+	}
+	return err
 }
 
 func refuseExisting(paths ...string) error {

@@ -59,6 +59,12 @@ func TestOperatorsFoundANetworkFromPublicParts(t *testing.T) {
 	if _, err := Join(home, other, g.Hash().String()); err == nil {
 		t.Error("a second genesis replaced the first")
 	}
+	if err := os.Remove(filepath.Join(home, GenesisFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Join(home, other, g.Hash().String()); err == nil {
+		t.Error("the same keys joined a second genesis")
+	}
 }
 
 func TestAssembleRefusesFalseCards(t *testing.T) {

@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/internal/follow"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -80,7 +82,7 @@ func DefaultObserver(upstreams []string) Config {
 	return c
 }
 
-// WriteObserver makes the home folder of an observer. It never replaces a key.
+// WriteObserver makes the home folder of an observer. It never replaces a key, and the config comes last.
 func WriteObserver(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) error {
 	if err := c.Validate(g); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -91,7 +93,38 @@ func WriteObserver(dir string, c Config, g *genesis.Genesis, key ed25519.Private
 	if err := WriteKey(filepath.Join(dir, NodeKeyFile), key); err != nil {
 		return err
 	}
-	return errors.Join(WriteGenesis(filepath.Join(dir, GenesisFile), g), WriteConfig(dir, c))
+	return finishObserver(dir, c, g)
+}
+
+func finishObserver(dir string, c Config, g *genesis.Genesis) error {
+	if err := WriteGenesis(filepath.Join(dir, GenesisFile), g); err != nil {
+		return err
+	}
+	return WriteConfig(dir, c)
+}
+
+// makeObserver is WriteObserver with a new key. If an earlier attempt was killed, it goes on with that one's key.
+func makeObserver(dir string, c Config, g *genesis.Genesis) error {
+	path := filepath.Join(dir, NodeKeyFile)
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	key, err := ReadKey(path)
+	if err != nil {
+		return WriteObserver(dir, c, g, NewKey())
+	}
+	old, err := ReadGenesis(filepath.Join(dir, GenesisFile))
+	hasOtherGenesis := !errors.Is(err, fs.ErrNotExist) && (err != nil || old.Hash() != g.Hash())
+	isValidators := slices.ContainsFunc(g.Validators, func(v genesis.Validator) bool { return v.NodeKey == signature.KeyOf(key) })
+	if hasOtherGenesis || isValidators || refuseExisting(filepath.Join(dir, KeyFile), filepath.Join(dir, CardFile)) != nil {
+		return fmt.Errorf("%w: %s holds a validator, or another genesis: use another folder", ErrInvalid, dir)
+	}
+	if err := c.Validate(g); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return finishObserver(dir, c, g)
 }
 
 // EnsureObserver makes the home folder of an observer unless dir is one already, and then has edit change its
@@ -100,7 +133,7 @@ func EnsureObserver(dir string, g *genesis.Genesis, edit func(*Config)) (*Home, 
 	if _, err := os.Lstat(filepath.Join(dir, ConfigFile)); errors.Is(err, fs.ErrNotExist) {
 		c := DefaultObserver(nil)
 		edit(&c)
-		if err := WriteObserver(dir, c, g, NewKey()); err != nil {
+		if err := makeObserver(dir, c, g); err != nil {
 			return nil, err
 		}
 		return Load(dir)

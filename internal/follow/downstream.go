@@ -122,6 +122,9 @@ func (all *downstreams) enter(key unit.Key) (*downstream, error) {
 		d = newDownstream(key, admitted)
 		all.byKey[key] = d
 	}
+	if !admitted && !all.keepsPlace(d, admission) {
+		return nil, errNotAdmitted
+	}
 	if d.calls >= maxCalls {
 		return nil, errTooManyCalls
 	}
@@ -136,9 +139,33 @@ func (all *downstreams) leave(d *downstream) {
 	d.lastCall = time.Now()
 }
 
-// stillAdmits reports whether the operator has not withdrawn an observer's key since its call began.
+// stillAdmits reports whether the operator has not withdrawn an observer's key, or a stranger's place, since its call began.
 func (all *downstreams) stillAdmits(d *downstream) bool {
-	return !d.admitted || slices.Contains(all.admission().Keys, d.key)
+	admission := all.admission()
+	if d.admitted {
+		return slices.Contains(admission.Keys, d.key)
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.keepsPlace(d, admission)
+}
+
+// keepsPlace takes a stranger's place away if there are now too many. It needs the lock.
+func (all *downstreams) keepsPlace(d *downstream, admission Admission) bool {
+	if all.byKey[d.key] != d {
+		return false
+	}
+	strangers := 0
+	for _, other := range all.byKey {
+		if !other.admitted {
+			strangers++
+		}
+	}
+	if strangers > admission.Strangers {
+		delete(all.byKey, d.key)
+		return false
+	}
+	return true
 }
 
 // countStrangers first forgets those who have gone. It needs the lock.

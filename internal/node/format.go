@@ -7,7 +7,9 @@ import (
 	"os"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/durable"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // formatMarker is an empty file that names the format of all that a data folder holds. Its number rises with any change
@@ -36,6 +38,28 @@ func CheckFormat(dir string) error {
 	}
 	return fmt.Errorf("%w: %s is of %s, and this binary needs %s; it has been left as it is, so run the binary that wrote it",
 		ErrOtherFormat, dir, markers[0], formatMarker)
+}
+
+// genesisPrefix, and a hash, name an empty file in the archive's folder. It tells of which network the archive is
+// without opening it, which only one process can do.
+const genesisPrefix = "genesis-"
+
+// CheckGenesis returns archive.ErrOtherGenesis if a data folder is marked as another network's. It changes nothing.
+func CheckGenesis(dir string, g *genesis.Genesis) error {
+	markers, _ := fs.Glob(os.DirFS(dataFolder(dir).path(archiveDir)), genesisPrefix+"*") // fails only for a bad pattern
+	if len(markers) == 0 || slices.Contains(markers, genesisPrefix+g.Hash().String()) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s is of %s, and genesis.json has the hash %v", archive.ErrOtherGenesis, dir, markers[0], g.Hash())
+}
+
+// markGenesis follows the archive's own check of the genesis. A mark that a power cut loses is made again.
+func (d dataFolder) markGenesis(g *genesis.Genesis) error {
+	marker := genesisPrefix + g.Hash().String()
+	if dataFolder(d.path(archiveDir)).has(marker) {
+		return nil
+	}
+	return os.WriteFile(d.path(archiveDir, marker), nil, 0o644)
 }
 
 // create makes the folder and marks its format, before anything else is put in it.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
@@ -66,5 +67,31 @@ func TestTheLossOfOneMarkerDoesNotChangeTheFormat(t *testing.T) {
 	}
 	if err := d.create(); err != nil || !d.has(formatMarker) {
 		t.Errorf("the marker has not been made again: %v", err)
+	}
+}
+
+func TestCommandsSeeThatDataIsNotTheirs(t *testing.T) {
+	cfg := localNetwork(t, 1)[0]
+	api, stop := launch(t, cfg)
+	await(t, "a chain", api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height > 0 })
+	stop()
+
+	other := *cfg.Genesis
+	other.ChainID = "another"
+	if err := CheckGenesis(cfg.Dir, cfg.Genesis); err != nil {
+		t.Errorf("with its own genesis: %v", err)
+	}
+	if err := CheckGenesis(cfg.Dir, &other); !errors.Is(err, archive.ErrOtherGenesis) {
+		t.Errorf("with another genesis: %v", err)
+	}
+
+	isRoot := os.Geteuid() == 0 // Nobody else can give a folder away, or write in another's.
+	if isRoot {
+		if err := os.Chown(filepath.Join(cfg.Dir, archiveDir), 1234, 1234); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Reindex(t.Context(), cfg); err == nil {
+			t.Error("root indexed another user's data, and so left files that this user cannot open")
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/history"
@@ -39,8 +40,12 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 		return 0, err
 	}
 	data := dataFolder(cfg.Dir)
-	if _, err := os.Stat(data.path(archiveDir)); err != nil {
+	info, err := os.Stat(data.path(archiveDir))
+	if err != nil {
 		return 0, fmt.Errorf("there is no archive to index: %w", err)
+	}
+	if stat, known := info.Sys().(*syscall.Stat_t); known && int(stat.Uid) != os.Geteuid() {
+		return 0, fmt.Errorf("%s belongs to user %d, who could not use the files that this would write: run it as that user", cfg.Dir, stat.Uid)
 	}
 	a, err := archive.Open(data.path(archiveDir), archive.Options{
 		KeepOutcomes: cfg.Settings.KeepOutcomes.Duration, KeepBlocks: cfg.Settings.KeepBlocks, Logger: cfg.Logger,

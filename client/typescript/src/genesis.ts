@@ -5,6 +5,8 @@ import { formatMicros, type Lots, type Micros, MILLION, parseMicros, parseSteps,
 
 /** A network: who validates, what trades, and under which rules. It is a client's only root of trust. */
 export interface Genesis {
+  /** When the network was founded. */
+  time: Time;
   chainId: string;
   /** In hex, as validators print it. */
   hash: string;
@@ -123,6 +125,7 @@ type MarketFile = Record<
 
 interface GenesisFile {
   chain_id: string;
+  time?: string;
   validators: { name: string; key: string; power: number; region?: string }[];
   markets: MarketFile[];
   custodians?: { founding?: string };
@@ -134,11 +137,12 @@ interface GenesisFile {
 /** Reads a genesis file, which must come from someone you trust. It throws `bad_genesis`. */
 export function parseGenesis(json: string): Genesis {
   try {
-    const { chain_id, validators, markets, rules, eip712, custodians } = JSON.parse(json) as GenesisFile;
+    const { chain_id, time, validators, markets, rules, eip712, custodians } = JSON.parse(json) as GenesisFile;
     if (!chain_id) throw new Error("it has no chain_id");
     return {
       chainId: chain_id,
       hash: hashOf(json),
+      time: time ? Date.parse(time) * 1000 : 0,
       attestedChain: custodians?.founding ? `${chain_id}/${custodians.founding}` : chain_id,
       validators: readValidators(validators),
       markets: markets.map((market, index) => new Market(index, market)),

@@ -55,10 +55,12 @@ export interface WithdrawalReceipt {
  */
 export class Verifier {
   readonly #validators: ValidatorSet;
+  readonly #founded: number;
   readonly #recent: { height: number; hash: string }[] = []; // by height, modulo their number
   #turn: Promise<unknown> = Promise.resolve();
 
-  constructor(genesis: Pick<Genesis, "chainId" | "validators">) {
+  constructor(genesis: Pick<Genesis, "chainId" | "validators"> & Partial<Pick<Genesis, "time">>) {
+    this.#founded = genesis.time ?? 0;
     this.#validators = new ValidatorSet(genesis);
   }
 
@@ -102,6 +104,7 @@ export class Verifier {
         header: base64Decode(receipt.header),
         certificateHash: base64Decode(receipt.certificate_hash),
       });
+      if (block.time < this.#founded) throw new Error("the receipt is older than this genesis, so it is of an earlier network");
       return provedWithdrawal(block, {
         index: receipt.index,
         item: base64Decode(receipt.item),

@@ -65,8 +65,9 @@ test("a genesis has the hash that validators give it", () => {
 });
 
 const recorded = vectors("proofs");
-const recordedVerifier = () =>
+const recordedVerifier = (time = 0) =>
   new Verifier({
+    time,
     chainId: recorded.chain_id,
     validators: recorded.validators.map((v: any) => ({ ...v, power: BigInt(v.power) })),
   });
@@ -97,6 +98,8 @@ test("a real network's fill, statement and withdrawal are proved", async () => {
     ...{ height: 91, sequence: 0, number: 1, account, id: withdrawal.decoded.ID },
     ...{ amount: 50_000_000n, destination: "my bank" },
   });
+  const foundedAgain = recordedVerifier(Date.UTC(2200, 0) * 1000);
+  await assert.rejects(foundedAgain.withdrawal(withdrawal.proof), { code: "bad_proof" });
   await assert.rejects(verifier.withdrawal(fill.proof), { code: "bad_proof" });
   await assert.rejects(verifier.withdrawal({ ...withdrawal.proof, index: 0.5 }), { code: "bad_proof" });
 });

@@ -248,14 +248,14 @@ func sendDeposit(ctx context.Context, s *session, args []string) error {
 	return s.announce(ctx, client.Deposit(d.Number, d.Address, d.Amount, d.Attestations...), "Deposited %v USD to %v", d.Amount, d.Address)
 }
 
-// searchedTransferPages bounds the search of a payee's history for a deposit.
-const searchedTransferPages = 10
+// transfersPerPage is the most that a page of history holds.
+const transfersPerPage = 5000
 
 // provedReplay looks for the block that credited the number of a ticket's deposit, and returns the refusal
 // that this proves. It returns nil if it finds none. History is a validator's word, and only says where to look.
 func (s *session) provedReplay(ctx context.Context, t *client.Ticket) error {
 	wanted := t.Action.Account
-	height := s.creditedAt(ctx, wanted)
+	height := creditedAt(ctx, s.client.TransferHistory, wanted)
 	if height == 0 {
 		return nil
 	}
@@ -273,11 +273,14 @@ func (s *session) provedReplay(ctx context.Context, t *client.Ticket) error {
 	return nil
 }
 
+type transferHistory func(context.Context, unit.Address, *halyardv1.Range) (*halyardv1.ListTransfersResponse, error)
+
 // creditedAt is the height at which the payee's history has a deposit's number, or 0.
-func (s *session) creditedAt(ctx context.Context, deposit *envelope.AccountAction) unit.Height {
-	r := new(halyardv1.Range)
-	for range searchedTransferPages {
-		page, err := s.client.TransferHistory(ctx, deposit.Address, r)
+// Anyone can add to that history, so only the command's timeout ends the search.
+func creditedAt(ctx context.Context, history transferHistory, deposit *envelope.AccountAction) unit.Height {
+	r := &halyardv1.Range{Limit: transfersPerPage}
+	for ctx.Err() == nil {
+		page, err := history(ctx, deposit.Address, r)
 		if err != nil {
 			return 0
 		}
