@@ -47,6 +47,10 @@ func (o *ownObserver) start() {
 	o.process = o.command(o.line)
 	o.process.Stderr = log
 	must(o.t, o.process.Start())
+	o.awaitReady()
+}
+
+func (o *ownObserver) awaitReady() {
 	o.await("the observer to be ready", func() bool { return o.command("status --home "+o.dir).Run() == nil })
 }
 
@@ -55,10 +59,12 @@ func (o *ownObserver) kill() {
 	o.process.Wait()
 }
 
-func (o *ownObserver) logged(text string) bool {
+func (o *ownObserver) logged(text string) bool { return o.timesLogged(text) > 0 }
+
+func (o *ownObserver) timesLogged(text string) int {
 	log, err := os.ReadFile(filepath.Join(o.dir, "node.log"))
 	must(o.t, err)
-	return strings.Contains(string(log), text)
+	return strings.Count(string(log), text)
 }
 
 // ask runs a trader's command with this observer as its only server.
@@ -103,6 +109,9 @@ func TestTradersUseObserversAloneAndAnObserverCatchesUpByItself(t *testing.T) {
 	settings.StateSyncAfter = 2
 	must(t, config.WriteConfig(own.dir, settings))
 	own.start()
+	// On a chain this young, the first blocks are fresh enough to make it ready before it jumps.
+	u.await("the observer to start again from a ledger", func() bool { return own.timesLogged("observer started") >= 3 })
+	own.awaitReady()
 	if !own.logged("fetched the ledger") || !own.logged("recovered the book") {
 		t.Error("the observer did not fetch both a ledger and a book")
 	}
