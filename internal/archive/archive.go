@@ -89,6 +89,9 @@ type Archive struct {
 	witnessed              witnessed
 	pruningPaused          atomic.Pointer[func() bool]
 
+	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.
+	uncheckedTo unit.Height
+
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save
 	failure error     // of the books' writer
@@ -133,6 +136,7 @@ func Open(dir string, options Options) (*Archive, error) {
 	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
 	a.books = newShelf(lastBook, recentBooks, a.readBook)
 	a.fetched = newShelf(lastFetched, recentBooks, a.readFetched)
+	a.uncheckedTo = max(lastBook, lastFetched)
 	a.writer.Go(a.writeBooks)
 	return a, nil
 }

@@ -67,8 +67,12 @@ func (a *Archive) PublishBlock(b Block) {
 		}
 		record.notes = b.Result.ProvenNotes
 	}
+	err := a.dropOutcomesOfAnother(record)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if err != nil {
+		a.failure = fmt.Errorf("archive: check the outcomes of block %d: %w", b.Height, err)
+	}
 	a.unsaved = append(a.unsaved, record)
 	a.blocks.put(b.Height, record)
 }

@@ -46,6 +46,14 @@ func (s *shelf[R]) put(h unit.Height, record R) {
 	}
 }
 
+// lower forgets the records above a height. None of them may have been put since the start.
+func (s *shelf[R]) lower(head unit.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.head = min(s.head, head)
+	s.older.Purge()
+}
+
 // stored says that every record put up to h is on disk.
 func (s *shelf[R]) stored(h unit.Height) {
 	s.mu.Lock()

@@ -53,7 +53,8 @@ func (n *node) describeBackfill() health.Backfill {
 		return all
 	}
 	status := n.backfill.Status()
-	return health.Backfill{Unfinished: !status.Begun || len(status.Fetching) > 0, Fetching: describe(status.Fetching), Gone: describe(status.Gone)}
+	isUnfinished := status.IsUnfinished(n.replica.AdoptedAt())
+	return health.Backfill{Unfinished: isUnfinished, Fetching: describe(status.Fetching), Gone: describe(status.Gone)}
 }
 
 // report is all that the operator is told.

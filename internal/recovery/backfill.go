@@ -51,9 +51,15 @@ type Backfill struct {
 
 // BackfillStatus says what a node still lacks. Each entry is the newest such item of its part.
 type BackfillStatus struct {
-	Begun    bool   // The archive has been looked through once.
-	Fetching []Lack // Some peer may have these.
-	Gone     []Lack // Every peer has said that it lacks these.
+	Begun    bool        // The archive has been looked through once.
+	LookedTo unit.Height // Later blocks have not been looked at.
+	Fetching []Lack      // Some peer may have these.
+	Gone     []Lack      // Every peer has said that it lacks these.
+}
+
+// IsUnfinished reports whether a node may still have something to fetch, if its book began at that height.
+func (s BackfillStatus) IsUnfinished(bookBegan unit.Height) bool {
+	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0
 }
 
 // A Lack is one item that is not in the archive.
@@ -146,7 +152,7 @@ func (b *Backfill) lacksTxs(h unit.Height) bool {
 
 // look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
 func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
-	status := BackfillStatus{Begun: true}
+	status := BackfillStatus{Begun: true, LookedTo: lastHeight}
 	last := uint64(lastHeight)
 	awaitsBlocks := false
 	for _, s := range b.searches {

@@ -153,10 +153,14 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 		r.matcher, r.trials = matcher, nil
 		adopted(s.after.Time())
 		r.beginPeriod()
+		r.adoptedAt.Store(uint64(height))
 		r.arrive(height, s.after)
 	}
 	return nil
 }
+
+// AdoptedAt is the height of the last checkpoint that became the book, or 0. The book has skipped blocks only up to there.
+func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load()) }
 
 // readBook makes a matcher from a checkpoint. If that becomes the book, the caller calls adopted, for the sake of admission.
 func (r *Replica) readBook(g *genesis.Genesis, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {

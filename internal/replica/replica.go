@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -71,10 +72,11 @@ func (p Position) At(height unit.Height) bool { return p.HasBook && p.Height == 
 type Replica struct {
 	Position *watch.Value[Position]
 
-	cfg      Config
-	backlog  *backlog
-	adopting *watch.Value[bool]
-	saving   saving
+	cfg       Config
+	backlog   *backlog
+	adopting  *watch.Value[bool]
+	adoptedAt atomic.Uint64 // see AdoptedAt
+	saving    saving
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book

@@ -1,0 +1,24 @@
+# Bug 173: `status --wait ready` ended before a replaced disk had its old outcomes
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the operator's tools raised `state_sync_after` and wiped a validator. It applied every block, fetched a book, and said `Whole past: yes` before it had begun to fetch what that book had skipped, 8 times of 8.
+The guide lets the next operator replace a disk on that word, which is the guard of [bug 7](bug-07-replaced-disks.md).
+
+## Cause
+
+The backfill looks only as far as the book has published. A book that has just been fetched has published nothing, so there seemed to be nothing to fetch.
+
+## Fix
+
+The backfill says how far it has looked, and is unfinished until that is where the book began.
+
+## Cost
+
+On a halted chain, a validator that has just fetched a book stays unfinished until the next block.
+
+## Tests
+
+`TestABackfillIsUnfinishedUntilItHasLookedAtWhatTheBookSkipped` in `internal/recovery` holds the rule. The tester's script covers the wiring, and now shows it 0 times of 4.
