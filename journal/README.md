@@ -183,3 +183,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 162 | [Lowering `follow.strangers` dropped nobody](bug-162-strangers-stay.md) | fixed |
 | 163 | [`halyard check` passed a home whose data was of another network](bug-163-check-passes-another-networks-data.md) | fixed |
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
+| 172 | [The outcomes of given-up blocks were served as those of the new ones](bug-172-outcomes-of-given-up-blocks.md) | fixed |
+| 173 | [`status --wait ready` ended before a replaced disk had its old outcomes](bug-173-ready-before-the-past-is-whole.md) | fixed |
