@@ -185,3 +185,12 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
 | 172 | [The outcomes of given-up blocks were served as those of the new ones](bug-172-outcomes-of-given-up-blocks.md) | fixed |
 | 173 | [`status --wait ready` ended before a replaced disk had its old outcomes](bug-173-ready-before-the-past-is-whole.md) | fixed |
+| 141 | [Liars held up a lone survivor's ledger, one after another](bug-141-liars-hold-up-a-survivors-ledger.md) | fixed |
+| 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
+| 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
+| 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
+| 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
+| 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
+| 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
+| 140 | [An expired replacement ended a stop that was on its way](bug-140-expired-replacement-ends-a-stop.md) | fixed |
+| 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | **partly fixed** |

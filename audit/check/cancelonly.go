@@ -12,9 +12,10 @@ const (
 	longestRespite   = 20 * wire.Million // between two long gaps of one series
 	longestSlowGap   = 20 * wire.Million
 	freshReportAge   = 2 * wire.Million
-	longestStretch   = 20 * wire.Million // under overload
-	overloadShare    = 10                // overload may have one part in so many of all time
-	reopeningTime    = 5 * wire.Million  // for which triggers wait for quotes, from the first ordinary block
+	longestStretch   = 20 * wire.Million    // under overload
+	overloadShare    = 10                   // overload may have one part in so many of all time
+	reopeningTime    = 5 * wire.Million     // for which triggers wait for quotes, from the first ordinary block
+	reopeningGap     = 3 * wire.Million / 2 // a longer gap between cuts has the book reopen too
 )
 
 // cancelOnlyTime follows the headers of the blocks that have a cut.
@@ -53,7 +54,7 @@ func (c *checker) checkCancelOnly(b *block) {
 			"height %d comes %d µs after the last cut, and is not cancel-only", b.Height, gap)
 	}
 	if !b.CancelOnly {
-		c.endCancelOnly(b)
+		c.endCancelOnly(b, gap)
 		return
 	}
 	t.wasCancelOnly = true
@@ -80,10 +81,11 @@ func (c *checker) isSlowBlock(b *block, gap int64) bool {
 	return c.genesis.IsQuorum(c.genesis.SettledPower(c.bodyOf(b), freshSince))
 }
 
-func (c *checker) endCancelOnly(b *block) {
+func (c *checker) endCancelOnly(b *block, gap int64) {
 	t := &c.cancelOnly
 	t.stretch = 0
-	if t.wasCancelOnly && !b.Reset {
+	followsGap := c.genesis.Rules.HaltGap > 0 && gap > reopeningGap
+	if (t.wasCancelOnly || followsGap) && !b.Reset {
 		t.wasCancelOnly = false
 		t.reopeningUntil = b.Time + reopeningTime
 	}
@@ -100,7 +102,7 @@ func (c *checker) mayWaitForQuotes(o *action) bool {
 	return c.isReopening() && o.Trigger != 0 && !o.isTWAP() && !isOpenedEntry && o.rested == 0
 }
 
-// isReopening reports whether the last block was an ordinary one that came soon after cancel-only ones.
+// isReopening reports whether the last block was an ordinary one that came soon after cancel-only ones, or after such a gap.
 func (c *checker) isReopening() bool {
 	return !c.last.CancelOnly && c.last.Time < c.cancelOnly.reopeningUntil
 }

@@ -97,3 +97,16 @@ func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 		}
 	}
 }
+
+func TestABookReopensAfterAGapThatMayHaveClosedTheLanes(t *testing.T) {
+	for gap, want := range map[int64]bool{reopeningGap: false, reopeningGap + 1: true} {
+		c := checkerWith()
+		for _, time := range []int64{wire.Million, wire.Million + gap} {
+			c.last = &block{Block: &wire.Block{Time: time}}
+			c.checkCancelOnly(c.last)
+		}
+		if got := c.isReopening(); got != want {
+			t.Errorf("after %d µs, that the book is reopening is %v", gap, got)
+		}
+	}
+}

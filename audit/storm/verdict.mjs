@@ -238,6 +238,7 @@ function replay(j) {
         check(52, true);
         [reopened, cancelOnlySince] = [time, 0];
       }
+      if (lastTime && time - lastTime > 1.5e6) reopened = time;
     }
     if (followsGap) lastGap = time;
     lastTime = time;

@@ -20,7 +20,7 @@ const (
 	// The chain has halted if for maxSilence it has had no cut, and this validator has not heard from a quorum.
 	// That shows long before the ledger's halt gap has passed, and before a cancel that is stuck meanwhile is 2 s old.
 	// Faulty validators can make a gap between cuts, but they are too few to silence a quorum.
-	maxSilence = 1500 * unit.Millisecond
+	maxSilence = budget.MaxSilence
 
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond

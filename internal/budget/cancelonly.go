@@ -29,7 +29,11 @@ const (
 	// a third. One of them may be a liar's, so that is less than maxSpell.
 	loneBacklogTime = 10 * unit.Second
 
-	// reopeningTime is how long makers have to quote again, from the first ordinary block after cancel-only ones.
+	// MaxSilence is how long a validator goes on taking orders while it has no cut, and hears no quorum.
+	// After a longer gap between cuts, makers may have been able to cancel their quotes but not to place new ones.
+	MaxSilence = 1500 * unit.Millisecond
+
+	// reopeningTime is how long makers have to quote again, from the first ordinary block after such a gap or after cancel-only blocks.
 	reopeningTime = 5 * unit.Second
 )
 
@@ -47,12 +51,12 @@ type Mode struct {
 	lastGap unit.Time
 	// spellsUntil is when the cancel-only time so far will have been made up for by trading.
 	spellsUntil unit.Time
-	// reopeningUntil is when makers will have had their time to quote again, after the last cancel-only blocks.
+	// reopeningUntil is when makers will have had their time to quote again, after they were last unable to.
 	reopeningUntil unit.Time
 }
 
 // Reopening reports whether a block of this mode and time is an ordinary one that comes soon after
-// cancel-only ones. Makers could not quote in those, so the book may still be empty.
+// cancel-only ones, or after a gap of over MaxSilence. Makers could not quote meanwhile, so the book may still be empty.
 func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.reopeningUntil }
 
 // Next is the mode of a block that has the time now, and follows one of the time last.
@@ -111,7 +115,8 @@ func (m Mode) Next(
 	}
 	wasCancelOnly := m.CancelOnly
 	m.CancelOnly = protecting || m.resumed != 0
-	if wasCancelOnly && !m.CancelOnly {
+	mayHaveShedQuotes := g.Rules.HaltGap > 0 && now-last > MaxSilence && !isFirstBlock
+	if (wasCancelOnly || mayHaveShedQuotes) && !m.CancelOnly {
 		m.reopeningUntil = now + reopeningTime
 	}
 	return m

@@ -17,7 +17,7 @@ func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
 // NextGapMayBeSlow reports whether a long gap after this block could count as a slow block, and not as a halt.
 func (h *head) NextGapMayBeSlow() bool { return h.mode.MayBeSlow(h.time) }
 
-// Reopening reports whether this block comes so soon after cancel-only ones that makers may not have quoted again.
+// Reopening reports whether this block comes so soon after a halt or cancel-only blocks that makers may not have quoted again.
 func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
 
 // ReopeningLimit is the worst price at which a trigger or a slice of that side may trade while the book reopens.

@@ -12,8 +12,9 @@ const (
 	longestRespite   = 20 * unit.Second // between two long gaps of one series
 	longestSlowGap   = 20 * unit.Second
 	freshReportAge   = 2 * unit.Second
-	spellShare       = 10              // spells may take one part in so many of all time
-	reopeningTime    = 5 * unit.Second // for which triggers wait for quotes, from the first ordinary block
+	spellShare       = 10                      // spells may take one part in so many of all time
+	reopeningTime    = 5 * unit.Second         // for which triggers wait for quotes, from the first ordinary block
+	reopeningGap     = 1500 * unit.Millisecond // a longer gap between cuts has the book reopen too
 )
 
 // cancelOnlyTime follows how long blocks have been cancel-only. The other rules excuse such a block from
@@ -31,12 +32,13 @@ type cancelOnlyTime struct {
 }
 
 // followReopening takes the header of each block that has a cut, in order. It reports whether
-// the block is an ordinary one in which triggers wait for quotes.
-func (t *cancelOnlyTime) followReopening(header *block.Header) bool {
+// the block is an ordinary one in which triggers wait for quotes. It must come before checkCancelOnly.
+func (t *cancelOnlyTime) followReopening(header *block.Header, haltGap unit.Time) bool {
 	if header.Reset {
 		return false // it matches nothing, and so does not end cancel-only blocks
 	}
-	if t.wasCancelOnly && !header.CancelOnly {
+	followsGap := haltGap > 0 && t.lastCut != 0 && header.Time-t.lastCut > reopeningGap
+	if (t.wasCancelOnly || followsGap) && !header.CancelOnly {
 		t.reopeningUntil = header.Time + reopeningTime
 	}
 	t.wasCancelOnly = header.CancelOnly

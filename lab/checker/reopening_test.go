@@ -124,3 +124,12 @@ func (s *story) resetBook() {
 	s.blocks = append(s.blocks, &match.Result{Result: reset})
 	s.matcher = match.New(s.genesis)
 }
+
+func TestABookReopensAfterAGapThatMayHaveClosedTheLanes(t *testing.T) {
+	for gap, want := range map[unit.Time]bool{reopeningGap: false, reopeningGap + 1: true} {
+		blocks := cancelOnlyTime{lastCut: unit.Second}
+		if got := blocks.followReopening(&block.Header{Time: unit.Second + gap}, 5*unit.Second); got != want {
+			t.Errorf("after %v, that the book is reopening is %v", gap.Duration(), got)
+		}
+	}
+}

@@ -101,7 +101,7 @@ func (r *replay) apply(b *contents) {
 		r.checkBody(b)
 		r.orders.apply(b)
 		r.money.apply(b, r.orders.book)
-		reopening := r.cancelOnly.followReopening(&b.Header)
+		reopening := r.cancelOnly.followReopening(&b.Header, r.Genesis.Rules.HaltGap)
 		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor, reopening)
 		r.checkTerms(b, reopening)
 		r.checkLongGap(b.Block)

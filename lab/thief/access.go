@@ -16,6 +16,9 @@ import (
 // reopeningTime is how long after cancel-only blocks a stop that finds no quote must stay armed.
 const reopeningTime = 5 * unit.Second
 
+// reopeningGap is the gap between cuts beyond which the same holds, though no block is cancel-only.
+const reopeningGap = 1500 * unit.Millisecond
+
 // fillsThatSurelyFit is half of what a block is sure to have room for.
 const fillsThatSurelyFit = 5_600
 
@@ -40,7 +43,10 @@ func (r *referee) armedStops() []stop {
 // checkStops requires that each stop whose price the index has reached was offered to the book,
 // and that neither cancel-only blocks nor the empty book that they leave have ended it.
 func (r *referee) checkStops(stops []stop, result *match.Result) {
-	if r.state.CancelOnly() && !result.Header.CancelOnly {
+	hasHalts := r.genesis.Rules.HaltGap > 0
+	isFirstBlock := r.state.Time() == unit.TimeOf(r.genesis.Time)
+	followsGap := hasHalts && !isFirstBlock && result.Header.Time-r.state.Time() > reopeningGap
+	if (r.state.CancelOnly() || followsGap) && !result.Header.CancelOnly {
 		r.reopened = result.Header.Time
 	}
 	reopening := result.Header.Time < r.reopened+reopeningTime

@@ -42,7 +42,7 @@ type referee struct {
 	lastSolvent *ledger.State
 	// indexes are those of the blocks that may still count toward a volatility margin.
 	indexes []pastIndexes
-	// reopened is the time of the last ordinary block that followed a cancel-only one.
+	// reopened is the time of the last ordinary block that followed a cancel-only one, or a gap of over reopeningGap.
 	reopened unit.Time
 	// lastHalt is the time of the newest block that came after a halt, or 0.
 	lastHalt unit.Time

@@ -79,6 +79,9 @@ func (w *weather) interval() unit.Time {
 	case w.oneIn(40):
 		return 3600 * unit.Second
 	case w.oneIn(5):
+		if w.genesis.Rules.HaltGap > 0 && !w.oneIn(8) {
+			return reopeningGap // The book reopens after each longer one, and would then hardly ever do anything else.
+		}
 		return 60 * unit.Second
 	}
 	return w.genesis.Rules.BlockInterval
