@@ -78,7 +78,7 @@ func (s *restorer) apply(f *frame) {
 	case deadlineFrame:
 		s.book.deadlines.set(f.note)
 	case deferredFrame:
-		s.book.deferred.set(f.note)
+		s.book.setDeferred(f.note)
 	}
 }
 

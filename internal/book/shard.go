@@ -57,7 +57,7 @@ func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*spare
 // had been called in turn.
 //
 // Each call may find the accounts of its shard, read their orders and remove them, use their
-// IDs, read and set their marks and deadlines, and Keep evidence and Stage orders for them. It may
+// IDs, read and set their marks, deadlines and deferred work, and Keep evidence and Stage orders for them. It may
 // also call BestPrice. It may do nothing else: the ladders, which shards have in common, still hold
 // the removed orders until ByShard returns.
 func (b *Book) ByShard(work func(shard int)) {

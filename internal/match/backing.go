@@ -127,7 +127,6 @@ func (r *run) tidyAccounts() {
 
 // listReviews lists the accounts whose orders must be gone through one by one, which is a review.
 func (r *run) listReviews(d *desk) {
-	d.chosen = nil
 	for _, t := range d.roster {
 		r.disarmIfEmptied(t)
 		if r.needsReview(t) {
@@ -218,6 +217,21 @@ func (r *run) reviewAt(d *desk) {
 	}
 	for _, t := range d.roster {
 		r.watchKeys(t)
+	}
+	r.watchCarriedKeys(d)
+}
+
+// watchCarriedKeys is watchKeys for the unswept accounts that this block has not touched. The ledger may have taken their
+// keys, and the last block their last orders. One whose keys are not watched can be passed over: it has gained neither.
+func (r *run) watchCarriedKeys(d *desk) {
+	for _, u := range d.carried {
+		if !r.book.WatchesKeys(u.account) || d.traders[u.account] != nil {
+			continue
+		}
+		a := r.book.Account(u.account)
+		if a.OpenCount() == 0 || r.draft.NextKeyExpiry(u.account) != r.book.Deadline(a, book.KeyExpiry) {
+			r.watchKeys(r.trader(u.account))
+		}
 	}
 }
 
