@@ -189,8 +189,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
 | 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
 | 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
-| 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
-| 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
-| 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
-| 140 | [An expired replacement ended a stop that was on its way](bug-140-expired-replacement-ends-a-stop.md) | fixed |
+| 145 | [At the cap on open interest, anyone can hold the funding premium at 0](bug-145-premium-held-at-the-cap.md) | **open** |
 | 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | **partly fixed** |

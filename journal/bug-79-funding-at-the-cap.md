@@ -26,5 +26,5 @@ At the cap, only orders that reduce a position count for funding, so a true prem
 
 The trial sees only the state between blocks. A thief that took the last room under the cap as each block's trades began, and gave it back as they ended, still shielded its bid.
 Now a market gives no sample after a block in which the cap refused an order and had no room for the impact size (`match/impact.go`), which the book remembers for one block.
-`TestABidThatTheCapShieldsOnlyDuringBlocksDoesNotSetFunding` failed before. The cost is that anybody can keep the premium of a market that is at its cap at 0.
+`TestABidThatTheCapShieldsOnlyDuringBlocksDoesNotSetFunding` failed before. The cost is that anybody can keep the premium of a market that is at its cap at 0, which is [bug 145](bug-145-premium-held-at-the-cap.md).
 That memory outlasts a restart (`TestARefusalAtTheCapSurvivesARestart`).
