@@ -151,7 +151,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
 | 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **partly fixed** |
 | 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |
-| 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | **open** |
+| 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | **partly fixed** |
 | 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | **partly fixed** |
 | 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | **partly fixed** |
 | 132 | [The command gave a wrong count for a cancel of many orders](bug-132-count-of-a-cancel-of-many.md) | fixed |

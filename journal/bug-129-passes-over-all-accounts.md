@@ -1,6 +1,6 @@
 # Bug 129: some blocks still go through every account, and millions of them would take over 10 s
 
-**Status: open.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -29,18 +29,33 @@ The rules make each of these take effect in one block. A switch must end its ord
 
 ## Fix
 
-None was built. These were considered for the switches:
+Unswept accounts now stay in the book from block to block (`book/deferred.go`). A block resumes the sweep of an account only if it sweeps it or has to do with it.
+It still reads every waiting account's notes, since the digest counts them in each block, and checks those that have keys. A block also takes more goroutines when many deadlines are due.
+
+These are three runs each of `BenchmarkMillionAccounts/switches_fire`, on three cores of a very busy machine.
+
+| | The block in which they fire | The next block | All seven later blocks that sweep |
+|---|---|---|---|
+| Before | 6.5, 9.3 and 9.4 s | 4.0, 5.7 and 5.6 s | 13.7, 20.8 and 25.6 s |
+| After | 5.6, 7.8 and 7.3 s | 0.7, 1.2 and 1.2 s | 6.7, 7.6 and 8.4 s |
+
+**What is left** is the worst of it. The block in which the switches fire is only about a fifth shorter, and still grows with their number: each needs its deadline removed, its marks set and its orders marked dead.
+Accounts that wait for a review, as those with expired keys do, are still taken up by every block. The other events were not touched. These were considered for the switches:
 
 - **Firing only so many in a block** breaks P59, and needs trading to stop until all have fired, which anyone with enough accounts could then arrange.
 - **Treating a switch as fired when a taker meets its order** leaves dead orders in the depth, which is [bug 99](bug-99-dead-orders-shown.md) again.
 - **A cap on armed switches** lets an attacker deny them to others.
 
-Keeping unswept accounts in the book, instead of taking them out and putting them back in each block, would shorten the later blocks with no change of rule. A cap on the number of accounts would bound every case.
+A cap on the number of accounts would bound every case.
 
 ## Cost
 
-None.
+No rule or format has changed. A block searches the waiting sweeps once for each account that it touches, which was not measured at the design peak.
 
 ## Tests
 
 `TestABlocksWorkIsBoundedHoweverManySwitchesFire` in `internal/match` and `TestABlocksWorkIsBoundedHoweverManyAccountsPayFunding` in `internal/ledger` are expected failures. They count bytes and not seconds, so that no machine's speed decides them.
+
+`TestABlockTakesUpOnlyTheUnsweptAccountsThatItSweeps` failed, and passes. `TestASweepThatStaysInTheBookChangesNoResult` and `TestAnUnsweptAccountThatHasLostItsKeysIsNoLongerWatched` guard the results.
+The code from before and after was also run on the same 12,480 random blocks, with little room for sweeps, and with undos, stacked blocks and a restore after every third block.
+Every header and every saved book was the same, as were the headers of the benchmark's blocks. That comparison did tell them apart when the check of keys was taken out.

@@ -25,6 +25,25 @@ func TestABlockTakesUpOnlyTheUnsweptAccountsThatItSweeps(t *testing.T) {
 	}
 }
 
+// The ledger takes the keys of an account that has become dust, and does not tell the book.
+func TestAnUnsweptAccountThatHasLostItsKeysIsNoLongerWatched(t *testing.T) {
+	f, ending := setUpMassEnding("dead-man switches fire")
+	f.follow(f.inputAt(endingHeight, ending))
+	b := f.matcher.book
+	for i := range byte(endingAccounts) {
+		if a := b.Account(unit.Key{i}.Address()); a.OpenCount() > 0 { // One has been swept already.
+			b.SetDeadline(a, book.KeyExpiry, f.timeOf(1000))
+		}
+	}
+	b.Commit()
+	f.follow(f.inputAt(endingHeight+1, nil))
+	for i := range byte(endingAccounts) {
+		if b.WatchesKeys(unit.Key{i}.Address()) {
+			t.Errorf("the book still waits for a key of account %d to expire", i)
+		}
+	}
+}
+
 // runResumingEverySweep is Run, but begins by taking up every account that has a sweep. That must not change which orders are dead.
 func runResumingEverySweep(t *testing.T, m *Matcher, state *ledger.State, in Input) *Result {
 	m.outstanding = 1
