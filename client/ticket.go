@@ -57,6 +57,7 @@ type Ticket struct {
 
 	// The tracker's lock guards these.
 	taken    bool      // it has had an outcome
+	newest   *Outcome  // its newest outcome in the block that is being applied, if that left it open
 	filled   unit.Lots // by its newest outcome, and the fills of later blocks
 	doubtful bool      // it may have had an outcome that the Client has not seen
 	shed     bool      // a validator took its envelope's cancels, and had no room for it
@@ -124,8 +125,8 @@ func (t *Ticket) newestID() unit.ID {
 	return t.copies[len(t.copies)-1].id
 }
 
-// First waits for the action's first outcome. For an order that may be Resting,
-// Armed or Waiting; for any other action it is the only one.
+// First waits for the block that takes the action, and gives the action's last outcome in that block.
+// For an order that may be Resting, Armed or Waiting; for any other action it is the only one.
 func (t *Ticket) First(ctx context.Context) (Result, error) { return t.first.wait(ctx) }
 
 // Wait waits until the action has ended: an order, until it can never fill
@@ -344,6 +345,7 @@ func (k *tracker) apply(b *Outcomes) {
 			ended[o.ID] = o.Reason
 		}
 	}
+	k.giveFirstOutcomes(b.Outcomes)
 	for t, total := range traded {
 		if t.taken {
 			t.filled = max(t.filled, total)
@@ -381,6 +383,17 @@ func (k *tracker) apply(b *Outcomes) {
 	k.unsettled = slices.DeleteFunc(k.unsettled, func(t *Ticket) bool {
 		return t.final.given() || (t.taken && !t.doubtful)
 	})
+}
+
+// giveFirstOutcomes answers the orders that a block has taken and left open. It follows the recording
+// of all the block's outcomes, because one block can arm a stop, fire it and drop it.
+func (k *tracker) giveFirstOutcomes(outcomes []Outcome) {
+	for _, o := range outcomes {
+		if t := k.open[o.ID]; t != nil && t.newest != nil {
+			t.first.give(Result{Outcome: *t.newest}, nil)
+			t.newest = nil
+		}
+	}
 }
 
 // totalsAfter is what each open order among a block's fills has traded, once those fills are counted.
@@ -456,8 +469,9 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	t.taken = true
 	t.filled = o.Filled
 	t.answer(nil)
-	t.first.give(Result{Outcome: o}, nil)
-	if !o.Status.IsOpen() {
+	if o.Status.IsOpen() {
+		t.newest = new(o)
+	} else {
 		k.finish(t, Result{Outcome: o}, nil)
 	}
 	// An order that may have ended unseen has ended, if a cancel of it comes too late.

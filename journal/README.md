@@ -191,3 +191,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
 | 145 | [At the cap on open interest, anyone can hold the funding premium at 0](bug-145-premium-held-at-the-cap.md) | **open** |
 | 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | **partly fixed** |
+| 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |

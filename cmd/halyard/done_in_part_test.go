@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -51,4 +52,27 @@ func TestAnOrderThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 			t.Errorf("halyard %s exited with %d, want %d and the words %q: %s", c.line, status, c.status, c.says, out)
 		}
 	}
+}
+
+// The index is 65,000, so a stop that sells at 66,000 fires in the block that arms it.
+func TestAStopIsNotCalledArmedIfItsBlockHasEndedIt(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	exits := func(status int, line, says string) {
+		t.Helper()
+		cmd := u.command(line)
+		out, _ := cmd.CombinedOutput()
+		if got := cmd.ProcessState.ExitCode(); got != status || !regexp.MustCompile(says).Match(out) {
+			t.Errorf("halyard %s exited with %d, want %d and the words %q: %s", line, got, status, says, out)
+		}
+	}
+	u.run("order sell 1 BTC --price 65100 --key bob")
+	exits(1, "order sell 0.01 BTC --stop 66000", "was dropped")
+	exits(4, "order buy 0.02 BTC --price 65100 --with-stop 66000", `the stop-loss, order \d+, was dropped`)
+	exits(0, "order buy 0.01 BTC --price 65100 --with-stop 60000", `is its stop-loss, at 60000`)
+
+	u.run("order buy 0.01 BTC --price 65000 --key bob")
+	exits(4, "order sell all BTC --stop 66000", `(?s)Sold 0.01 BTC at 65000.*the stop-loss, order \d+, was dropped`)
+	u.run("order buy 1 BTC --price 65000 --key bob")
+	exits(0, "order sell all BTC --stop 66000 --take-profit 70000", `Sold 0.02 BTC at 65000.*\nOrder \d+ is filled.*\nOrder \d+ is dropped`)
 }

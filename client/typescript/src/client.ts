@@ -163,7 +163,7 @@ export class Client {
   }
 
   /**
-   * Sends one action and waits for its first outcome: for an order, that it rests or has ended. A refusal is a Result, and is
+   * Sends one action and gives its `first`: for an order, that its block left it open or ended it. A refusal is a Result, and is
    * proved. It rejects with an UnknownOutcome, unless nothing was sent.
    */
   async do(action: Action): Promise<Result> {

@@ -59,7 +59,10 @@ export interface Ticket {
    * the last Refusal, or with `unreachable`. None of these proves what will happen: `first` will tell.
    */
   readonly receipt: Promise<void>;
-  /** The first outcome. For an order that may be `resting` or `armed`; for any other action it is the only one. If it rejects, an order may still rest. */
+  /**
+   * The action's last outcome in the block that takes it. For an order that may be `resting`, `armed` or `waiting`; for any
+   * other action it is the only one. If it rejects, an order may still rest.
+   */
   readonly first: Promise<Result>;
   /** The last outcome: after it, an order can never fill again. */
   readonly final: Promise<Result>;
@@ -215,10 +218,13 @@ export class Tracker {
   apply(block: Outcomes, fills: Fill[] = []): void {
     const traded = this.#totalsAfter(fills);
     const ended = new Map<ID | undefined, Outcome>();
+    const newest = new Map<Entry, Result>();
     for (const outcome of block.outcomes) {
-      this.#record({ ...outcome, inferred: false });
+      this.#record({ ...outcome, inferred: false }, newest);
       if (!isOpen(outcome)) ended.set(outcome.id, outcome);
     }
+    // This waits for the block's end, because one block can arm a stop, fire it and drop it.
+    for (const [entry, result] of newest) entry.first.give(result);
     for (const [entry, total] of traded) if (entry.taken && total > entry.filled) entry.filled = total;
     for (const entry of this.#open.values()) {
       entry.doubtful ||= block.lost;
@@ -253,7 +259,8 @@ export class Tracker {
     for (const entry of this.#open.values()) this.#fail(entry, error);
   }
 
-  #record(result: Result): void {
+  /** Takes one outcome of a block, and notes it in `newest` under its entry. */
+  #record(result: Result, newest: Map<Entry, Result>): void {
     const entry = this.#open.get(result.id);
     if (entry && isOf(entry, result)) {
       const cameTooLate = entry.action.kind === "cancel" && result.reason === "order_closed";
@@ -266,7 +273,7 @@ export class Tracker {
       entry.taken = true;
       entry.filled = result.filled;
       entry.receipt.give();
-      entry.first.give(result);
+      newest.set(entry, result);
       if (!isOpen(result)) this.#finish(entry, result);
       // An order that may have ended unseen has ended, if a cancel of it comes too late.
       const order = cameTooLate ? this.#open.get(entry.target!) : undefined;

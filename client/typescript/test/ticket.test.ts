@@ -42,6 +42,18 @@ const cancel: Action = { kind: "cancel", order: ID };
 const scripts: [string, Action[], Step[], string[]][] = [
   ["an order rests, and then fills", [order], [rests, { outcomes: [{ status: "filled", envelope: "" }] }], ["resting, filled"]],
   [
+    "an order that its first block drops is not called armed",
+    [order],
+    [{ outcomes: [{ status: "armed" }, { status: "dropped", reason: "no_liquidity", envelope: "" }] }],
+    ["dropped no_liquidity, dropped no_liquidity"],
+  ],
+  [
+    "an exit that its first block arms is not called waiting",
+    [order],
+    [{ outcomes: [{ status: "waiting" }, { status: "armed", envelope: "" }] }],
+    ["armed, waiting"],
+  ],
+  [
     "another key's order under the same ID is not ours",
     [order],
     [{ outcomes: [{ status: "resting", envelope: thief }] }],

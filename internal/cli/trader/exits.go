@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -102,10 +103,16 @@ func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []strin
 	return doneInPart(errors.Join(err, s.report(map[string]any{"exits": views}, "%s", strings.TrimPrefix(text, "\n"))))
 }
 
-// awaitExits waits for the first outcome of each exit. It describes those that the book took,
-// each on a new line, and gives an error for the others.
-func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]outcomeView, string, error) {
-	var views []outcomeView
+// exitView is an exit as --json prints it. It has fills if it fired in the block that took it.
+type exitView struct {
+	outcomeView
+	Fills []fillView `json:"fills,omitempty"`
+}
+
+// awaitExits waits for the block that takes each exit. It gives an error for each exit that has
+// failed, and describes those that have not failed or have traded, each on a new line.
+func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]exitView, string, error) {
+	var views []exitView
 	var text strings.Builder
 	var failures []error
 	for _, t := range tickets {
@@ -115,22 +122,33 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]o
 			name = "take-profit"
 		}
 		result, err := awaitFirst(ctx, t)
-		if err == nil && !result.Status.IsOpen() {
-			err = s.failure(&t.Action, result, fmt.Sprintf("the %s, order %d,", name, t.ID))
-		}
 		if err != nil {
 			failures = append(failures, err)
 			continue
 		}
-		views = append(views, viewOutcome(result))
+		if exitHasFailed(result) {
+			failures = append(failures, s.failure(&t.Action, result, fmt.Sprintf("the %s, order %d,", name, t.ID)))
+			if result.Filled == 0 {
+				continue
+			}
+		}
+		fills := s.fillsOf(ctx, result.Height, &result)
+		views = append(views, exitView{viewOutcome(result), fills})
 		m := &s.genesis.Markets[o.Market]
-		if result.Status == block.Waiting { // which is so at first even if its entry fills in the same block
-			fmt.Fprintf(&text, "\nOrder %d is its %s, at %s.", t.ID, name, m.FormatPrice(o.TriggerPrice))
+		text.WriteString("\n" + describeFills(result.Account, o.Side, fills))
+		if o.Link == envelope.EntryExit && result.Status.IsOpen() && result.Filled == 0 {
+			fmt.Fprintf(&text, "Order %d is its %s, at %s.", t.ID, name, m.FormatPrice(o.TriggerPrice))
 		} else {
-			fmt.Fprintf(&text, "\nOrder %d %s", t.ID, s.describeOrder(m, o, result))
+			fmt.Fprintf(&text, "Order %d %s", t.ID, s.describeOrder(m, o, result))
 		}
 	}
 	return views, text.String(), errors.Join(failures...)
+}
+
+// exitHasFailed reports whether an exit has ended without doing its work, while that was still needed.
+func exitHasFailed(r client.Result) bool {
+	isNoLongerNeeded := r.Reason == refusal.SiblingFilled || r.Reason == refusal.PositionClosed
+	return !r.Status.IsOpen() && r.Status != block.Filled && !isNoLongerNeeded
 }
 
 // formatSizeLeft is how much of an order has yet to fill.

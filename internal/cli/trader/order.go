@@ -340,14 +340,10 @@ func (s *session) wholeFills(ctx context.Context, from, to unit.Height, account 
 }
 
 // reportOrder prints an order's outcome, its fills, and its exits.
-func (s *session) reportOrder(o *envelope.Order, result client.Result, fills []fillView, exits []outcomeView, aboutExits string) error {
+func (s *session) reportOrder(o *envelope.Order, result client.Result, fills []fillView, exits []exitView, aboutExits string) error {
 	m := &s.genesis.Markets[o.Market]
 	var text strings.Builder
-	for _, f := range fills {
-		_, role, own := f.part(result.Account)
-		fmt.Fprintf(&text, "%s %s %s at %s as %s, fee %v (height %d, sequence %d)\n",
-			[]string{unit.Buy: "Bought", unit.Sell: "Sold"}[o.Side], f.Size, f.Market, f.Price, role, own.Fee, f.Height, f.Sequence)
-	}
+	text.WriteString(describeFills(result.Account, o.Side, fills))
 	fmt.Fprintf(&text, "Order %d %s%s", result.ID, s.describeOrder(m, o, result), aboutExits)
 	price := m.FormatPrice(o.Price)
 	if o.IsTWAP() && o.Price == envelope.NoLimit(o.Side) {
@@ -355,20 +351,31 @@ func (s *session) reportOrder(o *envelope.Order, result client.Result, fills []f
 	}
 	return s.report(struct {
 		outcomeView
-		Market string        `json:"market"`
-		Side   string        `json:"side"`
-		Price  string        `json:"price"`
-		Size   string        `json:"size"`
-		Filled string        `json:"filled"`
-		Expiry unit.Height   `json:"expiry,string"`
-		Fills  []fillView    `json:"fills"`
-		Exits  []outcomeView `json:"exits,omitempty"`
+		Market string      `json:"market"`
+		Side   string      `json:"side"`
+		Price  string      `json:"price"`
+		Size   string      `json:"size"`
+		Filled string      `json:"filled"`
+		Expiry unit.Height `json:"expiry,string"`
+		Fills  []fillView  `json:"fills"`
+		Exits  []exitView  `json:"exits,omitempty"`
 
 		MayHaveFilledMore bool `json:"mayHaveFilledMore,omitempty"`
 	}{
 		viewOutcome(result), m.Name, o.Side.String(), price, m.FormatSize(o.Size),
 		m.FormatSize(result.Filled), o.Expiry, fills, exits, result.MayHaveFilledMore,
 	}, "%s", text.String())
+}
+
+// describeFills gives a line for each fill of one of the account's orders.
+func describeFills(account unit.Address, side unit.Side, fills []fillView) string {
+	var text strings.Builder
+	for _, f := range fills {
+		_, role, own := f.part(account)
+		fmt.Fprintf(&text, "%s %s %s at %s as %s, fee %v (height %d, sequence %d)\n",
+			[]string{unit.Buy: "Bought", unit.Sell: "Sold"}[side], f.Size, f.Market, f.Price, role, own.Fee, f.Height, f.Sequence)
+	}
+	return text.String()
 }
 
 func (s *session) describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string {
@@ -390,7 +397,7 @@ func (s *session) describeOrder(m *genesis.Market, o *envelope.Order, r client.R
 	case block.Filled:
 		return fmt.Sprintf("is filled (height %d).", r.Height)
 	}
-	return fmt.Sprintf("is %v with %s%s of %s filled (height %d)%s.", r.Status, when(r.MayHaveFilledMore, "at least "), m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Height,
+	return fmt.Sprintf("is %v with %s%s of %s filled (height %d)%s.", r.Status, when(r.MayHaveFilledMore, "at least "), m.FormatSize(r.Filled), formatSizeLeft(m, o, 0), r.Height,
 		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, s.explain(&envelope.Action{Kind: envelope.Place, Order: *o}, r.Reason))))
 }
 
