@@ -192,3 +192,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 145 | [At the cap on open interest, anyone can hold the funding premium at 0](bug-145-premium-held-at-the-cap.md) | **open** |
 | 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | **partly fixed** |
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
+| 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
+| 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |

@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { rows, showTable, test } from "./devnet";
+import { fund, newest, place, rows, showTable, test } from "./devnet";
 
 test.use({ bots: false });
 
@@ -21,4 +21,31 @@ test("an account's page shows the exits that another client has placed", async (
     /Sell.*0\.02000.*Take profit at 70,000.*once its entry fills/,
   ]);
   expect(complaints).toEqual([]);
+});
+
+test("a position shows its stop behind a hundred older orders", async ({ page, devnet }) => {
+  await devnet.pinIndex("BTC", "65000");
+  await fund(page, devnet.url());
+  devnet.halyard("keys new bob");
+  devnet.halyard("faucet 10000 bob");
+  await expect(() => devnet.halyard("order sell 0.01 BTC --price 65000 --key bob")).toPass(); // once the index is fresh
+  await place(page, "Buy", "0.01", "65000");
+  await expect(newest(page)).toContainText("Filled");
+
+  await page.getByRole("radio", { name: "Scale" }).check();
+  await page.getByRole("textbox", { name: "From" }).fill("64000");
+  await page.getByRole("textbox", { name: /^To/ }).fill("63000");
+  await page.getByRole("textbox", { name: "Split into" }).fill("20");
+  for (const count of [20, 40, 60, 80, 100]) {
+    await page.getByRole("textbox", { name: "Size" }).fill("0.02");
+    await page.getByRole("button", { name: "Buy BTC" }).click();
+    await expect(page.getByRole("radio", { name: `Open orders (${count}` })).toBeAttached();
+  }
+
+  const exits = page.getByRole("button", { name: /^Set the exits of BTC/ });
+  await exits.click();
+  await page.getByRole("dialog").getByRole("textbox", { name: "Stop loss" }).fill("61000");
+  await page.getByRole("button", { name: "Save the exits" }).click();
+  await expect(page.getByRole("radio", { name: "Open orders (100+)" })).toBeAttached();
+  await expect(exits).toHaveText("– / 61,000.0");
 });

@@ -2,7 +2,7 @@
 
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { api } from "@halyard-exchange/client";
-import { expect, type Page } from "@playwright/test";
+import { expect, type Locator, type Page } from "@playwright/test";
 import { draft, fund, newest, place, test } from "./devnet";
 
 test.use({ bots: false });
@@ -61,4 +61,39 @@ test("a liar that withholds the index cannot have a market order signed by an ol
 
   await draft(page, "Buy", "0.01", "64000");
   await expect(page.getByRole("button", { name: "Buy BTC" })).toBeEnabled();
+});
+
+/** Presses a button as if 20 s had gone by with nothing redrawn, as they do in a hidden tab or on a machine that sleeps. */
+async function pressAfterAbsence(button: Locator) {
+  const press = (element: HTMLButtonElement) => {
+    if (element.disabled) return false;
+    const { now } = Date;
+    Date.now = () => now() + 20_000;
+    element.click();
+    Date.now = now;
+    return true;
+  };
+  await expect.poll(() => button.evaluate(press)).toBe(true);
+}
+
+test("a trader who comes back to the page cannot sign by the index from before", async ({ page, devnet }) => {
+  await devnet.pinIndex("BTC", "65000");
+  await fund(page, devnet.url());
+  devnet.halyard("keys new maker");
+  devnet.halyard("faucet 10000 maker");
+  await expect(() => devnet.halyard("order sell 0.1 BTC --price 65000 --key maker")).toPass(); // once the index is fresh
+  await place(page, "Buy", "0.01", "65000");
+  await expect(newest(page)).toContainText("Filled");
+  const unsent = page.getByRole("list", { name: "Activity" }).getByRole("listitem").filter({ hasText: "No recent block" });
+
+  await draft(page, "Buy", "0.01");
+  await pressAfterAbsence(page.getByRole("button", { name: "Buy BTC" }));
+  await expect(unsent).toHaveCount(1);
+
+  await pressAfterAbsence(page.getByRole("button", { name: "Close BTC at market" }));
+  await expect(unsent).toHaveCount(2);
+
+  await page.getByRole("button", { name: "Reduce BTC" }).click();
+  await pressAfterAbsence(page.getByRole("dialog").getByRole("button", { name: "Close at market" }));
+  await expect(page.getByRole("dialog")).toContainText("Not sent. No recent block");
 });

@@ -34,7 +34,7 @@ export function Holdings({ address, account, orders }: Props) {
         show={(tab) => (counts[tab] ? `${tab} (${counts[tab]})` : tab)}
       />
       {!address && <p className="notice">Your {tab.toLowerCase()} will show here once you have an account.</p>}
-      {address && tab === "Positions" && <Positions address={address} positions={positions} orders={orders.data?.orders ?? []} />}
+      {address && tab === "Positions" && <Positions address={address} positions={positions} oldestOrders={orders.data} />}
       {address && tab === "Open orders" && <OpenOrders address={address} page={orders} />}
       {address && tab === "Fills" && <Fills address={address} />}
       {address && tab === "Order history" && <OrderHistory address={address} />}

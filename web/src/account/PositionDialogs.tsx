@@ -13,7 +13,7 @@ import {
 import { positionExits, WHOLE_POSITION } from "@halyard-exchange/client";
 import { type ReactNode, useState } from "react";
 import { act, type Step } from "../data/activity";
-import { useExchange, useOwnAccount, useIndexIsOld, useProvedIndex } from "../data/live";
+import { useExchange, useOwnAccount, useIndexCameAt, useIndexIsOld, useProvedIndex } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
@@ -88,6 +88,7 @@ function Reduce({ market, position }: Props) {
   const { client } = useSession();
   const index = useProvedIndex(market);
   const indexIsOld = useIndexIsOld();
+  const indexCameAt = useIndexCameAt();
   const holding = holdingOf(market, position);
   const held = abs(holding.size);
   const [type, setType] = useState<"market" | "limit">("market");
@@ -105,7 +106,8 @@ function Reduce({ market, position }: Props) {
     const atMarket = closeAtMarket(market, position, index!, size);
     const action: Order = type === "limit" ? { ...atMarket, price: price!, timeInForce: "limit" } : atMarket;
     const at = type === "limit" ? priceOf(market, price!) : "market";
-    return act(client, { what: `Close ${sizeOf(market, size!)} ${market.name} at ${at}`, action });
+    const what = `Close ${sizeOf(market, size!)} ${market.name} at ${at}`;
+    return act(client, type === "limit" ? { what, action } : { what, action, indexCameAt });
   };
   return (
     <SendForm

@@ -1,6 +1,6 @@
 import type { Address, api, Market } from "@halyard-exchange/client";
 import type { ReactNode } from "react";
-import { useIndexIsOld, useProvedIndex } from "../data/live";
+import { useIndexCameAt, useIndexIsOld, useProvedIndex } from "../data/live";
 import type { Answer } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -8,7 +8,7 @@ import { openDialog } from "../parts/Dialog";
 import { percent, priceOf, signed, sizeOf, tone, usd } from "../parts/format";
 import { Table } from "../parts/Table";
 import { TRIGGER_KINDS } from "../trade/exits";
-import { closesAll, exitsOf } from "./account";
+import { closesAll, exitsOf, type OpenOrdersPage, useOrdersCovering } from "./account";
 import { closeAtMarket, ExitsDialog, MarginDialog, ReduceDialog } from "./PositionDialogs";
 import { Send } from "./Send";
 
@@ -17,14 +17,13 @@ const HEADINGS = ["<Market", "Size", "Value", "Entry", "Index", "Liquidation", "
 interface Props {
   address: Address;
   positions: Answer<api.Position[]>;
-  orders: api.OpenOrder[];
+  oldestOrders?: OpenOrdersPage;
 }
 
-export function Positions({ address, positions, orders }: Props) {
-  const { client } = useSession();
+export function Positions({ address, positions, oldestOrders }: Props) {
   return (
     <Table what="positions" answer={positions} empty="No open positions." headings={HEADINGS}>
-      {(p) => <Row key={p.market} market={client.market(p.market)} p={p} orders={orders} own={address === client.account} />}
+      {(p) => <Row key={p.market} address={address} p={p} oldestOrders={oldestOrders} />}
     </Table>
   );
 }
@@ -36,11 +35,16 @@ function exitsText(market: Market, position: api.Position, exits: api.OpenOrder[
   return priceOf(market, exits[0].triggerPrice) + more + (closesAll(market, position, exits) ? "" : " (part)");
 }
 
-function Row({ market, p, orders, own }: { market: Market; p: api.Position; orders: api.OpenOrder[]; own: boolean }) {
+function Row({ address, p, oldestOrders }: { address: Address; p: api.Position; oldestOrders?: OpenOrdersPage }) {
+  const { client } = useSession();
+  const market = client.market(p.market);
+  const own = address === client.account;
+  const orders = useOrdersCovering(market, address, oldestOrders);
   const index = useProvedIndex(market);
   const indexIsOld = useIndexIsOld();
+  const indexCameAt = useIndexCameAt();
   const margin = p.isolated ? p.margin : p.initialMargin;
-  const exits = TRIGGER_KINDS.map((kind) => exitsText(market, p, exitsOf(p, orders, kind))).join(" / ");
+  const exits = TRIGGER_KINDS.map((kind) => (orders ? exitsText(market, p, exitsOf(p, orders, kind)) : "?")).join(" / ");
   return (
     <tr>
       <td className="left">
@@ -81,6 +85,7 @@ function Row({ market, p, orders, own }: { market: Market; p: api.Position; orde
             <Send
               what={`Close ${p.market} at market`}
               action={index && !indexIsOld ? () => closeAtMarket(market, p, index) : undefined}
+              indexCameAt={indexCameAt}
             >
               Close
             </Send>

@@ -33,6 +33,19 @@ export function useOpenOrders(address: Address | undefined): Answer<OpenOrdersPa
   );
 }
 
+/** A list that has all of an account's open orders in a market, or undefined while no such list is to be had. */
+export function useOrdersCovering(market: Market, address: Address, oldest?: OpenOrdersPage): api.OpenOrder[] | undefined {
+  const hasMore = Boolean(oldest?.nextAfterId);
+  const ofMarket = usePoll(
+    STEADY,
+    async (client, options) =>
+      hasMore ? client.query.getOpenOrders({ account: address, market: market.name }, options) : undefined,
+    [address, market, hasMore],
+  );
+  const page = hasMore ? ofMarket.data : oldest;
+  return page?.nextAfterId ? undefined : page?.orders;
+}
+
 /** The side of an order that reduces a position. */
 export const closingSide = (position: api.Position): Side => (position.size.startsWith("-") ? "buy" : "sell");
 

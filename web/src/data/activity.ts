@@ -11,6 +11,7 @@ import {
   type Ticket,
 } from "@halyard-exchange/client";
 import { sizeOf, words } from "../parts/format";
+import { INDEX_IS_OLD, isOldIndex } from "./age";
 import { refresh } from "./poll";
 import { explainWithLimit, problemOf } from "./problem";
 import { Store } from "./store";
@@ -41,6 +42,8 @@ export interface Entry extends Progress {
 export interface Step {
   what: string;
   action: Action;
+  /** If an index gave the action its price or size, when that index came. */
+  indexCameAt?: number;
 }
 
 export const activity = new Store<Entry[]>([]);
@@ -49,7 +52,11 @@ let entries = 0;
 /** Sends actions under one signature, and resolves when blocks have settled each, or never can. It never rejects: the entries tell. */
 export function act(client: Client, ...steps: Step[]): Promise<Entry[]> {
   const names = steps.map((step) => step.what);
-  return follow(client, names, "Sending", () => client.send(...steps.map((step) => step.action)));
+  return follow(client, names, "Sending", () => {
+    const restsOnOldIndex = ({ indexCameAt }: Step) => indexCameAt !== undefined && isOldIndex(indexCameAt);
+    if (steps.some(restsOnOldIndex)) throw new Error(INDEX_IS_OLD);
+    return client.send(...steps.map((step) => step.action));
+  });
 }
 
 /** Is `act` for any way of sending. `send` gives a ticket for each name, and until it does they show as `stage`. */

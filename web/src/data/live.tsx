@@ -3,15 +3,13 @@
 import type { api, Block, IndexPrice, Market, Ticks } from "@halyard-exchange/client";
 import { createContext, type ReactNode, use, useMemo } from "react";
 import { useAccount } from "../account/account";
+import { isOldIndex } from "./age";
 import { type Answer, STEADY, usePoll } from "./poll";
 import { useSession } from "./session";
 
-/** A poll's data outlasts its failures, so an index is of use for only so long after it came. */
-const INDEX_LIFE_MS = 10_000;
-
 const Head = createContext<Answer<Block>>({});
 const Exchange = createContext<Answer<api.GetMarketsResponse>>({});
-const Index = createContext<{ prices?: IndexPrice[]; isOld: boolean }>({ isOld: true });
+const Index = createContext<{ prices?: IndexPrice[]; cameAt: number; isOld: boolean }>({ cameAt: 0, isOld: true });
 const OwnAccount = createContext<Answer<api.GetAccountResponse | null>>({});
 
 /** The newest block, whose commit has been verified. */
@@ -22,6 +20,8 @@ export const useExchange = () => use(Exchange);
 export const useProvedIndex = (market: Market): Ticks | undefined => use(Index).prices?.[market.index]?.price;
 /** Whether that index is too old to price an order by. A liar could choose it by withholding the later ones. */
 export const useIndexIsOld = () => use(Index).isOld;
+/** When that index came. An order that it prices carries this, since time goes by while nothing is redrawn. */
+export const useIndexCameAt = () => use(Index).cameAt;
 /** Its data is null for a visitor, and before the first deposit. */
 export const useOwnAccount = () => use(OwnAccount);
 
@@ -33,8 +33,9 @@ export function Live({ children }: { children: ReactNode }) {
     async (client, options) => ({ prices: await client.currentIndex(options), at: Date.now() }),
     [],
   ).data;
-  const isOld = !proved || Math.abs(Date.now() - proved.at) > INDEX_LIFE_MS;
-  const index = useMemo(() => ({ prices: proved?.prices, isOld }), [proved, isOld]);
+  const cameAt = proved?.at ?? 0;
+  const isOld = isOldIndex(cameAt);
+  const index = useMemo(() => ({ prices: proved?.prices, cameAt, isOld }), [proved, isOld]);
   const account = useAccount(useSession().client.account);
   return (
     <Head value={head}>

@@ -5,7 +5,7 @@ import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
 import { Activity } from "../Activity";
 import { Chart } from "../chart/Chart";
-import { useIndexIsOld, useOwnAccount, useProvedIndex } from "../data/live";
+import { useIndexCameAt, useIndexIsOld, useOwnAccount, useProvedIndex } from "../data/live";
 import { usePhone } from "../data/phone";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -86,6 +86,7 @@ function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
   const account = useOwnAccount();
   const index = useProvedIndex(market);
   const indexIsOld = useIndexIsOld();
+  const indexCameAt = useIndexCameAt();
   const [step, setStep] = useState(1n);
   const form = useRef<OrderFormHandle>(null);
   const depth = useDepth(market, levelsFor(step));
@@ -101,7 +102,8 @@ function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
         <OrderForm
           market={market}
           setting={
-            stake && depth.data && { rules, market, state: quote?.state, stake, index: index!, indexIsOld, depth: depth.data }
+            stake &&
+            depth.data && { rules, market, state: quote?.state, stake, index: index!, indexIsOld, indexCameAt, depth: depth.data }
           }
           ref={form}
         />

@@ -3,6 +3,7 @@
 import { bracket, type Exit, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
 import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exchange/client";
 import type { Step } from "../data/activity";
+import { INDEX_IS_OLD } from "../data/age";
 import { cents, priceOf, sizeOf, words } from "../parts/format";
 import { figure } from "../parts/typed";
 import { type ExitPrices, firesAt, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
@@ -109,7 +110,12 @@ export function writeSize(setting: Setting, inDollars: boolean, terms: Omit<Inte
 
 export function stepsOf(setting: Setting, draft: Draft, intent: Intent): Step[] {
   const restsOnIndex = draft.type === "market" || (draft.type === "twap" && draft.inDollars);
-  if (restsOnIndex && setting.indexIsOld) throw new Error("No recent block proves an index price. Give a limit, or wait.");
+  if (restsOnIndex && setting.indexIsOld) throw new Error(INDEX_IS_OLD);
+  const steps = stepsOfType(setting, draft, intent);
+  return restsOnIndex ? steps.map((step) => ({ ...step, indexCameAt: setting.indexCameAt })) : steps;
+}
+
+function stepsOfType(setting: Setting, draft: Draft, intent: Intent): Step[] {
   if (draft.type === "trigger") return [triggerStep(setting, draft, intent)];
   if (draft.type === "scale") return scaleSteps(setting, draft, intent);
   if (draft.type === "twap") return [twapStep(setting, draft, intent)];

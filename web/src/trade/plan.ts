@@ -19,6 +19,7 @@ export interface Setting {
   /** As a block proves it. */
   index: Ticks;
   indexIsOld: boolean;
+  indexCameAt: number;
   depth: Depth;
 }
 
