@@ -194,3 +194,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
 | 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |
+| 170 | [A cancel that was refused as too new acted when it was replayed](bug-170-refused-cancel-acts-later.md) | fixed |
+| 171 | [A shed replacement ended a stop with a higher ID that was on its way](bug-171-shed-replacement-higher-id.md) | fixed |

@@ -43,11 +43,15 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 		r.mark(t, book.AwaitedName(name), id)
 	case byName:
 		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
+	case target > r.newest || isBeyondReach(id, target):
 	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
-	case target < id && r.isOnItsWay(t, target) && r.mayAwait(t):
+	case r.isOnItsWay(t, target) && r.mayAwait(t):
 		r.mark(t, book.Awaited(target), id)
+		if target > id { // That mark lasts only as long as the replacement can be placed, and the order may come later.
+			r.awaitLate(t, target)
+		}
 	default:
-		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
+		ended = r.cancelOrder(t, id, target, refusal.Replaced) == refusal.None
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
 	if ended && t.overflow == 0 {
@@ -71,7 +75,12 @@ func (r *run) meetsAwaitingCancel(p *placement) bool {
 	if p.id >= t.marked || TermsOf(o).isGuard() {
 		return false
 	}
-	return r.catches(t, book.Awaited(p.id), p.id) || r.catches(t, book.AwaitedName(o.ClientID), p.id)
+	return r.catchesByID(t, p.id) || r.catches(t, book.AwaitedName(o.ClientID), p.id)
+}
+
+// catchesByID is catches for a cancel that names the order by its ID. Such a cancel may have the lower ID of the two.
+func (r *run) catchesByID(t *trader, order unit.ID) bool {
+	return r.catches(t, book.Awaited(order), 0)
 }
 
 // catches reports whether a cancel waits in that scope for the order with that ID. If so it notes that
