@@ -196,3 +196,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |
 | 170 | [A cancel that was refused as too new acted when it was replayed](bug-170-refused-cancel-acts-later.md) | fixed |
 | 171 | [A shed replacement ended a stop with a higher ID that was on its way](bug-171-shed-replacement-higher-id.md) | fixed |
+| 174 | [A copy of a running validator's data was set aside as damaged](bug-174-copy-of-running-data.md) | fixed |
+| 175 | [Blocks that only an observer had could not be restored](bug-175-observers-blocks.md) | fixed |

@@ -57,7 +57,8 @@ func (g *guide) machine(name string, env ...string) *machine {
 	must(g.t, err)
 	m.env = append(env, "ROOT="+m.root, "PATH="+m.path("bin")+":"+os.Getenv("PATH"), "UNIT="+unit, "HEIGHT_FILE="+filepath.Join(g.home, "height"),
 		"CHAIN=guide-1", "NAME="+name, "REGION=here", "HOST=127.0.0.1",
-		"DIR="+m.path("home"), "BIN="+m.path("bin/halyard"), "NEW="+m.path("new"), "BACKUP="+m.path("backup.tgz"))
+		"DIR="+m.path("home"), "BIN="+m.path("bin/halyard"), "NEW="+m.path("new"), "BACKUP="+m.path("backup.tgz"),
+		"COPY="+m.path("data.tar"))
 	release := func(name string) string {
 		return fmt.Sprintf("#!/bin/sh\n[ \"$1\" != node ] || echo release %s\n%s=1 GORACE=atexit_sleep_ms=0 exec '%s' \"$@\"\n", name, mainVariable, self(g.t))
 	}
@@ -153,6 +154,8 @@ func TestTheOperatingGuide(t *testing.T) {
 		}
 	}
 	load.through("going back", func() { operators[0].goBack() })
+	load.through("the copy of the data", func() { operators[2].follow("copy the data") })
+	load.through("the restore of its archive", func() { operators[2].restoreTheArchive() })
 	load.finish()
 	operators[0].failsToBackUpAndKeepsTheLastBackup()
 	bank.do(fmt.Sprintf("cp -r '%s' .", organiser.path("halyard-net")))
@@ -161,6 +164,16 @@ func TestTheOperatingGuide(t *testing.T) {
 		if _, ran := g.ran.Load(step); !ran {
 			t.Errorf("the step %q was not run", step)
 		}
+	}
+}
+
+// restoreTheArchive puts the archive of its last copy in the place of its blocks, while the others go on.
+func (m *machine) restoreTheArchive() {
+	m.do(`halyard status --home "$DIR" --wait spare`)
+	m.follow("restore an archive")
+	m.do(fmt.Sprint(`halyard status --home "$DIR" --wait ready --timeout `, patience))
+	if log := read(m.t, m.path("log")); !strings.Contains(log, "going on from the ledger") {
+		m.t.Errorf("%s did not use the archive", m.root)
 	}
 }
 

@@ -100,6 +100,23 @@ func RestartStores(blockDB dbm.DB, states sm.Store, d Decided, state sm.State) (
 	return blocks, states.Bootstrap(state)
 }
 
+// RestartStoresAfter is RestartStores for a block of which only the commit is known. The block store's range is then
+// empty, and begins with the next block. That range is written last, so after a crash the store still has its old height.
+func RestartStoresAfter(blockDB dbm.DB, states sm.Store, commit *types.Commit, state sm.State) (*store.BlockStore, error) {
+	if err := store.NewBlockStore(blockDB).SaveSeenCommit(commit.Height, commit); err != nil {
+		return nil, err
+	}
+	if err := states.Bootstrap(state); err != nil {
+		return nil, err
+	}
+	batch := blockDB.NewBatch()
+	store.SaveBlockStoreStateBatch(&cmtstore.BlockStoreState{Base: commit.Height + 1, Height: commit.Height}, batch)
+	if err := errors.Join(batch.WriteSync(), batch.Close()); err != nil {
+		return nil, err
+	}
+	return store.NewBlockStore(blockDB), nil
+}
+
 // DeleteBlock adds to two batches, of the block store's database and of the state store's, the deletion of all that
 // they hold of one height. CometBFT can delete only within the store's range, and its keys are private.
 func DeleteBlock(blocks *store.BlockStore, blockBatch, stateBatch dbm.Batch, height int64) error {

@@ -123,6 +123,25 @@ func TestConsensusGoesOnFromRestartedStores(t *testing.T) {
 	}
 }
 
+func TestConsensusGoesOnFromACommitAlone(t *testing.T) {
+	chain := chainOf(t, 8)
+	n := newNode(t, lopsided...)
+	d := chain.decided(5)
+	var err error
+	n.blocks, err = RestartStoresAfter(n.blockDB, n.states, d.Commit, StateAfter(n.first, d, appRoot))
+	must(t, err)
+	if n.blocks.Height() != 5 || n.blocks.Size() != 0 {
+		t.Errorf("the store has %d blocks, up to %d", n.blocks.Size(), n.blocks.Height())
+	}
+	n.start(1)
+	for height := int64(6); height <= 8; height++ {
+		must(t, Ingest(n.state, chain.decided(height), n.executor.ValidateBlock))
+	}
+	if n.blocks.Base() != 6 || n.blocks.Height() != 8 {
+		t.Errorf("the store has blocks %d to %d", n.blocks.Base(), n.blocks.Height())
+	}
+}
+
 func TestADeletedBlockLeavesNoKeyBehind(t *testing.T) {
 	chain, blockDB, stateDB := chainOf(t, 2), dbm.NewMemDB(), dbm.NewMemDB()
 	d := chain.decided(2)

@@ -24,6 +24,7 @@
 //	             A validator set has caches that reading fills            Data races
 //	disk.go      The log is replayed from an end-of-height mark           A lock is lost in a restart
 //	             The block store keeps its range in one record            A validator that jumps cannot start
+//	             That range may be empty, and begin after a commit        A restored archive cannot be used
 //	             The keys under which the stores keep a block             Pruning leaves blocks behind
 //	             A lock that is set before the start is kept              A height may never be decided
 //	             So is a claim of a quorum, for any round                 A height may never be decided

@@ -30,15 +30,20 @@ func FirstState(genesis *types.GenesisDoc, place func(types.Address) int) (sm.St
 // never change, so all of it follows from the first state, that block and the app's root. The next block's header
 // repeats that root, so a wrong one stops the engine.
 func StateAfter(first sm.State, d Decided, root []byte) sm.State {
-	height := d.Block.Height
+	return StateAfterHeader(first, types.SignedHeader{Header: &d.Block.Header, Commit: d.Commit}, len(d.Block.Txs), root)
+}
+
+// StateAfterHeader is StateAfter for a block of which only the header, the commit and the number of txs are known.
+func StateAfterHeader(first sm.State, signed types.SignedHeader, txs int, root []byte) sm.State {
+	height := signed.Height
 	state := first.Copy()
 	state.LastBlockHeight = height
-	state.LastBlockID = d.Commit.BlockID
-	state.LastBlockTime = d.Block.Time
+	state.LastBlockID = signed.Commit.BlockID
+	state.LastBlockTime = signed.Time
 	state.LastValidators = rotated(state.Validators, height-1)
 	state.Validators = state.LastValidators.CopyIncrementProposerPriority(1)
 	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
-	state.LastResultsHash = sm.TxResultsHash(BlankResults(len(d.Block.Txs)))
+	state.LastResultsHash = sm.TxResultsHash(BlankResults(txs))
 	state.AppHash = root
 	// The state store looks up validators and parameters at these heights, so they must be ones that it has.
 	state.LastHeightValidatorsChanged = height + 2

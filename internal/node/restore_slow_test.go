@@ -1,0 +1,147 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/ports"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bug 174. A copy that is made of a running validator has an archive that is newer than the engine's stores.
+func TestTheChainResumesFromACopyOfARunningValidator(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.stop(0)
+	torn := n.backUp(0)
+	n.start(0)
+	n.ready(0)
+	fill := n.fill(0)
+	n.stop(0, 1, 2, 3)
+	for _, name := range []string{archiveDir, bookDir} { // The old book would only wait 20 s for batches that nobody has.
+		if err := os.RemoveAll(filepath.Join(torn, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	copyArchive(t, n.configs[0].Dir, torn)
+
+	n.wipe(1, 2, 3)
+	n.configs[0].Dir = torn
+	if err := os.Remove(n.configs[0].RecordPath()); err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range []int{1, 2, 3} {
+		copyArchive(t, torn, n.configs[v].Dir)
+	}
+	n.resumesWith(fill)
+}
+
+// Bug 175. Every validator has lost its disk, and an observer has the chain.
+func TestTheChainResumesFromAnObserversArchive(t *testing.T) {
+	n := newComebackNetwork(t)
+	observer := n.observerOf(0)
+	n.start(0, 1, 2, 3)
+	api, stopObserver := launch(t, observer)
+	n.ready(0, 1, 2, 3)
+	fill := n.fill(0)
+	question := &pb.GetBlockRequest{Height: fill.Block.Height}
+	await(t, "the observer to have the fill", api.GetBlock, question, nil)
+	stopObserver()
+	n.stop(0, 1, 2, 3)
+
+	n.wipe(0, 1, 2, 3)
+	for v := range n.configs {
+		copyArchive(t, observer.Dir, n.configs[v].Dir)
+	}
+	n.resumesWith(fill)
+}
+
+func TestARestoredLedgerMustBeTheOneThatItsCommitProves(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	height := unit.Height(n.fill(0).Block.Height)
+	n.stop(0, 1, 2, 3)
+	stored, err := archive.Open(filepath.Join(n.configs[0].Dir, archiveDir), archive.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stored.Close()
+	record, recordErr := stored.Block(height)
+	earlier, earlierErr := stored.Block(height - 1)
+	if err := errors.Join(recordErr, earlierErr); err != nil {
+		t.Fatal(err)
+	}
+	validators := (&node{Config: n.configs[0]}).engineValidators()
+	commits := engine.NewCommits(n.configs[0].Genesis.ChainID, validators)
+	root := record.Header.Ledger
+
+	if err := checkLedger(commits, record, root); err != nil {
+		t.Fatalf("the true ledger: %v", err)
+	}
+	if checkLedger(commits, record, record.Header.Parent) == nil {
+		t.Error("another ledger is believed")
+	}
+	if checkLedger(engine.NewCommits("another chain", validators), record, root) == nil {
+		t.Error("a commit of another chain is believed")
+	}
+	record.Commit = earlier.Commit
+	if checkLedger(commits, record, root) == nil {
+		t.Error("the commit of another block is believed")
+	}
+}
+
+// observerOf returns an observer that follows a validator which has yet to start.
+func (n *comebackNetwork) observerOf(v int) Config {
+	var pool ports.Pool
+	n.t.Cleanup(pool.Release)
+	port := func() string {
+		address, err := pool.Take()
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		return address.String()
+	}
+	upstream := &n.configs[v]
+	upstream.Settings.Listen.Follow = port()
+	upstream.Settings.Follow.Strangers = 1
+	settings := config.DefaultObserver([]string{upstream.Settings.Listen.Follow})
+	settings.Listen = config.Listen{API: port(), Admin: port()}
+	return Config{Genesis: upstream.Genesis, Key: config.NewKey(), Settings: settings, Dir: n.t.TempDir(), Logger: upstream.Logger.With("observer", true)}
+}
+
+func copyArchive(t *testing.T, from, to string) {
+	if err := os.CopyFS(filepath.Join(to, archiveDir), os.DirFS(filepath.Join(from, archiveDir))); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// resumesWith starts every validator, and requires each to go on with a chain that has that block, even after a restart.
+func (n *comebackNetwork) resumesWith(fill *pb.GetBlockResponse) {
+	all := []int{0, 1, 2, 3}
+	for range 2 {
+		n.start(all...)
+		for _, v := range all {
+			n.setUp("a status", func() bool { return n.status(v) != nil })
+			if len(dataFolder(n.configs[v].Dir).asides()) > 0 {
+				n.t.Fatalf("validator %d took the copy for damaged", v)
+			}
+		}
+		n.ready(all...)
+		for _, v := range all {
+			n.pass(v, 3)
+			got := await(n.t, "the fill", n.apis[v].GetBlock, &pb.GetBlockRequest{Height: fill.Block.Height}, nil)
+			if len(got.Fills) != 1 || got.Block.Time != fill.Block.Time {
+				n.t.Fatalf("validator %d has %v, not %v", v, got, fill)
+			}
+		}
+		n.stop(all...)
+	}
+}
