@@ -200,3 +200,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 171 | [A shed replacement ended a stop with a higher ID that was on its way](bug-171-shed-replacement-higher-id.md) | fixed |
 | 174 | [A copy of a running validator's data was set aside as damaged](bug-174-copy-of-running-data.md) | fixed |
 | 175 | [Blocks that only an observer had could not be restored](bug-175-observers-blocks.md) | fixed |
+| 157 | [A node that was a block behind refused for good what that block allowed](bug-157-stale-refusal.md) | fixed |

@@ -16,14 +16,20 @@ import (
 // confirmCurrent is called once for each question about the present, before the question takes a turn.
 // It returns the height that the answer must take in, which the archive has reached, or refuses with catching_up.
 func (x *exchange) confirmCurrent(ctx context.Context) (unit.Height, error) {
-	if x.node.CatchingUp() {
-		return 0, gate.ErrCatchingUp
-	}
-	if _, err := x.node.Confirm(ctx); err != nil {
+	if err := x.confirmLedger(ctx); err != nil {
 		return 0, err
 	}
 	_, height := x.node.Ledger()
 	return height, x.archive.AwaitBlock(ctx, height) // the ledger gets a block a moment before the archive
+}
+
+// confirmLedger waits until the ledger has every block that was committed before the call.
+func (x *exchange) confirmLedger(ctx context.Context) error {
+	if x.node.CatchingUp() {
+		return gate.ErrCatchingUp
+	}
+	_, err := x.node.Confirm(ctx)
+	return err
 }
 
 // statusPatience is how long GetStatus waits to be confirmed. It must answer promptly, and can say that it is not.

@@ -55,7 +55,11 @@ func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error
 	return p.exchange.gate.AdmitRecovered(ctx, open)
 }
 
+// Review makes a provisional verdict of Admit final. ConfirmCurrent must have succeeded since Admit was called.
+func (p *Port) Review(verdict error) error { return p.exchange.gate.Review(verdict) }
+
 // AdmitForwarded passes through the gate the envelopes that an observer forwards.
+// Its refusals are not reviewed, since an observer gives no upstream's refusal to a trader as final.
 func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Forwarded) []error {
 	p.exchange.awaitCurrent(ctx) // if it is not, the gate says so
 	verdicts, _ := p.exchange.gate.AdmitForwarded(ctx, envelopes)

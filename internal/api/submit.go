@@ -41,7 +41,11 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(x.answer(ctx, s)[0].response()), nil
+	r := x.answer(ctx, s)[0]
+	if r.isProvisional() {
+		x.review(&r, x.confirmLedger(ctx))
+	}
+	return connect.NewResponse(r.response()), nil
 }
 
 func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse]) error {
@@ -93,7 +97,24 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	var turnedAway bool
 	start(func() error {
 		var refused streak
-		for first := range queue {
+		owed := owedReceipts{exchange: x}
+		sendFinal := func() error { return from.sendReceipts(owed.takeFinal(ctx), room) }
+		for arrivals := queue; arrivals != nil || owed.confirmed != nil; {
+			var first submission
+			var isOpen bool
+			select {
+			case unconfirmed := <-owed.confirmed:
+				owed.review(unconfirmed)
+				if err := sendFinal(); err != nil {
+					return err
+				}
+				continue
+			case first, isOpen = <-arrivals:
+			}
+			if !isOpen {
+				arrivals = nil
+				continue
+			}
 			isCurrent := x.awaitCurrent(ctx)
 			mayHaveBacklog := x.patience.mayHaveBacklog(time.Now())
 			if !isCurrent && !mayHaveBacklog {
@@ -101,6 +122,8 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 				// An observer can take seconds to pass a lot on, so they go together, and so do those that come meanwhile.
 				x.gate.AdmitCancels(ctx, envelopesOf(append([]submission{first}, takeAll(queue)...)))
 				x.gate.AdmitCancels(ctx, envelopesOf(takeAll(queue)))
+				owed.giveUp()
+				_ = sendFinal() // the stream ends with catching_up either way
 				turnedAway = true
 				from.stopReading()
 				return gate.ErrCatchingUp
@@ -109,20 +132,15 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
 			}
-			responses := make([]*pb.SubmitResponse, len(lot))
-			for i, a := range x.answer(ctx, lot...) {
-				responses[i] = a.response()
+			for _, a := range x.answer(ctx, lot...) {
+				owed.add(a)
 				// A pause would hold up the cancels in a backlog, whose orders are all refused.
 				if !mayHaveBacklog {
 					refused.count(a.verdicts)
 				}
 			}
-			if err := from.reply(responses); err != nil {
+			if err := sendFinal(); err != nil {
 				return err
-			}
-			for _, answered := range lot {
-				room.Release(answered.weight)
-				from.release(answered.metered)
 			}
 			if pause := min(refused.pause(), x.maxPause); pause > 0 {
 				_ = watch.Sleep(ctx, pause) // if the reader has failed, what it read is still answered
@@ -135,6 +153,25 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		return gate.ErrCatchingUp
 	}
 	return err
+}
+
+// sendReceipts replies, and then frees the room that the submissions took.
+func (from submitter) sendReceipts(rulings []ruling, room *semaphore.Weighted) error {
+	if len(rulings) == 0 {
+		return nil
+	}
+	responses := make([]*pb.SubmitResponse, len(rulings))
+	for i, r := range rulings {
+		responses[i] = r.response()
+	}
+	if err := from.reply(responses); err != nil {
+		return err
+	}
+	for _, r := range rulings {
+		room.Release(r.weight)
+		from.release(r.metered)
+	}
+	return nil
 }
 
 // takeAll takes what is in the queue now.
@@ -240,6 +277,7 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 
 // A ruling is the gate's verdicts on one submission, and the height that it judged by.
 type ruling struct {
+	submission
 	verdicts []error
 	height   unit.Height
 }
@@ -257,7 +295,7 @@ func (x *exchange) answer(ctx context.Context, submissions ...submission) []ruli
 	rulings := make([]ruling, len(submissions))
 	for i, s := range submissions {
 		n := len(s.envelopes)
-		rulings[i], verdicts = ruling{verdicts[:n], height}, verdicts[n:]
+		rulings[i], verdicts = ruling{s, verdicts[:n], height}, verdicts[n:]
 	}
 	return rulings
 }

@@ -148,7 +148,7 @@ func (c candidate) hasDeposit() bool {
 
 // Admit publishes what it can, in order, on the credit of ctx's connection. For
 // each envelope it returns nil or the reason why not, and it gives the height of
-// the ledger that it judged by.
+// the ledger that it judged by. A refusal may be provisional: see Review.
 func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) {
 	return g.AdmitForwarded(ctx, asWhole(raws))
 }

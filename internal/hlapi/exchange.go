@@ -63,7 +63,8 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 	if r.Type == eip712.ApproveBuilderFee {
 		return func() (*success, error) { return builderApproval(), nil }, errNotSent
 	}
-	e, t, ruling := s.admit(ctx, r, noRoom)
+	var signers signerLookups
+	e, t, ruling := s.admit(ctx, r, &signers, noRoom)
 	if noRoom != nil && e != nil { // nor may it wait for an observer's upstream
 		go ruling.Await()
 		ruling = ruled(ruling.Own)
@@ -72,6 +73,7 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 		err := ruling.Await()
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
+		err = s.review(ctx, err, signers, noRoom)
 		switch {
 		case inDoubt(err):
 			return s.awaitInDoubt(ctx, e, t, err)
@@ -94,7 +96,9 @@ func ruled(verdict error) gate.Ruling {
 
 // admit returns the envelope, if it got that far, even with an error. A cancel that
 // may not wait for its block is passed on all the same, and has no ticket.
-func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error) (e *envelope.Envelope, t *ticket, _ gate.Ruling) {
+func (s *Server) admit(
+	ctx context.Context, r *hyperliquid.Request, signers *signerLookups, noRoom error,
+) (e *envelope.Envelope, t *ticket, _ gate.Ruling) {
 	if r.Type == eip712.SetReferrer {
 		return nil, nil, ruled(hyperliquid.Unsupported(r.Type))
 	}
@@ -115,7 +119,7 @@ func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error
 	}
 	ruling := s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
 		state, _ := s.Node.Ledger()
-		e, err = r.Envelope(s.genesis, state.AccountOf)
+		e, err = r.Envelope(s.genesis, signers.recording(state))
 		if err != nil {
 			return e, err
 		}

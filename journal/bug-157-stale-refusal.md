@@ -1,0 +1,33 @@
+# Bug 157: a node that was a block behind refused for good what that block allowed
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the clients and a tester of the promises both found it. A trader saw a transfer or a grant commit at one node, and sent an order or a cancel to another.
+That one said `unknown_account`, `insufficient_margin` or `key_not_allowed`, which are final. It took no fault at an observer, and at a validator a pause or a cut
+of under 4 s. That breaks P25, in both APIs.
+
+## Cause
+
+The gate judges envelopes by a ledger that it trusts for 4 s after the last evidence. Bug 22 gave queries a read index, and left the gate as it was.
+
+## Fix
+
+The gate marks as provisional each refusal that a later block could undo. Before a trader is told, the node confirms its height and judges the envelope again.
+If the refusal no longer holds, or the height cannot be confirmed, the answer is `catching_up`. The envelope is not taken then, since it would follow later ones.
+Hyperliquid's server does the same for a signer that it does not know, and does not recover the signature again.
+
+Admission never waits for this. A stream goes on admitting while one confirmation covers all its refusals so far. If half its read-ahead fills meanwhile,
+it says `catching_up` for them at once. A socket waits off its reader. Refusals count towards a stream's pause and a connection's credit as before.
+
+What an upstream tells an observer is not reviewed, since an observer passes that on only as `unknown_outcome`.
+
+## Cost
+
+Such a refusal takes a round trip longer, and up to 2 s at a validator that is cut off, or 3 s at an observer. Receipts are in order, so on a stream those behind it
+wait too, for at most two confirmations. A refused envelope is judged twice if a block came meanwhile. The gate's metrics count the first verdict.
+
+## Tests
+
+`stale_refusal_test.go` in `internal/api` and in `internal/hlapi`. Both testers' scripts now find no false refusal.
