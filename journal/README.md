@@ -179,6 +179,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 154 | [A `cancelByCloid` was answered `success` before any block had taken it](bug-154-cancel-by-cloid-answered-too-soon.md) | fixed |
 | 155 | [A `cancelByCloid` called an order closed that rested under a higher ID](bug-155-cancel-by-cloid-spares-a-later-id.md) | fixed |
 | 156 | [`halyard order` exited with 1 after it had removed the trader's own order](bug-156-status-one-after-a-self-trade.md) | fixed |
+| 157 | [A node that was a block behind refused for good what that block allowed](bug-157-stale-refusal.md) | fixed |
+| 158 | [A repeat of a Hyperliquid request that took effect got a plain refusal](bug-158-repeat-refused.md) | fixed |
 | 159 | [A receipt of a rehearsal was good against the real genesis](bug-159-receipt-of-a-rehearsal.md) | fixed |
 | 160 | [A stranger's gifts kept a deposit's outcome unknown for good](bug-160-gifts-hide-a-deposit.md) | fixed |
 | 161 | [An observer that was killed in its first start never started again](bug-161-observer-killed-in-its-first-start.md) | fixed |

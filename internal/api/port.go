@@ -55,7 +55,7 @@ func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error
 	return p.exchange.gate.AdmitRecovered(ctx, open)
 }
 
-// Review makes a provisional verdict of Admit final. ConfirmCurrent must have succeeded since Admit was called.
+// Review makes a provisional verdict of Admit final. ConfirmCurrent or ConfirmBook must have succeeded since Admit was called.
 func (p *Port) Review(verdict error) error { return p.exchange.gate.Review(verdict) }
 
 // AdmitForwarded passes through the gate the envelopes that an observer forwards.

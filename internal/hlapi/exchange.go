@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // earlyAge is how old a nonce may be and still be acknowledged early. An older
@@ -74,9 +75,12 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		err = s.review(ctx, err, signers, noRoom)
+		stranger, isStranger := errors.AsType[*hyperliquid.UnknownSignerError](err)
 		switch {
 		case inDoubt(err):
 			return s.awaitInDoubt(ctx, e, t, err)
+		case isStranger:
+			return nil, s.explainStranger(ctx, r, signers, stranger.Signer)
 		case err != nil:
 			return byItem(e, s.explainRefusal(ctx, e, err))
 		case t == nil:
@@ -288,10 +292,6 @@ func byItem(e *envelope.Envelope, err error) (*success, error) {
 // explainRefusal puts the gate's refusal in these clients' terms. The gate judges
 // a copy by today's account and clock, so its refusal must not pass for the first's outcome.
 func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err error) error {
-	if stranger, ok := errors.AsType[*hyperliquid.UnknownSignerError](err); ok {
-		return refuse(refusal.UnknownAccount, fmt.Sprintf("User or API Wallet %v does not exist. "+
-			"If that is not your address, the signature is not over this request, or is for another network.%s", stranger.Signer, s.testnetHint()))
-	}
 	code := refusal.CodeOf(err)
 	if code == refusal.PlacementsShed {
 		return unknown(e, whyShed)
@@ -302,8 +302,11 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 	if e == nil || code.Retryable() {
 		return err
 	}
-	state, _ := s.Node.Ledger()
-	if code == refusal.Replayed || (e.Nonce.Time() < state.Time() && s.tookEffect(ctx, e) != 0) {
+	if code == refusal.Replayed {
+		return duplicate(e.Nonce)
+	}
+	by, isSure := s.findFirstCopy(ctx, e, code)
+	if by != 0 {
 		return duplicate(e.Nonce)
 	}
 	text, rules := s.failureOf(err).Response, &s.genesis.Rules
@@ -311,7 +314,34 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
 			rules.NonceBehind.Duration(), rules.NonceAhead.Duration())
 	}
-	return refuse(code, text+subaccountHint(e, code)+". If this request was sent before, that copy may have taken effect."+s.signerHint(code))
+	text += subaccountHint(e, code)
+	if !isSure {
+		return mayBeARepeat(text + "." + s.signerHint(code))
+	}
+	return refuse(code, text+". If this request was sent before, that copy may have taken effect."+s.signerHint(code))
+}
+
+// explainStranger refuses a request whose signer has no account, unless a first copy may have come while it had one.
+func (s *Server) explainStranger(ctx context.Context, r *hyperliquid.Request, signers signerLookups, stranger unit.Address) error {
+	text := fmt.Sprintf("User or API Wallet %v does not exist. "+
+		"If that is not your address, the signature is not over this request, or is for another network.%s", stranger, s.testnetHint())
+	signedAt := unit.Time(r.Nonce) * unit.Millisecond
+	// The ledger forgets whose an API wallet was once all that it signed is too old for a block.
+	state, _ := s.Node.Ledger()
+	mayBeForgotten := !r.Type.ByOwner() && signedAt < state.Time()-s.genesis.Rules.NonceBehind
+	if mayBeForgotten {
+		return mayBeARepeat(text)
+	}
+	for _, possible := range signers {
+		paid, wasIdle := s.findClosedAccount(ctx, possible.signer, signedAt)
+		if paid != 0 {
+			return duplicate(paid)
+		}
+		if !wasIdle {
+			return mayBeARepeat(text)
+		}
+	}
+	return refuse(refusal.UnknownAccount, text)
 }
 
 // testnetHint is for a request whose signature may have been made for Hyperliquid's mainnet.

@@ -4,12 +4,11 @@ package hlapi
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/ledger"
-	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -40,17 +39,17 @@ func (all signerLookups) differIn(state *ledger.State) bool {
 	return slices.ContainsFunc(all, func(old signerLookup) bool { return lookUpSigner(state, old.signer) != old })
 }
 
-// review confirms the node's height before it gives a refusal that a later block could undo. It returns any other
-// verdict at once. A request with noRoom is answered by a socket's reader, which must not wait.
+// review confirms the node's height before it gives a refusal that a later block could undo, or could show to be
+// that of a repeat. It returns any other verdict at once.
+// A request with noRoom is answered by a socket's reader, which must not wait.
 func (s *Server) review(ctx context.Context, verdict error, signers signerLookups, noRoom error) error {
-	_, isStranger := errors.AsType[*hyperliquid.UnknownSignerError](verdict)
-	if !isStranger && !gate.IsProvisional(verdict) {
+	if !gate.IsProvisional(verdict) && !canMeetARepeat(refusal.CodeOf(verdict)) {
 		return verdict
 	}
 	if noRoom != nil {
 		return noRoom
 	}
-	if _, err := s.Port.ConfirmCurrent(ctx); err != nil {
+	if _, err := s.Port.ConfirmBook(ctx); err != nil {
 		return gate.ErrCatchingUp
 	}
 	if state, _ := s.Node.Ledger(); signers.differIn(state) {

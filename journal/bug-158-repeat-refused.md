@@ -1,0 +1,31 @@
+# Bug 158: a repeat of a Hyperliquid request that took effect got a plain refusal
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the clients sent the same bytes again, as a bot does after a timeout. A withdrawal of the whole balance was answered `unknown_account`.
+Of 110 filled IOC orders, sent together to another validator 11 s later, 59 were answered `expired`. A move of margin was answered `nonce_too_old`.
+Each says that nothing happened, so a bot would sign it again. That breaks P85, with no fault.
+
+## Cause
+
+History was never asked about an unknown signer. And the lookup gave one answer for "it did not take effect" and for "I cannot tell":
+beyond 50 lookups a second, for a kind of action that history lacks, or in a gap.
+
+## Fix
+
+Six refusals can meet a request that has taken effect: `unknown_account`, `key_not_allowed`, `insufficient_margin`, `expired`, `nonce_too_old` and `book_reset`.
+Before it gives one, the node confirms its height and asks its history, whatever the rate. If that cannot rule a first copy out, the answer is `unknown_outcome`, and quotes the refusal.
+For an unknown signer it looks for an account that has closed since. It cannot tell for one whose nonce is so old that it may be a forgotten API wallet.
+
+A repeat can still be told `rate_limited`, which asks for it to be sent later.
+
+## Cost
+
+Each such refusal costs a confirmation and a query of history. It takes its turn with other queries, and still costs its connection a credit.
+A first request for an action that history lacks, such as a cancel or a change of leverage, now gets `unknown_outcome` in place of those six, unless it never had an account. So can any request while queries are overloaded.
+
+## Tests
+
+`repeat_test.go` in `internal/hlapi`. The tester's script now finds no repeat refused.
