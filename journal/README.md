@@ -203,3 +203,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 174 | [A copy of a running validator's data was set aside as damaged](bug-174-copy-of-running-data.md) | fixed |
 | 175 | [Blocks that only an observer had could not be restored](bug-175-observers-blocks.md) | fixed |
 | 157 | [A node that was a block behind refused for good what that block allowed](bug-157-stale-refusal.md) | fixed |
+| 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
+| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | fixed |

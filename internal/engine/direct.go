@@ -200,6 +200,7 @@ func (d *direct) sendToAll(e p2p.Envelope) {
 }
 
 func (d *direct) sendVote(vote cmtproto.Vote) {
+	d.engine.seen.noteSent(&vote)
 	d.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: &vote}})
 }
 

@@ -174,6 +174,20 @@ func (r *repair) drawOn(l *link, at position) {
 	for _, vote := range r.direct.engine.seen.quorumBeyond(at) {
 		l.send(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
 	}
+	r.showOwnVotes(l, at)
+}
+
+// showOwnVotes sends a peer our last votes of its height, except those that CometBFT will gossip to it.
+// A later vote stands in for one that we have lost (see lostvotes.go). And if we have lost a decided block with its
+// commit, the precommit in our record may be the one that the peer needs to decide it again.
+func (r *repair) showOwnVotes(l *link, at position) {
+	e := r.direct.engine
+	for _, vote := range e.ownLastVotes(at.height) {
+		isGossiped := vote.Round == at.round && e.seen.isCounted(e.self, votingStep{at, vote.Type})
+		if !isGossiped {
+			l.send(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: &vote}})
+		}
+	}
 }
 
 // shareParts sends a peer what has come of a block that is incomplete here. If a

@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/signguard"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // seenVotes is what this validator has seen the others sign. It tells how far each of them has come, and it is
@@ -32,6 +33,7 @@ type seenVotes struct {
 	height  int64
 	ballots *cstypes.HeightVoteSet // of that height; it has its own lock
 	highest []highestSigned        // by validator
+	sent    highestSigned          // this validator's own votes
 }
 
 // highestSigned is a peer's own message of each kind with the highest height and round. Any may be nil.
@@ -90,6 +92,42 @@ func (h *highestSigned) noteVote(vote *cmtproto.Vote) {
 	if roundOf(vote).after(roundOf(*kept)) {
 		*kept = vote
 	}
+}
+
+// noteSent records a vote of this validator's own.
+func (s *seenVotes) noteSent(vote *cmtproto.Vote) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sent.noteVote(vote)
+}
+
+// lastSent returns the last prevote and the last precommit that this validator has sent. Either may be nil.
+func (s *seenVotes) lastSent() []*cmtproto.Vote {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return []*cmtproto.Vote{s.sent.prevote, s.sent.precommit}
+}
+
+// isCounted reports whether CometBFT has a validator's vote of a step.
+func (s *seenVotes) isCounted(validator int, step votingStep) bool {
+	ballots := s.counted(step.at.height)
+	if ballots == nil {
+		return false
+	}
+	votes := ballots.Prevotes(step.at.round)
+	if step.kind == cmtproto.PrecommitType {
+		votes = ballots.Precommits(step.at.round)
+	}
+	return votes.GetByAddress(s.addresses[validator]) != nil
+}
+
+// votedAfter reports whether a peer has sent a vote of its own for a later step of the same height.
+func (s *seenVotes) votedAfter(peer int, step votingStep) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	highest := s.highest[peer]
+	last := signrecord.VoteStep(highest.prevote).Max(signrecord.VoteStep(highest.precommit))
+	return last.Height == step.at.height && last.After(step.inOrder())
 }
 
 // overtaken reports whether a height must be decided, because over a third of the power has voted at a later one.

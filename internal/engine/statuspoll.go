@@ -285,6 +285,13 @@ func (p *statusPoll) guardsLock() *cmtproto.Vote {
 	return p.guard.Lock()
 }
 
+// recalled returns the last votes that this validator signed at the open height before it started.
+func (p *statusPoll) recalled() []*cmtproto.Vote {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.guard.Recalled()
+}
+
 // goAhead passes on an operator's go-ahead.
 func (p *statusPoll) goAhead(height int64) error {
 	p.mu.Lock()

@@ -22,7 +22,8 @@ import (
 //
 // That is Tendermint with some timeouts of zero, and so it is safe whatever the decision. It stays live because a
 // round is never left without both votes, which those who decided otherwise need in order to follow. The exception
-// is a round after which a quorum has voted, and repair shows them those later votes.
+// is a round after which a quorum has voted, and repair shows them those later votes. If a crash loses a vote,
+// lostvotes.go gets the others past its step.
 
 // facts is what is known just now about the round at p and its proposer.
 func (e *Engine) facts(p position) skip.Facts {

@@ -72,15 +72,21 @@ func (e *Engine) ingest(b *proved) error {
 // cast sends a signed vote of ours that CometBFT did not get from SignVote. It goes to the peers, and to CometBFT,
 // which logs it as it would any of its own.
 func (e *Engine) cast(signed cmtproto.Vote) {
-	// A peer that handed the vote back could have changed the fields that the signature does not cover.
-	signed.ValidatorAddress = e.addresses[e.self]
-	signed.ValidatorIndex, _ = e.validators.GetByAddress(signed.ValidatorAddress)
-	signed.Extension = nil
-	signed.ExtensionSignature = nil
+	signed = e.inOwnName(signed)
 	vote, err := types.VoteFromProto(&signed)
 	if err != nil {
 		return
 	}
 	e.direct.sendVote(signed)
 	comet.QueueOwnVote(e.state, vote)
+}
+
+// inOwnName sets the fields of our vote that its signature does not cover. A peer that handed it back could have
+// changed them.
+func (e *Engine) inOwnName(signed cmtproto.Vote) cmtproto.Vote {
+	signed.ValidatorAddress = e.addresses[e.self]
+	signed.ValidatorIndex, _ = e.validators.GetByAddress(signed.ValidatorAddress)
+	signed.Extension = nil
+	signed.ExtensionSignature = nil
+	return signed
 }

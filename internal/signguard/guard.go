@@ -320,6 +320,18 @@ func (g *Guard) HandedBack() (votes []cmtproto.Vote) {
 	return votes
 }
 
+// Recalled returns the votes that the validator is known to have signed at the open height before it started: its last
+// prevote, its last precommit and its lock. They may be sent again even while it may sign nothing.
+func (g *Guard) Recalled() (votes []*cmtproto.Vote) {
+	signed := g.open.signed
+	for _, vote := range []*cmtproto.Vote{signed.prevote, signed.precommit, signed.lock} {
+		if len(vote.GetSignature()) > 0 { // A lock that was adopted from a peer has none.
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
 // Locked reports whether the guard knows of a lock at the open height.
 func (g *Guard) Locked() bool {
 	return g.open.signed.lock != nil
