@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
@@ -47,11 +48,29 @@ func (x *Index) Order(ctx context.Context, account unit.Address, id unit.ID) (Or
 // OrderByClientID is Order for a name that the trader gave. Of several with that
 // name it gives the newest that is open, or else the last to end. It refuses if a
 // later one could have ended in a gap. Once any history is pruned, it can no longer report false.
+//
+// A maker keeps one name across replacements. So a replacement that came too late is given only if no
+// other order has the name: it would otherwise hide the order that filled just before it.
 func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name unit.ClientID) (Order, bool, error) {
 	if name == (unit.ClientID{}) {
 		return Order{}, false, nil
 	}
-	return x.find(ctx, account, window{to: endOfTime}, func(o *block.Outcome) bool { return o.ClientID == name })
+	newestFirst := window{to: endOfTime}
+	last, found, err := x.find(ctx, account, newestFirst, func(o *block.Outcome) bool { return o.ClientID == name })
+	if !found || !isLateReplacement(&last.Outcome) {
+		return last, found, err
+	}
+	placed, found, err := x.find(ctx, account, newestFirst, func(o *block.Outcome) bool { return o.ClientID == name && !isLateReplacement(o) })
+	if !found && (err == nil || errors.Is(err, ErrForgotten)) {
+		return last, true, nil
+	}
+	return placed, found, err
+}
+
+// isLateReplacement reports whether an order was never placed, because the one that it was to replace had ended.
+func isLateReplacement(o *block.Outcome) bool {
+	isFirstOutcome := !o.Envelope.IsZero()
+	return isFirstOutcome && o.Status == block.Dropped && o.Reason == refusal.OrderClosed && o.Filled == 0
 }
 
 // find reads the book first. An order that is not in it has ended by the book's

@@ -166,3 +166,25 @@ func TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo(t *testing.T) {
 	v.about(ana, "openOrders").has("#", 0)
 	(<-answered).has("status", "ok", first+".canceled", stop.Nonce).says(first+".error", "has been canceled all the same")
 }
+
+func TestALateModifyDoesNotHideTheOrderThatFilled(t *testing.T) {
+	v := newChain(t).serve()
+	const byCloid = `,"oid":"` + name + `"`
+	unnamed := v.rest(ana, buy(1, 999))
+	v.rest(ben, sell(1, 999))
+	replacing := func(old signed) envelope.Action {
+		return buy(1, 998, named, func(o *envelope.Order) { o.Replaces = old.ID(0) })
+	}
+	alone := v.rest(ana, replacing(unnamed))
+	v.about(ana, "orderStatus", byCloid).has("order.order.oid", alone.ID(0), "order.status", "rejected")
+
+	quote := v.rest(ana, buy(1, 999, named))
+	v.rest(ben, sell(1, 999))
+	for range 2 {
+		v.trade(v.sign(ana, replacing(quote)))
+		v.about(ana, "orderStatus", byCloid).has("order.order.oid", quote.ID(0), "order.status", "filled")
+	}
+
+	rejected := v.rest(ana, buy(1, 990, named, ioc)) // an order in its own right is the last of its name, however it ended
+	v.about(ana, "orderStatus", byCloid).has("order.order.oid", rejected.ID(0))
+}
