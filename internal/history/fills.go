@@ -91,12 +91,20 @@ func (g *segment) addTrade(t *Trade) {
 	g.add(g.chunk(inMarket(marketTrades, t.Market)), t.Place, append(append(t.Deal.append(g.scratch[:0]), t.Maker[:]...), t.Taker[:]...))
 }
 
-// addFill numbers the two sides apart, so that no two entries of a series share a place.
-func (g *segment) addFill(f *Fill) {
+// entryPlace numbers a fill's two sides apart, so that no two entries of a series share a place.
+func (f *Fill) entryPlace() Place {
 	at := Place{f.Height, f.Time, 2 * f.Sequence}
 	if f.Taker {
 		at.Sequence++
 	}
+	return at
+}
+
+// Cursor is the After of the page that goes on from the fill.
+func (f Fill) Cursor() []byte { return cursorOf(f.entryPlace()) }
+
+func (g *segment) addFill(f *Fill) {
+	at := f.entryPlace()
 	b := wire.AppendInt(appendID(f.Deal.append(g.scratch[:0]), f.Order, at), f.Fee)
 	if b = wire.AppendBool(b, f.Detailed); f.Detailed {
 		b = f.Effect.Append(b)

@@ -62,6 +62,9 @@ func cursorOf(p Place) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(p.Time)), p.Sequence)
 }
 
+// Cursor is the After of the page that goes on from an item.
+func (p Place) Cursor() []byte { return cursorOf(p) }
+
 func (p Page) window() (window, error) {
 	w := window{from: p.From, to: cmp.Or(p.To, endOfTime), oldest: p.Oldest, limit: min(cmp.Or(p.Limit, DefaultLimit), MaxLimit)}
 	w.end = p.To

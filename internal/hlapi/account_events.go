@@ -49,18 +49,16 @@ func (s *Server) orderHistoryEvents(h *happenings, t topic) ([]any, error) {
 
 // orderHistoryBacklog gives the last orders to end, and then the newest of those that are open.
 func (s *Server) orderHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	open, err := s.open(t.user)
+	open, err := s.openAfter(ctx, t.user, upTo)
 	if err != nil {
 		return nil, err
 	}
+	open = slices.DeleteFunc(open, func(o openOrder) bool { return o.IsTWAP() })
+	slices.Reverse(open)
+	attachChildren(open)
 	open = open[:min(len(open), backlogItems)]
 	slices.Reverse(open)
-	ended, err := backlogOf(ctx, s.History.Orders, t.user, upTo)
-	ended = withTerms(ended)
-	// The book may not have reached upTo when it was read.
-	open = slices.DeleteFunc(open, func(o openOrder) bool {
-		return slices.ContainsFunc(ended, func(e history.Order) bool { return e.ID == o.ID })
-	})
+	ended, err := backlogOf(ctx, only(s.History.Orders, isListed), t.user, upTo)
 	return snapshot("orderHistory", t, append(each(ended, s.describeUpdate), each(open, s.describeOpenUpdate)...)), err
 }
 

@@ -5,23 +5,37 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A fillGroup is fills that are shown as one.
 type fillGroup []history.Fill
 
-// groupFills leaves each fill alone, unless the client asked to aggregate by time. It then
+// Where is the place of the group's first fill. All of them are in one block.
+func (g fillGroup) Where() history.Place { return g[0].Place }
+
+// addFill leaves a fill alone, unless the client asked to aggregate by time. It then
 // joins the neighbours that one order made in one block, on the same side of the book.
+func addFill(groups []fillGroup, f history.Fill, aggregate bool) []fillGroup {
+	last := len(groups) - 1
+	if aggregate && last >= 0 && ofOneOrder(&groups[last][0], &f) {
+		groups[last] = append(groups[last], f)
+		return groups
+	}
+	return append(groups, fillGroup{f})
+}
+
+// groupFills groups the fills of one block.
 func groupFills(fills []history.Fill, aggregate bool) (groups []fillGroup) {
-	for i := range fills {
-		if aggregate && i > 0 && ofOneOrder(&fills[i-1], &fills[i]) {
-			last := &groups[len(groups)-1]
-			*last = fills[i-len(*last) : i+1]
-		} else {
-			groups = append(groups, fills[i:i+1])
-		}
+	for _, f := range fills {
+		groups = addFill(groups, f, aggregate)
 	}
 	return groups
+}
+
+// fillGroups is the source of an account's past fills, as they are shown.
+func (s *Server) fillGroups(aggregate bool) source[unit.Address, fillGroup] {
+	return entriesOf(s.History.Fills, func(groups []fillGroup, f history.Fill) []fillGroup { return addFill(groups, f, aggregate) })
 }
 
 func ofOneOrder(f, g *history.Fill) bool {

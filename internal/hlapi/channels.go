@@ -223,6 +223,6 @@ func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (a
 }
 
 func (s *Server) fillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	fills, err := backlogOf(ctx, s.History.Fills, t.user, upTo)
-	return snapshot("fills", t, each(groupFills(fills, t.aggregate), s.describeGroup)), err
+	fills, err := backlogOf(ctx, s.fillGroups(t.aggregate), t.user, upTo)
+	return snapshot("fills", t, each(fills, s.describeGroup)), err
 }

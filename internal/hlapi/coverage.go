@@ -86,6 +86,73 @@ func whole[S, T any](ctx context.Context, read source[S, T], subject S, page his
 // An event is an item of history.
 type event interface{ Where() history.Place }
 
+// A pagedEvent is one from which a later page can go on.
+type pagedEvent interface {
+	event
+	Cursor() []byte
+}
+
+// maxRecordsRead bounds the work of making one page of entries.
+const maxRecordsRead = 100_000
+
+var errTooManyRecords = refusal.Errorf(refusal.NotKept,
+	"this list would have to be made from over %d records of history; the native API has pages", maxRecordsRead)
+
+// entriesOf is the source of a list that leaves out or joins some of history's records. A page's limit counts
+// entries and not records, so that a short page means that there are no more, and its last entry is whole.
+// add returns the entries so far with one more record taken in.
+func entriesOf[S any, R pagedEvent, E any](read source[S, R], add func([]E, R) []E) source[S, E] {
+	return func(ctx context.Context, subject S, page history.Page) (entries history.List[E], _ error) {
+		limit := page.Limit
+		page.Limit++ // only the start of one more entry shows that the last is whole
+		var lastTaken R
+		for recordsRead := 0; recordsRead < maxRecordsRead; {
+			records, err := read(ctx, subject, page)
+			if err != nil {
+				return history.List[E]{}, err
+			}
+			if recordsRead == 0 || page.Oldest { // this page has the newest records so far
+				entries.Height = records.Height
+			}
+			entries.Gaps = append(entries.Gaps, records.Gaps...)
+			for _, record := range records.Items {
+				entries.Items = add(entries.Items, record)
+				if len(entries.Items) > limit {
+					entries.Items = entries.Items[:limit]
+					entries.Next = lastTaken.Cursor()
+					entries.Gaps = gapsBeforeCut(entries.Gaps, lastTaken.Where().Time, page.Oldest)
+					return entries, nil
+				}
+				lastTaken = record
+			}
+			if records.Next == nil {
+				return entries, nil
+			}
+			recordsRead += page.Limit
+			page.After, page.Limit = records.Next, history.MaxLimit
+		}
+		return history.List[E]{}, errTooManyRecords
+	}
+}
+
+// only is a source of the records that pass a test.
+func only[S any, R pagedEvent](read source[S, R], passes func(*R) bool) source[S, R] {
+	return entriesOf(read, func(entries []R, record R) []R {
+		if !passes(&record) {
+			return entries
+		}
+		return append(entries, record)
+	})
+}
+
+// gapsBeforeCut leaves out the gaps that lie beyond the time at which a list is cut.
+func gapsBeforeCut(gaps []history.Gap, cut unit.Time, oldestFirst bool) []history.Gap {
+	if oldestFirst {
+		return gapsUpTo(gaps, cut)
+	}
+	return slices.DeleteFunc(gaps, func(g history.Gap) bool { return g.To < cut })
+}
+
 // latest lists the newest events, newest first.
 func latest[S any, T event](ctx context.Context, read source[S, T], subject S, limit int, r request) ([]T, error) {
 	list, err := whole(ctx, read, subject, history.Page{Limit: limit}, r.confirmed)

@@ -244,7 +244,7 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 	case eip712.Order, eip712.BatchModify:
 		reply.Response.Type = "order"
 	case eip712.TWAPOrder, eip712.TWAPCancel:
-		return twapAnswer(e, results[0].problem(x, 0), results[0].height), nil
+		return twapAnswer(e, results[0].twapProblem(x), results[0].height), nil
 	case eip712.Cancel, eip712.CancelByCloid:
 		reply.Response.Type = "cancel"
 	default: // it has one action, and fails as a whole if that changed nothing

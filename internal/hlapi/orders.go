@@ -133,9 +133,12 @@ var dropsOfResting = []refusal.Code{
 	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount, refusal.StalePrices,
 }
 
-// withTerms leaves out the orders that a cancel ended before they were heard of, and TWAPs, which are listed apart.
+// isListed is false of an order that a cancel ended before it was heard of, and of a TWAP, which is listed apart.
+func isListed(o *history.Order) bool { return o.Known && !o.IsTWAP() }
+
+// withTerms leaves out the orders that are not listed.
 func withTerms(orders []history.Order) []history.Order {
-	return slices.DeleteFunc(orders, func(o history.Order) bool { return !o.Known || o.IsTWAP() })
+	return slices.DeleteFunc(orders, func(o history.Order) bool { return !isListed(&o) })
 }
 
 // open lists an account's open orders, newest first.
@@ -149,12 +152,14 @@ func (s *Server) open(user unit.Address) ([]openOrder, error) {
 	}
 	open = slices.DeleteFunc(open, func(o match.OpenOrder) bool { return o.Order.IsTWAP() })
 	slices.Reverse(open)
-	listed := each(open, func(o *match.OpenOrder) openOrder {
-		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
-		return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order)}, bracket: o.Bracket}
-	})
+	listed := each(open, fromBook)
 	attachChildren(listed)
 	return listed, err
+}
+
+func fromBook(o *match.OpenOrder) openOrder {
+	outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
+	return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order)}, bracket: o.Bracket}
 }
 
 func (s *Server) openOrders(_ context.Context, r request) (any, error) {
@@ -175,13 +180,13 @@ func (s *Server) historicalOrders(ctx context.Context, r request) (any, error) {
 		return nil, err
 	}
 	r.confirmed = max(r.confirmed, s.Archive.BookHeight()) // the history must have whatever has left the book
-	finished, err := latest(ctx, s.History.Orders, r.user, maxListed, r)
+	finished, err := latest(ctx, only(s.History.Orders, isListed), r.user, maxListed, r)
 	ended := map[unit.ID]bool{}
 	for i := range finished {
 		ended[finished[i].ID] = true
 	}
 	open = slices.DeleteFunc(open, func(o openOrder) bool { return ended[o.ID] })
-	return append(each(open, s.describeOpenUpdate), each(withTerms(finished), s.describeUpdate)...), err
+	return append(each(open, s.describeOpenUpdate), each(finished, s.describeUpdate)...), err
 }
 
 func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {

@@ -154,13 +154,13 @@ func direction(f *history.Fill) string {
 }
 
 func (s *Server) userFills(ctx context.Context, r request) (any, error) {
-	fills, err := latest(ctx, s.History.Fills, r.user, maxListed, r)
-	return each(groupFills(fills, r.aggregate), s.describeGroup), err
+	fills, err := latest(ctx, s.fillGroups(r.aggregate), r.user, maxListed, r)
+	return each(fills, s.describeGroup), err
 }
 
 func (s *Server) userFillsByTime(ctx context.Context, r request) (any, error) {
-	fills, err := inSpan(ctx, s.History.Fills, r.user, r)
-	return each(groupFills(fills, r.aggregate), s.describeGroup), err
+	fills, err := inSpan(ctx, s.fillGroups(r.aggregate), r.user, r)
+	return each(fills, s.describeGroup), err
 }
 
 type candle struct {

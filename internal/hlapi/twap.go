@@ -1,7 +1,9 @@
 package hlapi
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -38,6 +40,18 @@ func twapAnswer(e *envelope.Envelope, f *failure, height unit.Height) *success {
 	reply.Response.Data = object{"status": status}
 	reply.Height = uint64(height)
 	return reply
+}
+
+// twapProblem is problem for a twapOrder or a twapCancel. A TWAP that traded and ended in its first block has one too,
+// since the only other answer that the clients know would call it running.
+func (r *result) twapProblem(x *explainer) *failure {
+	e := x.request
+	if f := r.problem(x, 0); f != nil || e.Request.Type == eip712.TWAPCancel || !r.Status.Ends() {
+		return f
+	}
+	m, code := &x.genesis.Markets[e.Actions[0].Order.Market], cmp.Or(r.Reason, refusal.OrderClosed)
+	const text = "TWAP %d filled %s at %s in block %d, and ended there (%v). That trade stands, and no more will follow."
+	return refuse(code, fmt.Sprintf(text, e.ID(0), sz(m, r.traded.size), averagePrice(m, r.traded.value, r.traded.size), r.height, code))
 }
 
 type twapState struct {
@@ -182,21 +196,17 @@ func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twap
 	return events, err
 }
 
-// pastTWAPEvents lists starts and ends up to a height, newest first. It reads the book
-// before the history, so that a TWAP which ends meanwhile is not lost.
-func (s *Server) pastTWAPEvents(ctx context.Context, user unit.Address, upTo unit.Height) ([]twapEvent, error) {
-	running, err := s.runningTWAPs(user)
-	if err != nil {
-		return nil, err
-	}
-	ended, err := whole(ctx, s.History.TWAPs, user, history.Page{Limit: maxTWAPs}, s.Archive.BookHeight())
+// pastTWAPEvents lists starts and ends up to a height, newest first. running are the TWAPs that ran then.
+func (s *Server) pastTWAPEvents(ctx context.Context, user unit.Address, running []history.Order, upTo unit.Height) ([]twapEvent, error) {
+	endedByThen := only(s.History.TWAPs, func(o *history.Order) bool { return o.Height <= upTo })
+	ended, err := whole(ctx, endedByThen, user, history.Page{Limit: maxTWAPs}, s.Archive.BookHeight())
 	if err != nil {
 		return nil, err
 	}
 	var twaps []history.Order
 	started := map[unit.ID]bool{}
 	for _, o := range append(ended.Items, running...) {
-		if o.Status.Ends() && o.Height <= upTo {
+		if o.Status.Ends() {
 			twaps = append(twaps, o)
 		}
 		if !started[o.ID] {
@@ -208,12 +218,28 @@ func (s *Server) pastTWAPEvents(ctx context.Context, user unit.Address, upTo uni
 	return s.describeTWAPEvents(ctx, user, twaps, history.MaxLimit)
 }
 
+// twapHistory reads the book before the history, so that a TWAP which ends meanwhile is not lost.
 func (s *Server) twapHistory(ctx context.Context, r request) (any, error) {
-	return s.pastTWAPEvents(ctx, r.user, math.MaxUint64)
+	running, err := s.runningTWAPs(r.user)
+	if err != nil {
+		return nil, err
+	}
+	return s.pastTWAPEvents(ctx, r.user, running, math.MaxUint64)
 }
 
 func (s *Server) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	events, err := s.pastTWAPEvents(ctx, t.user, upTo)
+	open, err := s.openAfter(ctx, t.user, upTo)
+	if err != nil {
+		return nil, err
+	}
+	var running []history.Order
+	for _, o := range open {
+		if o.IsTWAP() && len(running) < maxTWAPs {
+			o.Account = t.user
+			running = append(running, o.Order)
+		}
+	}
+	events, err := s.pastTWAPEvents(ctx, t.user, running, upTo)
 	slices.Reverse(events)
 	return object{"user": t.user, "isSnapshot": true, "history": events}, err
 }

@@ -51,3 +51,14 @@ func TestATWAPThatIsRefusedSaysSoInItsStatus(t *testing.T) {
 	v := newChain(t).serve()
 	v.post("/exchange", v.sign(ana, buyOverFiveMinutes(1e6)).json).has("response.data.status.code", "insufficient_margin")
 }
+
+func TestATWAPThatEndsInItsFirstBlockIsNotCalledRunning(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ben, buy(1, 1000), sell(5, 1001))
+	v.rest(ana, sell(1, 1000))
+	closing := buyOverFiveMinutes(22)
+	closing.Order.ReduceOnly = true
+	twap := v.signAt(unit.TimeOf(time.Now())-unit.Second, ana, closing)
+	answer := v.trade(twap).has("response.data.status.running", "<absent>", "response.data.status.code", "position_closed")
+	answer.says("response.data.status.error", " filled 1.0 at 1001.0 ")
+}
