@@ -79,13 +79,22 @@ func LinkOf(m *eip712.Message, i int) Link {
 	return EntryExit
 }
 
+// NoSuchOrder refuses a request with so many items, of which one names an ID that no order can have.
+// A batch is not refused with order_closed, which would tell its sender that its other orders have ended too.
+func NoSuchOrder(id uint64, items int) error {
+	if items == 1 {
+		return refusal.Errorf(refusal.OrderClosed, "there is no order %d", id)
+	}
+	return refusal.Errorf(refusal.BadRequest, "no order can have the oid %d, so nothing in this request was done; send the rest again", id)
+}
+
 func translateOrder(o *Order, m *eip712.Message, it *eip712.Item, t *terms) error {
 	s := t.step(it.Asset)
 	switch {
 	case it.Asset >= genesis.MaxMarkets:
 		return unknownAsset(it.Asset)
 	case m.Type.Modifies() && it.Target == 0 && !it.ByName():
-		return refusal.Errorf(refusal.OrderClosed, "there is no order 0")
+		return NoSuchOrder(0, len(m.Items))
 	case it.Price%s.tick != 0 || it.TriggerPrice%s.tick != 0:
 		return refusal.Errorf(refusal.OffTick, "prices of asset %d must be multiples of %v", it.Asset, s.tick)
 	case it.Size%s.lot != 0:

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -149,7 +150,7 @@ func (p *parser) tradingAction(m *eip712.Message, j *requestJSON) {
 	case eip712.Cancel:
 		m.Fast = a.F
 		for _, c := range a.Cancels {
-			m.Items = append(m.Items, eip712.Item{Asset: c.A, Target: p.orderID(c.O)})
+			m.Items = append(m.Items, eip712.Item{Asset: c.A, Target: p.orderID(c.O, len(a.Cancels))})
 		}
 	case eip712.CancelByCloid:
 		m.Fast = a.F
@@ -157,18 +158,18 @@ func (p *parser) tradingAction(m *eip712.Message, j *requestJSON) {
 			m.Items = append(m.Items, eip712.Item{Asset: c.Asset, TargetName: p.clientID(c.Cloid)})
 		}
 	case eip712.Modify:
-		m.Always, m.Items = p.flag("a", a.A), []eip712.Item{p.modification(&a.modifyJSON)}
+		m.Always, m.Items = p.flag("a", a.A), []eip712.Item{p.modification(&a.modifyJSON, 1)}
 	case eip712.BatchModify:
 		m.Always = p.flag("a", a.A)
 		for i := range a.Modifies {
-			m.Items = append(m.Items, p.modification(&a.Modifies[i]))
+			m.Items = append(m.Items, p.modification(&a.Modifies[i], len(a.Modifies)))
 		}
 	case eip712.TWAPOrder:
 		twap := &a.TWAP
 		m.Items = []eip712.Item{{Asset: twap.A, Buy: twap.B, ReduceOnly: twap.R, Size: p.decimal(twap.S, refusal.BadSize)}}
 		m.Minutes, m.Randomize = twap.M, twap.T
 	case eip712.TWAPCancel:
-		m.Items = []eip712.Item{{Target: p.orderID(a.T)}}
+		m.Items = []eip712.Item{{Target: p.orderID(a.T, 1)}}
 		p.decode("a", a.A, &m.Items[0].Asset)
 	case eip712.ScheduleCancel:
 		m.Time = p.time("time", a.Time)
@@ -265,11 +266,11 @@ func triggerKind(takeProfit, market bool) eip712.Kind {
 	return eip712.StopLimit
 }
 
-func (p *parser) modification(j *modifyJSON) eip712.Item {
+func (p *parser) modification(j *modifyJSON, items int) eip712.Item {
 	it := p.order(&j.Order)
 	var name string
 	if json.Unmarshal(j.OID, &it.Target) == nil {
-		it.Target = p.orderID(it.Target)
+		it.Target = p.orderID(it.Target, items)
 	} else {
 		p.decode("oid", j.OID, &name)
 		it.TargetName = p.clientID(name)
@@ -306,9 +307,10 @@ func (p *parser) decimal(s string, code refusal.Code) unit.Decimal {
 	return 0
 }
 
-func (p *parser) orderID(id uint64) uint64 {
-	if id > uint64(unit.MaxID) {
-		p.fail(refusal.OrderClosed, "there is no order %d", id)
+// orderID reads an oid in a request with so many items.
+func (p *parser) orderID(id uint64, items int) uint64 {
+	if id > uint64(unit.MaxID) && p.err == nil {
+		p.err = envelope.NoSuchOrder(id, items)
 	}
 	return id
 }

@@ -238,6 +238,29 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+// To a bot, order_closed says that the orders which it named have ended. Those in a refused batch are still open.
+func TestABatchWithAnImpossibleOidIsNotCalledTooLate(t *testing.T) {
+	const good, tooLarge = "1800000000000000", "9007199254740992"
+	cancel := func(oid string) string { return `{"a":0,"o":` + oid + `}` }
+	modify := func(oid string) string {
+		return `{"oid":` + oid + `,"order":{"a":0,"b":true,"p":"60000","s":"0.01","r":false,"t":{"limit":{"tif":"Gtc"}}}}`
+	}
+	for action, want := range map[string]refusal.Code{
+		`{"type":"cancel","cancels":[` + cancel(tooLarge) + `]}`:                            refusal.OrderClosed,
+		`{"type":"cancel","cancels":[` + cancel(good) + "," + cancel(tooLarge) + `]}`:       refusal.BadRequest,
+		`{"type":"batchModify","modifies":[` + modify(tooLarge) + "," + modify(good) + `]}`: refusal.BadRequest,
+		`{"type":"batchModify","modifies":[` + modify(good) + "," + modify("0") + `]}`:      refusal.BadRequest,
+	} {
+		r, err := ParseRequest(fmt.Appendf(nil, `{"action":%s,"nonce":1800000000000,"signature":{"r":"0x1","s":"0x1","v":27}}`, action))
+		if err == nil {
+			_, err = r.Envelope(network, anyone)
+		}
+		if refusal.CodeOf(err) != want {
+			t.Errorf("%s: %v, want %q", action, err, want)
+		}
+	}
+}
+
 // FuzzParseRequest holds that whatever a validator would publish passes at its peers.
 func FuzzParseRequest(f *testing.F) {
 	for _, v := range readVectors(f).Cases {
