@@ -84,19 +84,23 @@ type fillsFlags struct {
 	market      string
 	limit       int
 	from        uint64
+	depth       unit.Height // how far back the search goes, unless from is given
 
 	accounts []unit.Address // none with --all
 	keep     func(*client.Fill) bool
 }
 
 func fillsCommand() *cobra.Command {
-	var f fillsFlags
+	f := fillsFlags{depth: searchedHeights}
 	cmd := define(&cobra.Command{
 		Use:   "fills [ACCOUNT]",
 		Short: "List or follow fills",
 		Long: `List an account's latest fills, oldest first. Each has been checked against the
 validators' signatures, and has the same height and sequence at all of them. A validator
-that lies can leave some out of one account's list: compare another's with --via.`,
+that lies can leave some out of one account's list: compare another's with --via.
+
+Without --from, the search goes back about 131,000 blocks. If that leaves the list
+short it says so, in JSON with more_may_exist and searched_from.`,
 		Example: "  halyard fills\n  halyard fills bob --via 2 --json\n  halyard fills --all --market BTC --follow",
 		Args:    usage.Arguments(0, 1),
 	}, needsNetwork, f.run)
@@ -124,7 +128,16 @@ func (f *fillsFlags) run(ctx context.Context, s *session, args []string) error {
 	for i := range fills {
 		t.add(f.row(&fills[i])...)
 	}
-	return s.report(map[string]any{"fills": fills}, "%s", t.or("No fills"+when(from > 1, fmt.Sprintf(" since height %d; --from looks further back", from))+"."))
+	view, text := map[string]any{"fills": fills}, t.or("No fills.")
+	stoppedShort := f.from == 0 && from > 1 && len(fills) < f.limit
+	if stoppedShort {
+		view["more_may_exist"] = true
+		view["searched_from"] = fmt.Sprint(from)
+		text += fmt.Sprintf("\nThe search stopped at height %d; --from looks further back.", from)
+	} else if len(fills) == 0 && from > 1 {
+		text = fmt.Sprintf("No fills since height %d.", from)
+	}
+	return s.report(view, "%s", text)
 }
 
 func (f *fillsFlags) choose(s *session, who string) error {
@@ -161,7 +174,7 @@ func (f *fillsFlags) search(ctx context.Context, s *session) (fills []fillView, 
 		return s.viewFills(blocks, f.keep), unit.Height(f.from), err
 	}
 	from, fills = head.Height+1, []fillView{}
-	for step := unit.Height(8); len(fills) < f.limit && from > 1 && step < searchedHeights; step *= 2 {
+	for step := unit.Height(8); len(fills) < f.limit && from > 1 && step < f.depth; step *= 2 {
 		to := from - 1
 		from -= min(step, to)
 		blocks, err := s.client.PastFills(ctx, from, to, f.accounts...)
