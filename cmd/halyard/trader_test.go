@@ -62,6 +62,7 @@ func TestEveryKindOfOrder(t *testing.T) {
 func TestExitsOfAnOrderAndOfAPosition(t *testing.T) {
 	u, _ := newTraders(t)
 	u.fails("order sell all BTC --stop 60000", "nothing_to_reduce")
+	u.fails("order sell 0.01 BTC --stop 60000 --exit-slippage 5%", "bad_flag")
 	u.says("order buy 0.02 BTC --price 65000 --with-stop 60000 --with-take-profit 70000",
 		`is resting: .*\nOrder \d+ is its stop-loss, at 60000.\nOrder \d+ is its take-profit, at 70000`)
 	u.says("orders", `limit, with exits.*\n.* sell +0.02 .* 54000 .* stop at 60000 once its entry fills`)

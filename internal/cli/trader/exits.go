@@ -50,6 +50,9 @@ func (f *orderFlags) exits(
 // withExits returns the actions that place an order, and the exits that the flags attach to it.
 func (f *orderFlags) withExits(s *session, o envelope.Order) ([]envelope.Action, error) {
 	if f.withStop == "" && f.withTakeProfit == "" {
+		if s.cmd.Flags().Changed("exit-slippage") {
+			return nil, fmt.Errorf("%w: --exit-slippage is only for attached exits; this order takes --slippage or --price", usage.Err)
+		}
 		return []envelope.Action{client.Place(o)}, nil
 	}
 	if o.ReduceOnly {
