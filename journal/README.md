@@ -187,21 +187,22 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 162 | [Lowering `follow.strangers` dropped nobody](bug-162-strangers-stay.md) | fixed |
 | 163 | [`halyard check` passed a home whose data was of another network](bug-163-check-passes-another-networks-data.md) | fixed |
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
-| 172 | [The outcomes of given-up blocks were served as those of the new ones](bug-172-outcomes-of-given-up-blocks.md) | fixed |
-| 173 | [`status --wait ready` ended before a replaced disk had its old outcomes](bug-173-ready-before-the-past-is-whole.md) | fixed |
-| 141 | [Liars held up a lone survivor's ledger, one after another](bug-141-liars-hold-up-a-survivors-ledger.md) | fixed |
-| 142 | [Replays of wide cancels counted as a backlog](bug-142-replays-as-a-backlog.md) | fixed |
-| 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
-| 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
-| 145 | [At the cap on open interest, anyone can hold the funding premium at 0](bug-145-premium-held-at-the-cap.md) | **open** |
-| 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | **partly fixed** |
+| 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
+| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | fixed |
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
 | 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |
 | 170 | [A cancel that was refused as too new acted when it was replayed](bug-170-refused-cancel-acts-later.md) | fixed |
 | 171 | [A shed replacement ended a stop with a higher ID that was on its way](bug-171-shed-replacement-higher-id.md) | fixed |
+| 172 | [The outcomes of given-up blocks were served as those of the new ones](bug-172-outcomes-of-given-up-blocks.md) | fixed |
+| 173 | [`status --wait ready` ended before a replaced disk had its old outcomes](bug-173-ready-before-the-past-is-whole.md) | fixed |
 | 174 | [A copy of a running validator's data was set aside as damaged](bug-174-copy-of-running-data.md) | fixed |
 | 175 | [Blocks that only an observer had could not be restored](bug-175-observers-blocks.md) | fixed |
-| 157 | [A node that was a block behind refused for good what that block allowed](bug-157-stale-refusal.md) | fixed |
-| 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
-| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | fixed |
+| 176 | [A late `modify` hid the order that filled from its cloid](bug-176-late-modify-hides-a-fill.md) | fixed |
+| 177 | [A TWAP that its first block ended was called `running`](bug-177-ended-twap-called-running.md) | fixed |
+| 178 | [`historicalOrders` was short, or empty, and left out orders that filled](bug-178-short-lists.md) | fixed |
+| 179 | [A snapshot showed orders and TWAPs that then came again as events](bug-179-snapshot-repeats-events.md) | fixed |
+| 180 | [An aggregated fill was shown with part of its size](bug-180-cut-aggregated-fill.md) | fixed |
+| 181 | [One impossible oid had a whole batch called "already canceled"](bug-181-batch-called-already-canceled.md) | fixed |
+| 182 | [`halyard fills` stopped short without saying so](bug-182-fills-stop-short.md) | fixed |
+| 183 | [`--exit-slippage` was ignored on an order with no exits](bug-183-exit-slippage-ignored.md) | fixed |
