@@ -59,3 +59,9 @@ No rule or format has changed. A block searches the waiting sweeps once for each
 `TestABlockTakesUpOnlyTheUnsweptAccountsThatItSweeps` failed, and passes. `TestASweepThatStaysInTheBookChangesNoResult` and `TestAnUnsweptAccountThatHasLostItsKeysIsNoLongerWatched` guard the results.
 The code from before and after was also run on the same 12,480 random blocks, with little room for sweeps, and with undos, stacked blocks and a restore after every third block.
 Every header and every saved book was the same, as were the headers of the benchmark's blocks. That comparison did tell them apart when the check of keys was taken out.
+
+## Attempts to break the fix
+
+On four real validators, a tester had the switches of four accounts with 36,000 orders each fire in one block. Their sweeps took four blocks, during which takers came, one account placed a new order, and a validator was killed and restarted.
+The dead orders left the depth in the first block, none filled, each account had 36,000 cancelled, and the new order stayed. All four validators ended with the same depth, and none drifted.
+`TestABlockTakesUpOnlyTheUnsweptAccountsThatItSweeps` fails if a block takes up every waiting account again. A million accounts were not tried.

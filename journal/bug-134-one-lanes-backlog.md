@@ -44,3 +44,6 @@ failed before the second fix, and holds the same bounds for it. `TestTradingWait
 
 The wait for one lane was not charged to the allowance for backed-up cancels. So liars that joined that lane after its 10 s kept blocks cancel-only for over 30 s at a stretch, which breaks P53.
 It is now charged (`TestTheWaitForOneLaneCountsInTheLongestSpell`). Reading found no way for f liars alone to have a quorum count as lost.
+
+A tester read the second fix, and found nothing. `TestAfterAHaltTradingWaitsForABacklogThatIsAlreadySealed` fails without it. In a halt of four real validators, one of them received 528,000 cancels ahead of six makers' own.
+No quote was taken, and orders were taken again 3.3 s after the halt. That run does not show which rule made trading wait.

@@ -61,3 +61,6 @@ On four real validators, a cancel of a market that was 36 s old came behind 2,60
 The gate takes gossip's lock in the order in which it always did, and a reset or a new book replaces the new maps whole. Repeated and reordered outcomes left no entry in them (`TestAClientIDIsForgottenWithItsLastOrder`).
 A book that is far behind takes any order that was signed since for open, so replays of those orders' cancels could spend the allowance of orders that the book does have. That is why they have one of their own.
 Replays of wide cancels also counted as a backlog, which is [bug 142](bug-142-replays-as-a-backlog.md).
+
+A tester sent a real validator that had restarted 3,000 cancels of one account's market or of everything, all 33 s old and reaching no order. It refused 965. The true cancel behind them, as old, was received.
+It ended the order from before it, and spared the one from after. With the appraisal of wide cancels and the third allowance taken out, five tests of the gate fail. A trailing book was not tried on real validators.

@@ -31,3 +31,8 @@ A quote that such a cancel overtakes gets its outcome when it arrives, and none 
 
 `TestAnExpiredReplacementSparesAStopOnItsWay`, `TestAnExpiredModificationEndsAQuoteOnItsWayButNotAStop` and `TestAStopOnItsWayIsReplacedAfterAnEarlierReplacementHasExpired` in `internal/match` fail without the fix. The model has the new rule.
 `TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo` in `internal/hlapi` shows the answer to a modification that is in time, and passed before.
+
+## Attempts to break the fix
+
+On four real validators, a tester had a replacement expire between the gate and its block. The old order came straight after it, some blocks later, or through a validator that had been killed and restarted meanwhile.
+A quote and an IOC were cancelled each time, and a stop was armed. Sending both again changed nothing. A modification by client id was only read. The fix's three tests fail without it.

@@ -29,3 +29,8 @@ None beyond that of bug 135. The renewal of a dead-man switch ends no order, so 
 ## Tests
 
 `TestReplaysOfWideCancelsAreNoBacklog` and `TestReplaysDoNotUseUpThePriorityOfAnAccountsWideCancels`, in `internal/admission`, fail without the fix. The first also holds that a true cancel from the halt still counts.
+
+## Attempts to break the fix
+
+After a halt of 12 s on four real validators, a tester replayed old cancels of everything to all four, three times a second for 15 s, while their account had a newer order open. Orders were taken again 1.7 s after the halt.
+No run was made without the fix. With the old test of a useful cancel put back, `TestReplaysOfWideCancelsAreNoBacklog` fails.

@@ -23,3 +23,8 @@ The rules of matching changed, so all validators must upgrade together. No forma
 ## Tests
 
 `internal/match/testdata/rules/exits-met-by-one-taker` fails without the fix. The model has the new rule. The tester's script now leaves the 2,000 lots.
+
+## Attempts to break the fix
+
+On four real validators, a tester had two accounts rest both exits of two brackets each. A fill-or-kill that could have filled only by taking a sibling changed nothing. After a partial fill of one exit,
+another took exactly one exit of each bracket, and the order behind their siblings. A liquidation's walk was only read. The script `exits-met-by-one-taker` fails without the fix.

@@ -36,3 +36,8 @@ The thief's games with halts had a minute between one pair of blocks in five, an
 
 `TestAStopWaitsForQuotesAfterAShortHalt` failed, and passes. The tester's two pauses now leave the stop filled at the maker's quote.
 `TestAStopWaitsForQuotesAfterAHaltThatFallsAcrossTwoGaps` is an expected failure.
+
+## Attempts to break the fix
+
+A tester paused two of four real validators for 1.8, 2.5, 3 and 3.5 s, once each. The stop filled at the maker's quote every time, so those runs did not meet what is left.
+With the new rule taken out, `TestAStopWaitsForQuotesAfterAShortHalt` fails, and so do the thief's games. [The changes to the checks](changed-tests.md#the-changes-for-bugs-140-143-and-146-and-the-spenders) were read too.

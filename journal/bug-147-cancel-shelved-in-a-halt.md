@@ -39,3 +39,13 @@ One order can make two cancels by ID urgent where it made one, and a few wide on
 
 `TestACancelIsUrgentAfterOthersThatMayLeaveItsOrderOpen` and `TestAHaltedLaneCarriesAnyCancelOfAnOpenOrderWhileItHasCreditToSpare` failed before. `TestOneOpenOrderMakesFewWideCancelsUrgent` holds the bound.
 In the tester's case on real validators, all three quotes are now cancelled in the same block as the controls. `TestALaneShortOfCreditCarriesACancelThatFollowsALapsedOne` shows what is left, and is an expected failure.
+
+## Attempts to break the fix
+
+A tester reran the first case on four real validators, and added three makers: one that first cancelled 30 other client IDs, one that tried three replacements, and one that sent everything to two validators.
+All quotes were cancelled before any trade. That also held while four accounts sent the same validator 528,000 repeated cancels during the halt. Requests that lapse were only read.
+Each of the fix's three parts was taken out in turn, and a test failed each time.
+
+**Stale fills in an overload.** In two earlier runs of `overload.toml`, 3 and 4 fills took a quote whose cancel a running validator had received, and `no_stale_fill` excused them. Those records were not kept, so the reason is not known.
+Five more runs had three such fills. In each, the receipt came after the taker was signed and not in a halt, so neither P51 nor P52 was broken. But the check excuses every lane that sheds, as P51 assumes a lane within its quota.
+So in an overload it can find little, and a cancel that is received there can lose to a later taker.

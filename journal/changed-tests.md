@@ -490,3 +490,15 @@ Somebody who wrote none of them read every change to an existing test, checker, 
 
 `no_stale_fill` was read for false alarms, and none was found. `faults-in-brief.toml` ran with 7 and with 16 validators on three cores, but not with 60. In 5,146 fills, no cancel's receipt came more than 69 ms before the taker, where the check allows 1,250.
 So it should not fail by chance, but **that workload hardly tests it.** Its faults also leave P51 judged for only about 40 s of the 130, and no bug is planted for it in real validators.
+
+## The changes for bugs 140, 143 and 146, and the spenders
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| The model, `lab/checker`, `audit/check`, the storm and the thief expect the book to reopen after a gap of over 1.5 s ([bug 146](bug-146-stop-after-a-short-halt.md)) | Each has the rule's limit, written out and not imported, and takes the gap from the blocks' times. For 5 s after such a gap they excuse a stop that waits, and forbid one to end for want of quotes. That is as strict as the rule. With the rule taken out, the thief's games fail |
+| Seven in eight of the thief's gaps of 60 s are 1.5 s, in games with halts | **No assertion is looser, but the games differ.** In 36 games before and after, stops were reached 1,943 and 4,687 times, of which 745 and 3,381 waited for quotes. Shields fell from 70 to 29, and walls from 10 to 8. Games of lower seeds keep their gaps |
+| Seed 40,000,007 of the thief, which [once showed false depth](fourth-money-review.md#the-seeded-search), plays another game | It no longer guards that defect, and its test's comment no longer says so. Each finding of that review has a test of its own |
+| The model has the rules of bugs [140](bug-140-expired-replacement-ends-a-stop.md) and [143](bug-143-both-exits-fill.md) | Only those rules were added. No comparison, seed or workload changed |
+| The adversary's spenders try three or four times, and `9-spent-credit` undoes two more rules | Harder on the real code, and no check changed. The patch restores more than bug 36, so a hit does not show that the adversary guards that fix alone, as [its entry](adversary.md#a-patch-that-no-longer-restored-its-bug) says. It was read, and not run again |

@@ -18,10 +18,14 @@ import (
 	"github.com/halyard-exchange/halyard/internal/savedbook"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// orderLife is for how many blocks after its own an order of a history can fill.
+const orderLife = 10_000
 
 // A history is committed blocks, each of which rests one order or is empty. It also serves their gossip.
 type history struct {
@@ -44,7 +48,7 @@ func (h *history) height() unit.Height { return unit.Height(len(h.states) - 1) }
 func (h *history) addOrder(price unit.Ticks) {
 	parent, height := h.states[h.height()], h.height()+1
 	now := parent.Time() + unit.Second
-	order := testkit.Place(envelope.Order{Side: unit.Sell, Price: price, Size: 1, Expiry: height + 10_000})
+	order := testkit.Place(envelope.Order{Side: unit.Sell, Price: price, Size: 1, Expiry: height + orderLife})
 	span := gossip.Span{
 		Reports:   testkit.Reports(parent.Genesis(), now),
 		Envelopes: []*envelope.Envelope{testkit.Sign(testkit.Key("ana"), unit.ID(now), order)},
@@ -299,6 +303,29 @@ func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
 		v.restart(3)
 		if at := v.Position.Load(); at.HasBook || at.Restoring || v.published != 0 {
 			t.Errorf("the book is at %+v, and has published block %d", at, v.published)
+		}
+	})
+}
+
+// An empty block changes only the height, and that alone can take an order past its expiry.
+func TestAnOrderThatExpiresInAnEmptyBlockIsNotShown(t *testing.T) {
+	if knownbug.Open(t, 184, "is still shown") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.addOrder(101_000)
+		for range orderLife + 1 {
+			v.addEmpty()
+		}
+		v.catchUp()
+		_, asks, height, err := v.Depth(0, 1)
+		if err == nil && len(asks) > 0 {
+			t.Errorf("at height %d the expired order is still shown in the depth", height)
+		}
+		orders, height, err := v.OpenOrders(testkit.Address("ana"))
+		if err == nil && len(orders) > 0 {
+			t.Errorf("at height %d the expired order is still shown as open", height)
 		}
 	})
 }

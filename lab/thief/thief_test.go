@@ -87,7 +87,7 @@ func TestNoGangCanSteal(t *testing.T) {
 	}
 }
 
-// The search's first seeds are from before these moves. The eighth of these games once showed depth that could not fill.
+// The search's first seeds are from before these moves.
 func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
 	seen := playGames(t, firstSeedWithTWAPs, 28)
 	for _, what := range []string{
