@@ -26,3 +26,7 @@ A maker that takes over its quotes after a restart, and moves them by replacemen
 
 `TestAStaleReplacementDoesNotCancelWhatMayBeAnotherProgramsGuard` in `client`, and its twin in `client/typescript/test/outbox.test.ts`. Both fail without the fix.
 `TestAReplacementAlwaysRemovesTheOldOrder` and its twin required the cancel of an unknown order. They now require it of the client's own quote.
+
+## Attempts to break the fix
+
+On four validators, `halyard order --replace` lost its link for 7 s, twice. It exited with 3, and the old order stayed. The clients' code was read, and no hole was found. Both new tests fail with the fix undone.

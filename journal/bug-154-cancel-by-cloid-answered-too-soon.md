@@ -23,3 +23,7 @@ A `cancelByCloid` whose IDs were all used or too old still cancels, but is now a
 ## Tests
 
 `TestACancelByCloidIsNotAnsweredByAnEarlierCancelsEffect` in `internal/hlapi` fails without the fix. The tester's script was run again, and no cancel was answered too soon.
+
+## Attempts to break the fix
+
+The first tester's script ran on four validators: of 71 cancels, none was answered too soon. The code was read, and no hole was found. The test fails with the fix undone.

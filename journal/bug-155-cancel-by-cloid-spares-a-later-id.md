@@ -29,3 +29,7 @@ For about 5 s after a gap in a node's outcomes, such a cancel that finds nothing
 
 `TestACancelByCloidNamesAnOpenOrderThatItsNonceDoesNotReach`, `TestAModifyByCloidNamesAnOpenOrderThatItsNonceDoesNotReach` and `TestACancelByCloidIsNotCalledTooLateByAValidatorThatMissedItsOrder` in `internal/hlapi` fail without the fix.
 `TestACancelByCloidIsNotFaultedForSparingANewQuote` is their control. The tester's script was run again, and found the promise kept.
+
+## Attempts to break the fix
+
+The first tester's script ran on four validators, and both cancels from the slower clock named the order that they had spared. The search of the last blocks was read, and no hole was found. The three tests fail with the fix undone.

@@ -29,3 +29,9 @@ A first request for an action that history lacks, such as a cancel or a change o
 ## Tests
 
 `repeat_test.go` in `internal/hlapi`. The tester's script now finds no repeat refused.
+
+## A repeat that the storm flagged
+
+One storm with remote signers flagged P85 on a repeat of a replacement that was dropped. Its record could not be found, but this would give the same flag.
+A `batchModify` had one item rest and one dropped, and its repeat went to a validator that had been paused. In 40 tries of 40 on four validators, the repeat got the very answer that the first copy got, with the same `height`.
+That is the block's true outcome, and no refusal of the repeat. The storm's check takes any item's error for one, and has been left as it is.

@@ -27,3 +27,8 @@ An order that rests, and is met in part later in that block, has no outcome for 
 ## Tests
 
 `TestFirstIsHowItsBlockLeftTheOrder` in `client`, `TestAStopIsNotCalledArmedIfItsBlockHasEndedIt` in `cmd/halyard`, and two scripts in the TypeScript client's `ticket.test.ts` fail without the fix.
+
+## Attempts to break the fix
+
+The first tester's script ran on four validators, and found the promises kept. A stop and an exit that each replaced a stop, and were dropped at once, gave status 4.
+An exit that met the trader's own bid gave 1: that is [bug 188](bug-188-status-one-after-an-exits-self-trade.md). The tests of both clients and of the command fail with the fix undone.

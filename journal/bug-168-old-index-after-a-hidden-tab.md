@@ -23,3 +23,7 @@ A trader who clicks in the moment after coming back must click again.
 ## Tests
 
 "A trader who comes back to the page cannot sign by the index from before", in `web/test/false-answers.spec.ts`, tries the form, **Close** and **Reduce**. It fails without the fix.
+
+## Attempts to break the fix
+
+The change was read, with each place that takes the proved index, and no hole was found. The browser's test passes on a devnet, and fails with the fix undone. Nothing else was tried on real nodes.

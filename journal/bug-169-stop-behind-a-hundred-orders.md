@@ -21,3 +21,7 @@ Such an account's page makes one more call a second for each position. With over
 ## Tests
 
 "A position shows its stop behind a hundred older orders", in `web/test/exits.spec.ts`, fails without the fix.
+
+## Attempts to break the fix
+
+The change was read, and no hole was found. The browser's test passes on a devnet, and fails with the fix undone. Nothing else was tried on real nodes.

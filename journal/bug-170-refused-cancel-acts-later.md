@@ -13,18 +13,20 @@ A cancel acts even if its ID is used or too old, so that nothing can keep a trad
 
 ## Fix
 
-The book cannot remember a refused cancel for as long as its order might live. So the refusal now rests on the two IDs alone (`isBeyondReach` in `match/cancel.go`).
-A cancel whose target is over an hour above its own ID is refused, and never acts. If the target is nearer, but too new for the block, the cancel has no outcome, like any action that is early.
+A cancel or replacement whose target is too new for the block is not refused. It has no outcome, like any action that is early (`targetIsEarly` in `match/cancel.go`).
 
-Giving no outcome in every case would leave a mistyped ID unanswered for ever.
+The first fix still refused a target that was over an hour above the cancel's own ID, and never let that cancel act. That was [bug 185](bug-185-cancel-from-a-slow-clock.md).
 
 ## Cost
 
 This changes the rules of the book, so all validators must change together.
-
-- A trader whose clock is over an hour slow cannot cancel by ID an order that a true clock has just signed. Cancels of many orders never reached such an order.
-- A mistyped ID that is between 5 s and an hour ahead gets no answer from a block until its time comes, and the command says that the outcome is unknown.
+A mistyped ID that is over 5 s ahead gets no answer from a block until its time comes, and the command says that the outcome is unknown.
 
 ## Tests
 
-`TestACancelThatWasRefusedAsTooNewNeverTakesEffect` and `TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused` in `internal/match` fail without the fix. The model has the rule for an early target. `TestAnEntryWhoseOldOrderWasEarlyIsNotPlacedWithoutItsExit` guards a case that the fix opens.
+`TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` and `TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused` in `internal/match` fail without the fix. The model has the rule for an early target. `TestAnEntryWhoseOldOrderWasEarlyIsNotPlacedWithoutItsExit` guards a case that the fix opens.
+
+## Attempts to break the fix
+
+On four validators, the first fix left a cancel from a clock two hours slow without effect ([bug 185](bug-185-cancel-from-a-slow-clock.md)), and had an early item of a batch called a replay ([bug 186](bug-186-early-modification-called-a-replay.md)). Both are fixed.
+A cancel of an order that was 8 s ahead was answered `unknown_outcome`. When the order rested, the same bytes were answered `replayed`, and the order stayed, so such a cancel has to be signed again.

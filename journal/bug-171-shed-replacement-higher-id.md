@@ -23,3 +23,7 @@ This changes the rules of the book, so all validators must change together. Such
 ## Tests
 
 `TestAShedReplacementSparesAStopWithAHigherID` in `internal/match` fails without the fix. `TestAShedReplacementEndsAQuoteWithAHigherIDHoweverLateItComes` passed before, and needs the second mark now.
+
+## Attempts to break the fix
+
+The marks and how long they last were read, and no hole was found. It was not tried on real nodes. The first test fails with the fix undone, and both fail without the second mark.

@@ -502,3 +502,12 @@ A tester who wrote none of them read them.
 | Seed 40,000,007 of the thief, which [once showed false depth](fourth-money-review.md#the-seeded-search), plays another game | It no longer guards that defect, and its test's comment no longer says so. Each finding of that review has a test of its own |
 | The model has the rules of bugs [140](bug-140-expired-replacement-ends-a-stop.md) and [143](bug-143-both-exits-fill.md) | Only those rules were added. No comparison, seed or workload changed |
 | The adversary's spenders try three or four times, and `9-spent-credit` undoes two more rules | Harder on the real code, and no check changed. The patch restores more than bug 36, so a hit does not show that the adversary guards that fix alone, as [its entry](adversary.md#a-patch-that-no-longer-restored-its-bug) says. It was read, and not run again |
+
+## The changes for bugs 138, 139, 170 and 185
+
+| Change | Finding |
+|---|---|
+| `TestAReplacementAlwaysRemovesTheOldOrder` and its twin replace the client's own quote | As strict for that quote. A new test requires the opposite of an unknown order, as the fix does |
+| `compat/test/replay.js` requires the words "the cancel is in force" | Stricter |
+| The matcher's model gives no outcome to a cancel whose target is early | As strict. It follows the new rule, and since bug 185 it has all of that rule |
+| For bug 185, the test of a cancel that was refused as too new became `TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` | The old one required the refusal that caused bug 185. The new one forbids any outcome, and requires the cancel to act. Only its author has read this change |

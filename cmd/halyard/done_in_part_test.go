@@ -76,3 +76,17 @@ func TestAStopIsNotCalledArmedIfItsBlockHasEndedIt(t *testing.T) {
 	u.run("order buy 1 BTC --price 65000 --key bob")
 	exits(0, "order sell all BTC --stop 66000 --take-profit 70000", `Sold 0.02 BTC at 65000.*\nOrder \d+ is filled.*\nOrder \d+ is dropped`)
 }
+
+// The stop fires in the block that arms it, and meets only the trader's own bid.
+func TestAnExitThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	u.run("order sell 0.01 BTC --price 65100 --key bob")
+	u.run("order buy 0.01 BTC --price 65100")
+	quote := u.says("order buy 0.01 BTC --price 65000 --json", `"id": "(\d+)"`)
+	cmd := u.command("order sell all BTC --stop 66000")
+	out, _ := cmd.CombinedOutput()
+	if status := cmd.ProcessState.ExitCode(); status != 4 || !strings.Contains(string(out), "your order "+quote+" was removed") {
+		t.Errorf("the command exited with %d, want 4 and the ID of the bid: %s", status, out)
+	}
+}

@@ -82,6 +82,18 @@ func TestOrderStatuses(t *testing.T) {
 	v.about(ana, "historicalOrders").has("#", 5, "2.status", "canceled")
 }
 
+// To a bot, rejected says that an order was never taken.
+func TestAStopThatFiredAndFoundNoLiquidityIsCanceled(t *testing.T) {
+	v := newChain(t).serve()
+	isStop := func(o *envelope.Order) { o.Trigger, o.TriggerPrice = envelope.Stop, 99_000 }
+	stop := v.rest(ana, sell(1, 980, ioc, isStop))
+	ask := func() reading { return v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, stop.Nonce)) }
+	ask().has("order.status", "open")
+	v.moveIndex(989)
+	v.commit()
+	ask().has("order.status", "canceled", "order.reason", "no_liquidity")
+}
+
 func TestAnOrderThatItsCancelOvertookIsCanceled(t *testing.T) {
 	v := newChain(t).serve()
 	id := v.sign(ana, buy(1, 990)).ID(0)

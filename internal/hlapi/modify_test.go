@@ -188,3 +188,14 @@ func TestALateModifyDoesNotHideTheOrderThatFilled(t *testing.T) {
 	rejected := v.rest(ana, buy(1, 990, named, ioc)) // an order in its own right is the last of its name, however it ended
 	v.about(ana, "orderStatus", byCloid).has("order.order.oid", rejected.ID(0))
 }
+
+// The block passes over an item whose oid is ahead of its time. That is no sign of a used nonce.
+func TestAModificationOfAnOidInTheFutureIsNotCalledAReplay(t *testing.T) {
+	v := newChain(t).serve()
+	old := v.rest(ana, buy(1, 990))
+	early := old.Nonce + unit.ID(v.Genesis.Rules.NonceAhead+60*unit.Second)
+	move := func(oid unit.ID) envelope.Action { return buy(1, 991, func(o *envelope.Order) { o.Replaces = oid }) }
+	m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), move(early), move(old.Nonce)))
+	m.Type = eip712.BatchModify
+	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "ok", first+".code", unknownOutcome)
+}

@@ -103,7 +103,7 @@ func (s *Server) describeOrder(o *history.Order) order {
 }
 
 func (s *Server) describeUpdate(o *history.Order) update {
-	u := update{Order: s.describeOrder(o), Status: statusName(&o.Outcome), Timestamp: millis(o.Time), Reason: o.Reason.String(), Height: o.Height}
+	u := update{Order: s.describeOrder(o), Status: statusName(o), Timestamp: millis(o.Time), Reason: o.Reason.String(), Height: o.Height}
 	if o.Height == 0 { // it is from the book, which keeps no such time
 		u.Timestamp = u.Order.Timestamp
 	}
@@ -111,8 +111,8 @@ func (s *Server) describeUpdate(o *history.Order) update {
 }
 
 // statusName keeps to the four names that every client knows, and those for exits. An order that
-// may have rested or traded before it was dropped counts as canceled.
-func statusName(o *block.Outcome) string {
+// may have rested, been armed or traded before it was dropped counts as canceled.
+func statusName(o *history.Order) string {
 	switch o.Status {
 	case block.Resting, block.Armed, block.Waiting:
 		return "open"
@@ -122,7 +122,8 @@ func statusName(o *block.Outcome) string {
 	if name, ok := exitStatuses[o.Reason]; ok {
 		return name
 	}
-	if o.Status != block.Dropped || o.Filled > 0 || slices.Contains(dropsOfResting, o.Reason) {
+	mayHaveFired := o.Trigger != envelope.NoTrigger && slices.Contains(dropsOfFired, o.Reason)
+	if o.Status != block.Dropped || o.Filled > 0 || slices.Contains(dropsOfResting, o.Reason) || mayHaveFired {
 		return "canceled"
 	}
 	return "rejected"
@@ -132,6 +133,8 @@ var dropsOfResting = []refusal.Code{
 	refusal.InsufficientMargin, refusal.NothingToReduce, refusal.OutsideBand, refusal.SelfTrade,
 	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount, refusal.StalePrices,
 }
+
+var dropsOfFired = []refusal.Code{refusal.NoLiquidity, refusal.WouldCross, refusal.OpenInterestCap, refusal.MatchLimit}
 
 // isListed is false of an order that a cancel ended before it was heard of, and of a TWAP, which is listed apart.
 func isListed(o *history.Order) bool { return o.Known && !o.IsTWAP() }

@@ -48,6 +48,7 @@ type action struct {
 // news is what one block says of one account, ready to be looked up.
 type news struct {
 	height    unit.Height
+	newest    unit.ID // the highest ID that the block could take
 	account   unit.Address
 	last      map[unit.ID]*block.Outcome
 	firsts    map[action]*block.Outcome // the outcomes that name their envelope
@@ -62,6 +63,7 @@ func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, ter
 		height: record.Height, account: s.Account, last: make(map[unit.ID]*block.Outcome, len(s.Outcomes)),
 		terms: make(map[unit.ID]*match.Terms, len(s.Outcomes)), cancelled: map[unit.ClientID]unit.ID{}, traded: map[unit.ID]traded{},
 		firsts: make(map[action]*block.Outcome, len(s.Outcomes)), replaced: map[unit.ClientID]unit.ID{},
+		newest: unit.ID(record.Time + g.Rules.NonceAhead),
 	}
 	for i := range s.Outcomes {
 		o := &s.Outcomes[i]
@@ -157,6 +159,8 @@ func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 		return result{}
 	case a.Kind == envelope.Place && last != nil && last.Status == block.Cancelled && !n.terms[id].Known:
 		r.Outcome = *last // a cancel overtook it
+	case last == nil && a.Order.Replaces > n.newest: // The block has passed over it, and left its ID unused.
+		return result{}
 	case last != nil || here:
 		r.foreign = true
 	default:
@@ -241,7 +245,7 @@ func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
 		return false
 	}
 	_, byName := e.ReplacedName(i)
-	cancelWasRefused := r.Status == block.Dropped && (r.Reason == refusal.OrderClosed || r.Reason == refusal.NonceTooNew)
+	cancelWasRefused := r.Status == block.Dropped && r.Reason == refusal.OrderClosed
 	return byName || !cancelWasRefused
 }
 

@@ -43,7 +43,7 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 		r.mark(t, book.AwaitedName(name), id)
 	case byName:
 		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
-	case target > r.newest || isBeyondReach(id, target):
+	case r.targetIsEarly(target):
 	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
 	case r.isOnItsWay(t, target) && r.mayAwait(t):
 		r.mark(t, book.Awaited(target), id)
@@ -51,7 +51,7 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 			r.awaitLate(t, target)
 		}
 	default:
-		ended = r.cancelOrder(t, id, target, refusal.Replaced) == refusal.None
+		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
 	if ended && t.overflow == 0 {

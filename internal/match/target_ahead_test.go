@@ -21,22 +21,25 @@ func cancelsOf(target unit.ID) map[string]envelope.Action {
 	}
 }
 
-func TestACancelThatWasRefusedAsTooNewNeverTakesEffect(t *testing.T) {
+// A refusal would have to hold against a replay, which cannot be told from the cancel of a very slow clock.
+func TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld(t *testing.T) {
 	const ahead = 2 * 3600 * unit.Second
 	for _, word := range []string{"refused", "dropped"} {
 		v := newGuardedVenue(t)
 		order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+ahead), testkit.Place(bidAt(97_000)))
 		cancel := v.sign("maker", cancelsOf(order.Nonce)[word])
-		if said := v.outcome(v.commit(cancel), cancel); said != word+" nonce_too_new" {
-			t.Fatalf("the cancel is %q", said)
+		if said := v.outcome(v.commit(cancel), cancel); said != "none" {
+			t.Errorf("the cancel is %q, although a replay of it will act", said)
 		}
 		v.time += ahead - 10*unit.Second
 		v.haltAndReopen()
-		for _, e := range []*envelope.Envelope{order, cancel, cancel.WithoutPlacements()} {
-			v.commitPastTheGate(e)
-			if open := v.openOrders("maker"); !slices.Equal(open, []unit.ID{order.Nonce}) {
-				t.Fatalf("the cancel was %s, and after its replay the open orders are %v", word, open)
-			}
+		v.commitPastTheGate(order)
+		if open := v.openOrders("maker"); !slices.Equal(open, []unit.ID{order.Nonce}) {
+			t.Fatalf("the order has come, and the open orders are %v", open)
+		}
+		v.commitPastTheGate(cancel)
+		if open := v.openOrders("maker"); len(open) > 0 {
+			t.Errorf("a block has had the cancel, two hours old, and the open orders are %v", open)
 		}
 	}
 }

@@ -125,7 +125,7 @@ func underRules(g *genesis.Genesis, code refusal.Code) string {
 	case refusal.NonceTooOld:
 		return fmt.Sprintf("no block took it within %v of its nonce, and none can now; check your clock, and sign it again", rules.NonceBehind.Duration())
 	case refusal.NonceTooNew:
-		return fmt.Sprintf("its ID is over %v in the future, or that of the order to cancel is over an hour above it; check them, and your clock", rules.NonceAhead.Duration())
+		return fmt.Sprintf("its ID is over %v in the future; check your clock", rules.NonceAhead.Duration())
 	case refusal.UnknownAccount:
 		return fmt.Sprintf("there is no such account; deposit at least $%v to open it", rules.MinDeposit)
 	case refusal.UnknownMarket:

@@ -101,6 +101,9 @@ func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []strin
 	}
 	views, text, err := s.awaitExits(ctx, tickets)
 	if len(views) == 0 {
+		if result, unknown := tickets[0].First(ctx); unknown == nil { // One block takes all the exits, and may have fired one.
+			err = errors.Join(err, s.checkSelfTrades(ctx, &tickets[0].Action.Order, result, result))
+		}
 		return err
 	}
 	return doneInPart(errors.Join(err, s.report(map[string]any{"exits": views}, "%s", strings.TrimPrefix(text, "\n"))))
