@@ -52,7 +52,7 @@ type Backfill struct {
 // BackfillStatus says what a node still lacks. Each entry is the newest such item of its part.
 type BackfillStatus struct {
 	Begun    bool        // The archive has been looked through once.
-	LookedTo unit.Height // Later blocks have not been looked at.
+	LookedTo unit.Height // Every part has been sought up to this.
 	Fetching []Lack      // Some peer may have these.
 	Gone     []Lack      // Every peer has said that it lacks these.
 }
@@ -152,7 +152,7 @@ func (b *Backfill) lacksTxs(h unit.Height) bool {
 
 // look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
 func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
-	status := BackfillStatus{Begun: true, LookedTo: lastHeight}
+	status := BackfillStatus{Begun: true}
 	last := uint64(lastHeight)
 	awaitsBlocks := false
 	for _, s := range b.searches {
@@ -183,6 +183,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 			due = append(due, s)
 		}
 	}
+	status.LookedTo = unit.Height(last) // A pass that has just ended may have begun well below lastHeight.
 	b.status.Store(status)
 	return due, nil
 }
