@@ -33,3 +33,8 @@ No format or message has changed. None of this was measured with a large ledger,
 
 `TestLiarsDoNotHoldUpALoneSurvivorsLedgerInTurn` failed in three of its cases, and `TestLiarsCannotTakeTurnsWithAShortDownload` failed. Both pass.
 They replace `TestLoneDonorsTakeTurns`, since there are no turns any more.
+
+## Attempts to break the fix
+
+A tester made the tries take turns again, and then undid the asking of untried donors. The tests failed each time. Of four real validators that pruned their blocks, three lost their disks at once, three times over. Twice the survivor was also killed and started again.
+All nine fetches of its ledger succeeded, in about 250 ms each. Liars were tried only by reading: a ledger that comes too late, many blocks asked for at once, and the turns at checking. Nothing was found.

@@ -24,3 +24,7 @@ The files have new names, so the command and the validator must be of the same v
 
 In `internal/node`: `TestAnInterruptedGoAheadIsNotCalledRefusedIfItWasTaken`, `TestAGoAheadThatWasCalledUnreadIsNeverTaken` and `TestEachGoAheadGetsItsOwnVerdict`.
 In the tester's script, the interrupted command now says that the validator goes on.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. On real validators, a go-ahead that was interrupted said that it had been taken, and it had. By reading, a validator that restarts or sets its data aside with a request waiting gives status 3, and never 1. Nothing was found.

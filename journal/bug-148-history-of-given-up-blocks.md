@@ -25,3 +25,10 @@ The old one stays on disk. A node that jumps past the index's height cannot comp
 ## Tests
 
 `TestTheFillsOfBlocksThatWereGivenUpAreNeverListed` in `internal/history`, with the control `TestAnIndexThatIsAheadIsKeptIfTheSameBlocksCome`. The tester's script now finds no false trade.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. On four real validators, the first script was run again, and listed no false trade. In 24 rounds of kills under load, half of them of every validator and three with every book lost, no index was set aside, and all four then gave the same lists.
+
+By reading, one case is left, which the cost names: an index that is ahead, on a node that jumps past its height before it has applied any new block. It takes a copy of a running node, and then given-up blocks.
+Two tries to bring that about failed. In both the node jumped to the halted height, and then applied the first new block.

@@ -22,3 +22,7 @@ A cancel that took effect in the blocks that were jumped over is sent once more,
 ## Tests
 
 `TestACancelOutlastsTheObserversJump` in `internal/follow`. It does not cover the wiring in `internal/node`; the tester's script does, and its order is now cancelled.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The first script was run again on real nodes, and the order was cancelled. The tester also read the paths of a damaged disk, a failed start and a second jump, and found nothing. The wiring still has no test in the repository.

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `TestAnErrorOfTheAppDuringAReplayKeepsItsIdentity` in `internal/engine`. The tester's script met the bug at its third flip, and now passes all 41.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The rest was by reading: the engine records only its first error, and names damage in it as it does in any other. No disk was damaged anew. Nothing was found.

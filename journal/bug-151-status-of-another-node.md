@@ -22,3 +22,7 @@ The report has a new field, `node_key`. A caller that may not read the home's ke
 ## Tests
 
 `TestADeployedValidator` in `cmd/halyard` asks for a home of another chain, and for one of the same name with another key. The tester's script now gets status 1.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. `status --home --wait ready` still passed for real validators and an observer in their own homes. The rest was by reading, and nothing was found.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestTheOperatingGuide` now goes back, and fails with the old step. The tester's script ends on the old build.
+
+## Attempts to break the fix
+
+A tester put the old step back, and the guide's test failed. The rest was by reading: no line destroys either binary. Going back twice returns to the new binary, as the guide implies.

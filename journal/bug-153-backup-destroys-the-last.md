@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestTheOperatingGuide` runs the step with both wrong folders. The tester's script now keeps both keys.
+
+## Attempts to break the fix
+
+A tester put the old step back, and the guide's test failed. The rest was by reading, and no failure destroys the last backup. With `$BACKUP` unset the step fails, and leaves a copy in a file `.new` that only its owner can read.

@@ -27,3 +27,8 @@ A home has one more file, `joined`. A home that joined before this change has no
 
 `TestOperatorsFoundANetworkFromPublicParts` in `internal/config`, `TestAWithdrawalReceiptConvincesACustodianOffline` in `client`, and `client/typescript/test/verifier.test.ts`.
 The tester's script now gets `bad_proof`.
+
+## Attempts to break the fix
+
+A tester undid the check in `join` and that in the Go verifier, and each test failed. The rest was by reading. Only `join` reads `joined`, so an operator who copies a second genesis into a home by hand is not stopped.
+The verifiers' check of the time then still refuses a rehearsal that ended before the real genesis was made. No true receipt can be older than its genesis, since the ledger's time begins there.

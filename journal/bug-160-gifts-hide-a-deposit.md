@@ -21,3 +21,7 @@ A lying validator can keep the command reading until its timeout, and the outcom
 ## Tests
 
 `TestGiftsCannotHideADepositInItsPayeesHistory` in `internal/cli/trader`. The tester's script now gets `replayed`, with the height.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The first script was run again on real validators, and got `replayed` after 1,100 gifts. Nothing more was found by reading.

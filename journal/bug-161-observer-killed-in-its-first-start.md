@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestAnObserverThatWasKilledWhileItMadeItsHomeStartsAgain` in `internal/config`. The tester's observer now starts.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The first script was run again, and the real observer started after it had been killed at its first rename. Nothing more was found by reading.

@@ -21,3 +21,7 @@ A count of the followers at each such call, which was not measured.
 ## Tests
 
 `TestStrangersLoseTheirPlacesWhenFewerAreAllowed` in `internal/follow`. The tester's stranger is now dropped.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The first script was run again on real nodes, and the stranger was dropped. Nothing more was found by reading.

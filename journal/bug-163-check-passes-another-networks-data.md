@@ -21,3 +21,7 @@ One more file. Data that this release has never started on has none, and passes 
 ## Tests
 
 `TestCommandsSeeThatDataIsNotTheirs` in `internal/node`. In the tester's script, `check` now says `wrong_genesis`.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The first script was run again, and `check` and the start both said `wrong_genesis`. Nothing more was found by reading.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestCommandsSeeThatDataIsNotTheirs` in `internal/node`, when it is run as root. The tester's validator now starts.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. The first script was run again, and the real validator started after `reindex` had been run as its user, and as root. Nothing more was found by reading.

@@ -22,3 +22,10 @@ A start reads and hashes the outcomes of the few blocks that it replays. That wa
 ## Tests
 
 `TestTheOutcomesOfGivenUpBlocksAreNotServedAsThoseOfTheNewOnes` in `internal/archive`, with the control `TestOutcomesThatAreAheadAreKeptIfTheSameBlocksCome`. The tester's script now finds no false or missing order.
+
+## Attempts to break the fix
+
+A tester undid the fix, and its test failed. On four real validators, the first script was run with the book copied last as well. None of 545 streamed outcomes was false. In three more runs the validator's blocks were older than the others', and in two of them it jumped.
+It dropped the given-up outcomes each time, and listed nothing false. In 24 rounds of ordinary kills, no outcomes were dropped.
+
+A jump over replaced blocks, which the cost names, was not brought about.
