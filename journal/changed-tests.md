@@ -511,3 +511,14 @@ A tester who wrote none of them read them.
 | `compat/test/replay.js` requires the words "the cancel is in force" | Stricter |
 | The matcher's model gives no outcome to a cancel whose target is early | As strict. It follows the new rule, and since bug 185 it has all of that rule |
 | For bug 185, the test of a cancel that was refused as too new became `TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` | The old one required the refusal that caused bug 185. The new one forbids any outcome, and requires the cancel to act. Only its author has read this change |
+
+## The changes for bug 141, and the observer's test
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| `TestTradersUseObserversAlone…` waits for the observer's jump, and then for it to be ready | As strict. Every assertion stands, and an observer that never jumps still fails. It no longer asks that the jump come before the observer is first ready, which nothing promises. It passed 8 times of 8 on a busy machine |
+| `TestLoneDonorsTakeTurns` is gone | So are the turns. Its successor has 19 liars and a limit of 10 s, and fails if the turns are put back |
+| The liar of `TestALiarThatOffersItsLedgerFirst…` drips by messages | Stricter. The pace is the same, and a lone survivor's limit fell from 5 minutes to 5 s |
+| The history's test chain has `notBefore` | It is zero in the older tests, whose chains are unchanged |
