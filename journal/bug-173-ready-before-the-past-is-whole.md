@@ -25,7 +25,7 @@ On a halted chain, a validator that has just fetched a book stays unfinished unt
 
 ## Attempts to break the fix
 
-A tester undid the fix, and its test failed. The script that had lost 690 of an account's 1,213 filled orders was run again, with 2.4 million outcomes. After all four disks had been replaced, every validator listed all 1,024.
+A tester undid the fix, and its test failed. The script that had lost 690 of an account's 1,213 filled orders was run twice more, with 2.4 and 2.7 million outcomes. After all four disks had been replaced, every validator listed all 1,024, and all 1,131.
 
 **By reading, the tester found a hole.** A pass that had begun at a jump could end after the book had been fetched. The backfill then said that it had looked as far as the book, and was finished for 250 ms, before it sought the blocks in between.
 It now says how far its last part has been sought. `TestTheEndOfAnEarlierPassDoesNotFinishABackfill` failed before, and passes. The hole did not show in 22 replacements of a disk on real validators.
