@@ -15,12 +15,45 @@ An empty block changes only the height, and the matcher does not run for it (`fo
 
 ## What was considered
 
-These were weighed by reading the code, and none was built.
+These were first weighed by reading the code. The second was then built, with changes in the stream to go with it.
 
 - **Mark the orders in the empty block.** Marks are hashed into the book's digest, and an empty block has no header to carry a new one. Undoing, saving and replaying the book also pass over empty blocks.
 - **Leave them out of the answers.** The stream of depth has no change for an empty block, and the next block reports only the levels whose sizes it has changed. If that block put as much back at the price,
   a copy that began from such an answer would lack the level until it next changed.
 - **Refuse both questions until a block is matched.** A busy book has orders that expire at every height, so each empty block would then cost all such answers. The stream would still show the order.
+
+## What was built, and how it failed
+
+A developer built this in about 170 lines, with no change to blocks, headers or the book's digest. It is not in the code.
+
+- In an empty block, the matcher noted beside the book which orders had reached their expiry, and took them off the depth and the open orders. It did the same on restoring a checkpoint.
+- The empty block got changes of depth of its own, and the next block's changes were restated against what had been shown.
+- The storm's judge was made to count an order as gone at its expiry height.
+
+The tester's case then passed on four real validators: the bid went at height 20. So did the test below.
+
+**It failed in the stream of depth.** Today a node streams an empty block without a book, since such a block changes nothing. With the fix only a node whose book has followed the block knows its changes.
+But empty blocks are what commits while books are missing. Both ways of answering without a book were built, and run on four real validators.
+A bid expired at each height from 20 on. Three validators lost their books, the `orders` ports were cut, and the fourth lost its book at height 34. The reset came at 37.
+
+| A node that lacks an empty block's changes | What happened |
+|---|---|
+| Refuses | No validator could stream up to the reset. Three ended with `not_kept` at height 18, and the fourth at 35, so no reader met `bookReset` without skipping heights. `TestAStreamRunsThroughAResetWithNoBook` failed. |
+| Says that there were none, if a reset came next | The streams ran through, but honest nodes disagreed. At each height from 20 to 34, a copy from any of the three had 60 bids, while the fourth's `GetDepth` had given 59 down to 45. That breaks P70, and still breaks P100. |
+
+Without the fix, all four streamed through the reset, and agreed at every height, though on the 60 bids.
+
+Both forms also broke a recovery that needs no reset. Three validators lost their books and fetched the fourth's. Their streams then ended with `not_kept` at an empty block, where without the fix they had no gap.
+`TestStreamsResumeFromEveryPointAcrossARestart` failed with both, because its empty block has no record from the book.
+
+One storm passed with each form (`bookless,beyond` with seed 1, and `bookless,books` with seed 2), which shows little. The first one's reader met `not_kept` at two nodes and skipped the reset, as the judge allows.
+The second had no reset.
+
+Two parts were found by reading, and not built. The Hyperliquid socket makes a snapshot by undoing later blocks' outcomes, so it would miss an order that an empty block had since taken away.
+And `audit/check` expects no change to the book in an empty block.
+
+The form that refuses gave no wrong answer in these runs. It was left out because it is unfinished, and ends the stream at every node before a reset, which P70 says a copy lives through.
+A whole fix would have to let a node without a book learn an empty block's changes from its peers, and no header proves them.
 
 ## Tests
 
