@@ -211,3 +211,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 186 | [A modification of an `oid` in the future was called a replay](bug-186-early-modification-called-a-replay.md) | fixed |
 | 187 | [A stop that had fired was called `rejected`](bug-187-fired-stop-called-rejected.md) | fixed |
 | 188 | [The command exited with 1 after a position's stop had removed the trader's own order](bug-188-status-one-after-an-exits-self-trade.md) | fixed |
+| 193 | [A receipt's height could be past the outcome of what it received](bug-193-receipt-height-past-its-outcome.md) | fixed |
+| 194 | [A cancel waited while the refusal in a large request was confirmed](bug-194-cancel-behind-a-large-refusal.md) | fixed |
+| 195 | [A TWAP was refused for good by an old index](bug-195-twap-refused-by-an-old-index.md) | fixed |

@@ -17,7 +17,11 @@ func (x *exchange) review(r *ruling, unconfirmed error) {
 	if !r.isProvisional() {
 		return
 	}
-	_, r.height = x.node.Ledger()
+	// A sender looks for outcomes from this height on, so it stays if any envelope may have been taken.
+	isFinal := func(verdict error) bool { return !gate.IsProvisional(verdict) }
+	if !slices.ContainsFunc(r.verdicts, isFinal) {
+		_, r.height = x.node.Ledger()
+	}
 	for i, verdict := range r.verdicts {
 		if unconfirmed == nil {
 			r.verdicts[i] = x.gate.Review(verdict)

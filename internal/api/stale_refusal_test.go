@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -147,4 +148,84 @@ func TestAStreamDoesNotFillUpBehindARefusal(t *testing.T) {
 		t.Fatalf("%d receipts once the stream is half full", len(final))
 	}
 	equal(t, "the first", verdicts(final[0].response()), "catching_up")
+}
+
+func TestAStreamTakesACancelBehindALargeRequestWithARefusal(t *testing.T) {
+	t.Parallel()
+	v, x := startTrailing(t, func() error {
+		<-t.Context().Done()
+		return gate.ErrCatchingUp
+	})
+	filler := make([]byte, readAheadBytes*2/3) // two do not fit together
+	sent := [][][]byte{
+		{filler, v.sign("newcomer", cancelAll).Raw},
+		{filler, v.sign("ana", cancelAll).Raw},
+	}
+	var receipts []string
+	ended := make(chan error, 1)
+	go func() {
+		ended <- x.admitAll(t.Context(), submitter{
+			meter: new(meter), readAhead: 1, stopReading: func() {},
+			receive: func() (*pb.SubmitRequest, error) {
+				if len(sent) == 0 {
+					return nil, io.EOF
+				}
+				next := sent[0]
+				sent = sent[1:]
+				return &pb.SubmitRequest{Envelopes: next}, nil
+			},
+			reply: func(responses []*pb.SubmitResponse) error {
+				for _, response := range responses {
+					receipts = append(receipts, verdicts(&pb.SubmitResponse{Receipts: response.Receipts[1:]}))
+				}
+				return nil
+			},
+		})
+	}()
+	select {
+	case err := <-ended:
+		if err != nil || len(receipts) != 2 {
+			t.Fatalf("the stream ended with %v after %d receipts", err, len(receipts))
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the cancel waits for the confirmation")
+	}
+	equal(t, "the refusal", receipts[0], "catching_up")
+	equal(t, "the cancel", receipts[1], "received")
+}
+
+func TestAReceiptsHeightIsBelowTheOutcomeOfWhatItReceived(t *testing.T) {
+	t.Parallel()
+	var v *validator
+	v, x := startTrailing(t, func() error {
+		v.Commit() // which has the outcome of the cancel
+		return nil
+	})
+	_, before := v.Ledger()
+	request := &pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw, v.sign("nobody", cancelAll).Raw}}
+	response := must(x.Submit(t.Context(), connect.NewRequest(request))).Msg
+	equal(t, "the cancel is received", response.Receipts[0].Received, true)
+	equal(t, "the height", unit.Height(response.Height), before)
+}
+
+func TestATWAPIsNotCalledTooSmallByAnOldIndex(t *testing.T) {
+	t.Parallel()
+	g := testkit.Genesis(1, 1, "ana")
+	g.Rules.NonceBehind = 3600 * unit.Second // however slow the machine
+	g.Rules.MinOrderValue = 1010 * unit.USD
+	var x *exchange
+	v := startFrom(t, g, func(started *exchange, _ *http.Server) { x = started })
+	x = newExchange(trailingValidator{v, func() error {
+		v.Commit()
+		return nil
+	}}, v.Archive)
+
+	action := order(unit.Buy, 1100, envelope.NoLimit(unit.Buy)) // eleven slices of $1,000
+	action.Order.TimeInForce = envelope.IOC
+	action.Order.SetSchedule(envelope.ScheduleOf(&eip712.Message{Minutes: 5}))
+	twap := v.sign("ana", action)
+	equal(t, "at the first index", submitTo(x, twap), "below_minimum")
+	v.SetPrices(102_000)
+	equal(t, "after a rise that the validator has missed", submitTo(x, twap), "catching_up")
+	equal(t, "the same bytes again", submitTo(x, twap), "received")
 }

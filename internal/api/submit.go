@@ -77,6 +77,7 @@ type submitter struct {
 // messages batch as well as large ones, and reach the lane in the order sent.
 func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	queue, room := make(chan submission, from.readAhead), semaphore.NewWeighted(readAheadBytes)
+	lacksRoom := make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
 	// A panic on these goroutines ends only the call, as net/http sees to for the call's own.
 	start := func(work func() error) {
@@ -92,7 +93,7 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		defer close(queue)
 		from.limitMessages(x.messageTimeout, from.stopReading)
 		defer from.claim()
-		return readSubmissions(ctx, from, queue, room)
+		return readSubmissions(ctx, from, queue, room, lacksRoom)
 	})
 	var turnedAway bool
 	start(func() error {
@@ -102,7 +103,17 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		for arrivals := queue; arrivals != nil || owed.confirmed != nil; {
 			var first submission
 			var isOpen bool
+			var readerIsHeldUp <-chan struct{} // by nothing but the confirmation
+			if owed.confirmed != nil && len(queue) == 0 {
+				readerIsHeldUp = lacksRoom
+			}
 			select {
+			case <-readerIsHeldUp:
+				owed.giveUp()
+				if err := sendFinal(); err != nil {
+					return err
+				}
+				continue
 			case unconfirmed := <-owed.confirmed:
 				owed.review(unconfirmed)
 				if err := sendFinal(); err != nil {
@@ -232,7 +243,7 @@ func (s streak) pause() time.Duration {
 	return time.Duration(s.last) * refusalPause
 }
 
-func readSubmissions(ctx context.Context, from submitter, queue chan<- submission, room *semaphore.Weighted) error {
+func readSubmissions(ctx context.Context, from submitter, queue chan<- submission, room *semaphore.Weighted, lacksRoom chan struct{}) error {
 	for {
 		request, err := from.receive()
 		if errors.Is(err, io.EOF) {
@@ -245,7 +256,7 @@ func readSubmissions(ctx context.Context, from submitter, queue chan<- submissio
 			return err
 		}
 		s.metered = from.claim()
-		if err := room.Acquire(ctx, s.weight); err != nil {
+		if err := awaitRoom(ctx, room, s.weight, lacksRoom); err != nil {
 			return err
 		}
 		select {
@@ -254,6 +265,20 @@ func readSubmissions(ctx context.Context, from submitter, queue chan<- submissio
 			return ctx.Err()
 		}
 	}
+}
+
+// awaitRoom keeps a token in lacksRoom for as long as it waits. The other side may take it.
+func awaitRoom(ctx context.Context, room *semaphore.Weighted, weight int64, lacksRoom chan struct{}) error {
+	if room.TryAcquire(weight) {
+		return nil
+	}
+	lacksRoom <- struct{}{}
+	err := room.Acquire(ctx, weight)
+	select {
+	case <-lacksRoom:
+	default:
+	}
+	return err
 }
 
 // submission is one request's envelopes, within the bounds.

@@ -60,7 +60,7 @@ func (v view) check(c candidate, now unit.Time) error {
 	if err != nil && !v.current {
 		return ErrCatchingUp
 	}
-	if err != nil && laterBlockCanUndo(err) {
+	if err != nil && laterBlockCanUndo(c.Envelope, err) {
 		return &provisional{error: err, height: v.height, envelope: Forwarded{Raw: c.Raw, CancelsOnly: c.CancelsOnly}}
 	}
 	return err

@@ -5,8 +5,10 @@ package gate
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,12 +27,18 @@ type provisional struct {
 func (p *provisional) Unwrap() error { return p.error }
 
 // laterBlockCanUndo reports whether the ledger's refusal rests on an account, a key, a price or the height.
-func laterBlockCanUndo(refused error) bool {
+func laterBlockCanUndo(e *envelope.Envelope, refused error) bool {
 	switch refusal.CodeOf(refused) {
 	case refusal.UnknownAccount, refusal.KeyNotAllowed, refusal.InsufficientMargin, refusal.BadAmount, refusal.ExpiryTooFar:
 		return true
 	}
-	return false
+	return RestsOnIndex(e, refusal.CodeOf(refused))
+}
+
+// RestsOnIndex reports whether a refusal may be that of a TWAP's slices, which are valued at the index.
+func RestsOnIndex(e *envelope.Envelope, code refusal.Code) bool {
+	isTWAP := func(a envelope.Action) bool { return a.Kind == envelope.Place && a.Order.IsTWAP() }
+	return code == refusal.BelowMinimum && slices.ContainsFunc(e.Actions, isTWAP)
 }
 
 // IsProvisional reports whether a verdict must go through Review before a trader is given it.

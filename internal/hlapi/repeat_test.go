@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -35,4 +36,14 @@ func TestAnOldRequestThatHistoryCannotFindIsCalledUnknown(t *testing.T) {
 	v.post("/exchange", v.signAt(longAgo, ana, margin).json).is(http.StatusGatewayTimeout).says("response", "Invalid nonce")
 	// It may be an API wallet that has since been replaced and forgotten.
 	v.post("/exchange", v.signAt(longAgo, nobody, buy(1, 990)).json).is(http.StatusGatewayTimeout).says("response", "does not exist")
+}
+
+func TestARepeatOfATWAPIsReplayedAfterTheIndexHasFallen(t *testing.T) {
+	c := newChain(t, func(g *genesis.Genesis) { g.Rules.MinOrderValue = 990 * unit.USD })
+	v := c.serve(func(s *Server) { s.lookups = rate.NewLimiter(0, 0) })
+	twap := v.rest(ana, buyOverFiveMinutes(11))
+	v.SetPrices(98_000, 98_000, 98_000)
+	v.commit()
+	v.post("/exchange", twap.json).is(http.StatusOK).has("code", "replayed")
+	v.post("/exchange", v.sign(ana, buyOverFiveMinutes(11)).json).is(http.StatusOK).has("code", "below_minimum")
 }

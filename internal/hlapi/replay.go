@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -71,7 +72,7 @@ func (s *Server) findFirstCopy(ctx context.Context, e *envelope.Envelope, code r
 		_, wasIdle := s.findClosedAccount(ctx, e.Account, e.Nonce.Time())
 		return 0, wasIdle
 	}
-	if canMeetARepeat(code) {
+	if canMeetARepeat(code) || gate.RestsOnIndex(e, code) {
 		return s.search(ctx, e)
 	}
 	if state, _ := s.Node.Ledger(); e.Nonce.Time() < state.Time() {
