@@ -31,3 +31,15 @@ wait too, for at most two confirmations. A refused envelope is judged twice if a
 ## Tests
 
 `stale_refusal_test.go` in `internal/api` and in `internal/hlapi`. Both testers' scripts now find no false refusal.
+
+## Attempts to break the fix
+
+A tester who did not write it ran four validators and an observer as separate processes. That found three holes, all now fixed: [193](bug-193-receipt-height-past-its-outcome.md),
+[194](bug-194-cancel-behind-a-large-refusal.md) and [195](bug-195-twap-refused-by-an-old-index.md).
+
+- **Order.** A stream sent 2,500 mixed requests to a validator, and another to an observer, while nodes were paused. Each request had one receipt, in order and as expected, before those fixes and after.
+- **Floods.** A stranger used 100 streams and 100 callers for 8 s. A trader's cancels were all received, in at most 0.22 s, against 0.67 s before this fix. Blocks kept their pace.
+  The node's memory reached 620 to 700 MB, against 490 MB. These are single runs on a busy machine.
+- **Storms.** Two storms with pauses, cuts and observers checked P25 in 35,880 cases, and found no false refusal. The first, with very low rate limits, raised P50 twice.
+  That account had sent more than its documented rate of cancels, counting those that came through the observers. The second passed.
+- The first tester's script still finds no false refusal. All six tests fail with the fix undone, and `gate`, `api` and `hlapi` pass with `-race`.

@@ -35,3 +35,12 @@ A first request for an action that history lacks, such as a cancel or a change o
 One storm with remote signers flagged P85 on a repeat of a replacement that was dropped. Its record could not be found, but this would give the same flag.
 A `batchModify` had one item rest and one dropped, and its repeat went to a validator that had been paused. In 40 tries of 40 on four validators, the repeat got the very answer that the first copy got, with the same `height`.
 That is the block's true outcome, and no refusal of the repeat. The storm's check takes any item's error for one, and has been left as it is.
+
+## Attempts to break the fix
+
+A tester who did not write it reran the first script on real nodes, and ran the two storms of [bug 157](bug-157-stale-refusal.md#attempts-to-break-the-fix). None broke P85.
+A stranger then sent 16,200 payments over 20 sockets in 8 s. All were answered, and three in four were `overloaded`, as before this fix. A trader's cancels took at most 11 ms, and its refusals stayed definite.
+The three tests fail with the fix undone.
+
+Reading found a seventh refusal that a repeat can meet, which is now fixed as part of [bug 195](bug-195-twap-refused-by-an-old-index.md).
+One more case was only read, and not tried. An API wallet that has been forgotten may open an account of its own. A repeat of what it signed as a wallet is then looked up under the wrong account, and would be told `nonce_too_old`.

@@ -522,3 +522,5 @@ A tester who wrote none of them read them.
 | `TestLoneDonorsTakeTurns` is gone | So are the turns. Its successor has 19 liars and a limit of 10 s, and fails if the turns are put back |
 | The liar of `TestALiarThatOffersItsLedgerFirst…` drips by messages | Stricter. The pace is the same, and a lone survivor's limit fell from 5 minutes to 5 s |
 | The history's test chain has `notBefore` | It is zero in the older tests, whose chains are unchanged |
+
+The fixes of bugs 157, 158 and 193 to 195 only added tests. A tester who did not write the first two checked that they changed none.
