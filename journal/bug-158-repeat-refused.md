@@ -34,7 +34,7 @@ A first request for an action that history lacks, such as a cancel or a change o
 
 One storm with remote signers flagged P85 on a repeat of a replacement that was dropped. Its record could not be found, but this would give the same flag.
 A `batchModify` had one item rest and one dropped, and its repeat went to a validator that had been paused. In 40 tries of 40 on four validators, the repeat got the very answer that the first copy got, with the same `height`.
-That is the block's true outcome, and no refusal of the repeat. The storm's check takes any item's error for one, and has been left as it is.
+That is the block's true outcome, and no refusal of the repeat. The storm's check took any item's error for one. It now allows an error that is the item's own outcome at that height, and [no other](changed-tests.md#the-storms-check-of-repeats).
 
 ## Attempts to break the fix
 

@@ -28,6 +28,17 @@ function delayBook(record, times) {
   for (const time of times) m[time] += 6000;
 }
 
+// refuseRepeat adds a late repeat of an order that rested, whose item is given an error under the same height.
+function refuseRepeat(record) {
+  const rested = (t) => t.answer?.response?.data?.statuses?.[0]?.resting,
+    { attempts } = record.requests.find((x) => x.attempts.some(rested)),
+    repeat = structuredClone(attempts.find(rested));
+  repeat.sentAt += 10_000;
+  repeat.doneAt += 10_000;
+  repeat.answer.response.data.statuses[0] = { error: "The order has ended.", code: "order_closed" };
+  attempts.push(repeat);
+}
+
 const SPOILERS = [
   [
     58,
@@ -214,6 +225,7 @@ const SPOILERS = [
         .find((s) => s?.filled).filled.totalSz = "77";
     },
   ],
+  [85, "a repeat of an order that rested is refused", refuseRepeat],
   [
     87,
     "a socket skips a trade",

@@ -1,7 +1,7 @@
 // The storm's verdict, as a pure function of its record. The numbers are those of the list of promises.
 import { floor, lotValue, share } from "./judge.mjs";
 import { answers } from "./answers.mjs";
-import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, STOP, micros, settledSince } from "./wire.mjs";
+import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, REASONS, STOP, micros, settledSince } from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"],
   MONEY = ["transfer", "open_subaccount", "withdrawal", "deposit"];
@@ -683,6 +683,15 @@ function effects(j) {
   }
 }
 
+// isOwnOutcome is whether an item's error is what the block at that height did with the order: it took it, and ended it
+// unfilled for that reason. A repeat may be told that, as the first copy was, if the rest of its batch took effect.
+function isOwnOutcome(j, order, code, height) {
+  if (j.blocks[height - 1]?.dark) return !j.tookEffect(order);
+  const { end, fills, outcomes } = order;
+  if (!end || fills.length > 0 || outcomes[0].height !== height || end.height !== height) return false;
+  return code === (end.status === "dropped" ? REASONS[end.reason] : "order_closed");
+}
+
 // replies judges one answer of Hyperliquid's /exchange.
 function replies(j, r, t, tell) {
   const { check } = j,
@@ -693,7 +702,9 @@ function replies(j, r, t, tell) {
     (a) => j.tookEffect(a) && (a.done[0] ?? a.outcomes[0]?.height ?? a.fills[0].height) <= j.heightAt(t.sentAt),
   );
   if (earlier && !r.actions.some(isCancel)) {
-    const codes = answer.status === "ok" ? (answer.response.data?.statuses ?? []).map((s) => s.code) : [answer.code],
+    const items = answer.response?.data?.statuses ?? [],
+      refusals = items.filter((s, i) => !isOwnOutcome(j, r.actions[i], s.code, height)),
+      codes = answer.status === "ok" ? refusals.map((s) => s.code) : [answer.code],
       text = JSON.stringify(answer);
     check(
       85,

@@ -352,3 +352,13 @@ export function settledSince(body, since) {
   }
   return [...settled];
 }
+
+// REASONS are the names of the refusal codes, by number, from docs/protocol.md.
+export const REASONS =
+  `none malformed too_large bad_signature replayed nonce_too_old nonce_too_new unknown_account key_not_allowed
+  unknown_market off_tick bad_price bad_size below_minimum expired expiry_too_far insufficient_margin
+  outside_band would_cross no_liquidity nothing_to_reduce self_trade too_many_orders rate_limited
+  block_full order_closed replaced dead_man reserved stale_prices insufficient_funds bad_amount
+  bad_leverage bad_deposit too_many_keys book_reset overloaded catching_up not_kept bad_request
+  not_triggered match_limit position_closed sibling_filled entry_unfilled exit_refused open_interest_cap
+  withdrawals_paused withdrawal_limit settling cancel_only placements_shed unknown_outcome`.split(/\s+/);
