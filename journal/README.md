@@ -214,3 +214,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 193 | [A receipt's height could be past the outcome of what it received](bug-193-receipt-height-past-its-outcome.md) | fixed |
 | 194 | [A cancel waited while the refusal in a large request was confirmed](bug-194-cancel-behind-a-large-refusal.md) | fixed |
 | 195 | [A TWAP was refused for good by an old index](bug-195-twap-refused-by-an-old-index.md) | fixed |
+| 196 | [The command exited with 1 after a TWAP had removed the trader's own order](bug-196-status-one-after-a-twaps-self-trade.md) | fixed |

@@ -30,4 +30,4 @@ An order that fails takes one more request, unless it is post-only or no block h
 
 On four validators, a market order and a stop that met the trader's own bid gave status 4. A position's stop gave 1: that is [bug 188](bug-188-status-one-after-an-exits-self-trade.md). The test fails with the fix undone.
 
-By reading, `--wait` on a TWAP would miss a self-trade in a block between its first and its last. That was not tried.
+By reading, `--wait` on a TWAP would miss a self-trade in a block between its first and its last. Another tester showed that: it is [bug 196](bug-196-status-one-after-a-twaps-self-trade.md).

@@ -28,3 +28,13 @@ The Go and TypeScript clients go on sending such a cancel until they are closed.
 ## Tests
 
 `TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` in `internal/match` fails without the fix. The tester's script was run again, and every order was cancelled.
+
+## Attempts to break the fix
+
+On four validators, cancels from clocks that were 50 and 120 minutes slow all acted. The test fails with the fix undone.
+
+The command and the TypeScript client each cancelled an ID that was 8 s ahead, and one that was 25 s ahead. Each order then rested, until the client signed its cancel again, which it does every 15 s.
+All four ended, and were reported as cancelled, 16 to 32 s after the call. So **an order can trade for up to 15 s after such an early cancel was received.**
+
+Over Hyperliquid's API an early cancel was `unknown_outcome`. The same bytes were `replayed` 9, 20 and 33 s later, and the order stayed open.
+A block had taken those bytes, so P24 holds, and no answer said that the order was cancelled. But the advice to send the same bytes does not help here: the cancel has to be signed again.

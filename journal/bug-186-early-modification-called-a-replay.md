@@ -22,3 +22,8 @@ None.
 ## Tests
 
 `TestAModificationOfAnOidInTheFutureIsNotCalledAReplay` in `internal/hlapi` fails without the fix. The tester's script was run again, and gave `unknown_outcome`.
+
+## Attempts to break the fix
+
+On four validators, items that named an `oid` 8 s, a minute and two hours ahead were `unknown_outcome`, and the other item of each batch rested.
+The first of those batches was sent again 9, 20 and 33 s later, once that `oid` rested. It was `replayed` each time, and the order stayed, as the answer said. The test fails with the fix undone.

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `TestAStopThatFiredAndFoundNoLiquidityIsCanceled` in `internal/hlapi` fails without the fix. The tester's script was run again, and the stop was `canceled`.
+
+## Attempts to break the fix
+
+The tester's script ran on four validators, and the stop was `canceled`. The reasons that the matcher gives a fired trigger were read against the two lists, and none was found missing. The test fails with the fix undone.

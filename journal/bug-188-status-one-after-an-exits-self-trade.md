@@ -23,3 +23,8 @@ Exits that fail take one more request.
 ## Tests
 
 `TestAnExitThatRemovedTheTradersOwnQuoteDoesNotExitWithOne` in `cmd/halyard` fails without the fix. The tester's script was run again, and found the promise kept.
+
+## Attempts to break the fix
+
+The tester's script ran on four validators, and each of its six cases gave the right status. The test fails with the fix undone.
+The check that it shares with other orders missed a TWAP's middle slices: that is [bug 196](bug-196-status-one-after-a-twaps-self-trade.md).

@@ -510,7 +510,7 @@ A tester who wrote none of them read them.
 | `TestAReplacementAlwaysRemovesTheOldOrder` and its twin replace the client's own quote | As strict for that quote. A new test requires the opposite of an unknown order, as the fix does |
 | `compat/test/replay.js` requires the words "the cancel is in force" | Stricter |
 | The matcher's model gives no outcome to a cancel whose target is early | As strict. It follows the new rule, and since bug 185 it has all of that rule |
-| For bug 185, the test of a cancel that was refused as too new became `TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` | The old one required the refusal that caused bug 185. The new one forbids any outcome, and requires the cancel to act. Only its author has read this change |
+| For bug 185, the test of a cancel that was refused as too new became `TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` | The old one required the refusal that caused bug 185. The new one forbids any outcome, and requires the cancel to act. A second tester read it, and found it as strict: with no refusal left, there is none for a replay to make false. Both of its assertions fail with the fix undone |
 
 ## The changes for bug 141, and the observer's test
 
@@ -524,3 +524,20 @@ A tester who wrote none of them read them.
 | The history's test chain has `notBefore` | It is zero in the older tests, whose chains are unchanged |
 
 The fixes of bugs 157, 158 and 193 to 195 only added tests. A tester who did not write the first two checked that they changed none.
+
+## The storm's check of repeats
+
+The check of P85 took any item's error in the answer to a repeat for a refusal. That was wrong of a batch that took effect in part: its repeat may get the first copy's true answer ([bug 158](bug-158-repeat-refused.md)).
+An item's error is now allowed only if the block at the answer's height took that order, and ended it unfilled for that very reason. If that block's outcomes are lost, it is allowed only of an order with no known effect.
+
+A calm storm's record had nine such batches. Each was given a late repeat, in five ways:
+
+| The repeat's answer | Flagged before | Flagged now |
+|---|---|---|
+| The first copy's | 9 | 0 |
+| That, with another reason | 9 | 9 |
+| That, with another height | 9 | 9 |
+| An error for the item that rested too | 9 | 9 |
+| A refusal of the whole request | 9 | 9 |
+
+P85 has also gained a negative control, and all 26 were caught.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -88,5 +90,35 @@ func TestAnExitThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 	out, _ := cmd.CombinedOutput()
 	if status := cmd.ProcessState.ExitCode(); status != 4 || !strings.Contains(string(out), "your order "+quote+" was removed") {
 		t.Errorf("the command exited with %d, want 4 and the ID of the bid: %s", status, out)
+	}
+}
+
+// The bid comes after the TWAP's first slice, and the next slice removes it, some blocks before the last.
+func TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	twap := u.command("twap sell 0.1 BTC --over 9s --every 1s --price 64900 --wait")
+	stderr, err := twap.StderrPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := twap.Start(); err != nil {
+		t.Fatal(err)
+	}
+	said := bufio.NewReader(stderr)
+	if line, _ := said.ReadString('\n'); !strings.Contains(line, "is armed") {
+		t.Fatalf("the TWAP began with %q", line)
+	}
+	quote := u.says("order buy 0.01 BTC --price 64950 --json", `"id": "(\d+)"`)
+	out, _ := io.ReadAll(said)
+	_ = twap.Wait()
+
+	cameTooLate := strings.Contains(u.run("orders"), quote) // which a very busy machine can cause
+	want := 4
+	if cameTooLate {
+		want = 1
+	}
+	if status := twap.ProcessState.ExitCode(); status != want {
+		t.Errorf("the command exited with %d, want %d: %s", status, want, out)
 	}
 }

@@ -129,42 +129,45 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 }
 
 // checkSelfTrades fails if an order that filled nothing may have removed one of the account's own resting orders.
-// It reads the blocks of the order's first and last outcomes.
+// It reads every block from the order's first outcome to its last, since a slice or a trigger can do that and have no outcome.
 func (s *session) checkSelfTrades(ctx context.Context, o *envelope.Order, first, last client.Result) error {
 	neverMetTheBook := first.Inferred || o.TimeInForce == envelope.PostOnly
 	if neverMetTheBook {
 		return nil
 	}
+	outcomes, err := s.wholeOutcomes(ctx, first.Height, last.Height, first.Account)
 	var removals []error
-	for _, height := range slices.Compact([]unit.Height{first.Height, last.Height}) {
-		outcomes, err := s.outcomesAt(ctx, first.Account, height)
-		if err != nil {
-			return doneInPart(fmt.Errorf("it may have met and removed an order of your own: see `halyard orders`. Block %d could not be read: %v", height, err))
+	for _, own := range outcomes {
+		if own.Reason == refusal.SelfTrade && own.ID != first.ID {
+			removals = append(removals, fmt.Errorf("your order %d was removed at height %d, because a newer order of yours met it (self_trade)", own.ID, own.Height))
 		}
-		for _, own := range outcomes {
-			if own.Reason == refusal.SelfTrade && own.ID != first.ID {
-				removals = append(removals, fmt.Errorf("your order %d was removed at height %d, because a newer order of yours met it (self_trade)", own.ID, height))
-			}
-		}
+	}
+	if err != nil {
+		removals = append(removals, fmt.Errorf("it may have met and removed an order of your own: see `halyard orders`. Its blocks could not be read: %v", err))
 	}
 	return doneInPart(errors.Join(removals...))
 }
 
-var errOutcomesLost = errors.New("no validator has its outcomes")
+var errOutcomesLost = errors.New("no validator has the outcomes")
 
-// outcomesAt is all of an account's outcomes in one block.
-func (s *session) outcomesAt(ctx context.Context, account unit.Address, height unit.Height) ([]client.Outcome, error) {
-	whole := client.Subscription{From: client.Cursor{Height: height}, Accounts: []unit.Address{account}, Complete: true}
+// wholeOutcomes is all of an account's outcomes in those blocks. If it fails, it gives those that it has read.
+func (s *session) wholeOutcomes(ctx context.Context, from, to unit.Height, account unit.Address) (outcomes []client.Outcome, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, countingTime, fmt.Errorf("%w: blocks %d to %d took over %v", errTimeout, from, to, countingTime))
+	defer cancel()
+	whole := client.Subscription{From: client.Cursor{Height: from}, Accounts: []unit.Address{account}, Complete: true}
 	for b, err := range s.client.Outcomes(ctx, whole) {
 		if err != nil {
-			return nil, err
+			return outcomes, err
 		}
-		if !b.Lost {
-			return b.Outcomes, nil
+		if b.Lost {
+			break
 		}
-		break
+		outcomes = append(outcomes, b.Outcomes...)
+		if b.Height >= to {
+			return outcomes, nil
+		}
 	}
-	return nil, errOutcomesLost
+	return outcomes, errOutcomesLost
 }
 
 func (s *session) atMostOne(flags ...string) error {
@@ -282,7 +285,7 @@ func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, er
 	return prices[m].Price, nil
 }
 
-// countingTime bounds the reading of whole blocks in search of an order's fills.
+// countingTime bounds the reading of whole blocks in search of an order's fills or self-trades.
 const countingTime = 10 * time.Second
 
 // fillsOf fetches an order's fills since it was placed. If a validator's list does not add up to the proved
