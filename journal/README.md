@@ -188,7 +188,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 163 | [`halyard check` passed a home whose data was of another network](bug-163-check-passes-another-networks-data.md) | fixed |
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
 | 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
-| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | fixed |
+| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | **partly fixed** |
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
 | 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |

@@ -48,3 +48,17 @@ No format or message has changed. Each step that lacks a vote costs about 2 s, u
 
 `TestAQuorumGoesOnWithoutTheLostVotesOfSkippedRounds` halts in all three of its cases without the new timeout, and in the last without the change to repair.
 `TestALiarsLaterVoteHurriesNobodyOutOfARound` fails if the wait is taken out.
+
+## Attempts to break the fix
+
+A tester who did not write it found no fork, no double signature and no new halt.
+
+- **On real processes,** the first script went on within 8 s, with the bit flipped and with the log removed. Then came 85 bouts with f validators down throughout and links of 60 ms: 38 with four validators, 36 with seven and 11 with ten.
+  In each, the others were all killed while up to f of them ran ahead, and those lost their logs or all of `data/`. About half had a cut link too. The chain always went on, within 9 s of the last start.
+  In 71 of the bouts the records were sampled for two votes of one step, and every block was compared between the nodes. There were no clients' orders.
+- **Liars** were not run as real processes. Twelve seeds of the adversary passed, though it has no scenario for this rule.
+  By reading, liars that claim later votes can keep only some honest validators moving, but more slowly than the rest follow. A lock's polka is still forwarded, as the next round begins.
+- **Each part of the fix was undone in turn:** the timeout, the wait, and the change to repair. The tests failed as described above.
+
+Reading found one slip. A peer that announced height 0 to a validator that had not yet voted made `ownLastVotes` follow a nil pointer. CometBFT catches a panic there and closes only that peer's connection.
+It is mended, and `TestAValidatorThatHasNotVotedShowsNothingOfHeightZero` fails without that.

@@ -98,7 +98,7 @@ func (e *Engine) quorumPassed(step votingStep) bool {
 // ownLastVotes returns this validator's last votes of a height, from before it started and since. Some may be repeated.
 func (e *Engine) ownLastVotes(height int64) (votes []cmtproto.Vote) {
 	for _, vote := range append(e.poll.recalled(), e.seen.lastSent()...) {
-		if vote.GetHeight() == height {
+		if vote != nil && vote.Height == height {
 			votes = append(votes, e.inOwnName(*vote))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/halyard-exchange/halyard/internal/signrecord"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // stopAll stops the liars last, so that nobody skips their turns.
@@ -33,6 +34,14 @@ func (w *network) recordNilVotes(v int, last votingStep) {
 			}
 		}
 	}
+}
+
+// wipeAtNextHeight leaves a stopped validator with nothing but a record that it has voted after the stage's height.
+func (s *stage) wipeAtNextHeight(v int) {
+	s.recordNilVotes(v, votingStep{position{s.height + 1, 0}, cmtproto.PrecommitType})
+	s.configs[v].Record = filepath.Join(s.configs[v].Dir, lastSignatureFile)
+	s.configs[v].Dir = s.t.TempDir()
+	s.apps[v] = &chainApp{pace: 50 * time.Millisecond}
 }
 
 // Bug 165. One validator of four is gone. Another has skipped ahead of the other two, and has then lost its log, so
@@ -120,10 +129,7 @@ func TestAWipedValidatorsRecordedPrecommitDecidesItsLostBlockAgain(t *testing.T)
 		await(t, "a precommit", func() bool { return s.engines[v].signer.recorded().Lock.GetHeight() == s.height })
 	}
 	s.stopAll()
-	s.recordNilVotes(wiped, votingStep{position{s.height + 1, 0}, cmtproto.PrecommitType})
-	s.configs[wiped].Record = filepath.Join(s.configs[wiped].Dir, lastSignatureFile)
-	s.configs[wiped].Dir = t.TempDir()
-	s.apps[wiped] = &chainApp{pace: 50 * time.Millisecond}
+	s.wipeAtNextHeight(wiped)
 	for _, v := range s.honest {
 		s.configs[v].Tap = nil
 		s.configs[v].ProposeTimeout = time.Second
@@ -134,4 +140,47 @@ func TestAWipedValidatorsRecordedPrecommitDecidesItsLostBlockAgain(t *testing.T)
 		t.Errorf("committed %q", d.Txs[0])
 	}
 	s.reach(int(s.height)+2, s.honest...)
+}
+
+// What is left of bug 166. The lost commit had the precommit of the validator that is gone, which no other peer got.
+// The third validator had skipped that round.
+func TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped(t *testing.T) {
+	if knownbug.Open(t, 166, "a quorum is running, and the chain is still halted") {
+		return
+	}
+	s := newStage(t, 1)
+	gone, wiped, skipper := s.liars[0], s.honest[0], s.honest[2]
+	block := s.draft(gone, []byte("decided"))
+	s.engines[skipper].Stop()
+	s.recordNilVotes(skipper, votingStep{position{s.height, 0}, cmtproto.PrecommitType})
+	s.send(gone, s.honest[:2], s.offer(0, -1, block)...)
+	s.prevote(0, block.id(), s.honest[:2]...)
+	for _, v := range s.honest[:2] {
+		await(t, "a precommit", func() bool { return s.engines[v].signer.recorded().Lock.GetHeight() == s.height })
+	}
+	s.stopAll()
+	s.wipeAtNextHeight(wiped)
+	for _, v := range s.honest {
+		s.configs[v].ProposeTimeout = time.Second
+	}
+
+	s.start(s.honest...)
+	s.reach(int(s.height)-1, s.honest...)
+	for deadline := time.Now().Add(15 * time.Second); s.apps[wiped].height() < int(s.height); time.Sleep(repairTick) {
+		if time.Now().After(deadline) {
+			t.Fatal("a quorum is running, and the chain is still halted")
+		}
+	}
+	if d := s.decided(); string(d.Txs[0]) != "decided" {
+		t.Errorf("committed %q", d.Txs[0])
+	}
+}
+
+// A peer may announce any height, and a vote that is not there has the height 0.
+func TestAValidatorThatHasNotVotedShowsNothingOfHeightZero(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.start(0)
+	if votes := w.engines[0].ownLastVotes(0); len(votes) > 0 {
+		t.Errorf("it would show %v", votes)
+	}
 }
