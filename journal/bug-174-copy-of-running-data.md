@@ -29,3 +29,12 @@ until [the other validators are given the archive](../docs/operating.md#restorin
 
 `TestTheChainResumesFromACopyOfARunningValidator` and `TestARestoredLedgerMustBeTheOneThatItsCommitProves` in `internal/node`, and `TestConsensusGoesOnFromACommitAlone` in `internal/engine/comet`.
 `TestTheOperatingGuide` runs the two new steps under load. The tester's script now starts from four copies of four.
+
+## Attempts to break the fix
+
+A second tester used four real validators, and found three bugs: [189](bug-189-older-engine-leaves-a-hole.md), which this fix had caused, [190](bug-190-restore-discards-old-blocks.md) and [192](bug-192-fills-without-transactions.md), which is open.
+
+With the first two fixed, two runs under load spoiled one validator's data 37 times. The fault was drawn from these: `data/engine` lost or older, its journal cut or changed, and an older `data/` or `data/engine` unpacked over the present one.
+A third of the time another validator was down too, or the start was killed and repeated. The validator landed on its archive 30 times, and set its data aside 5 times.
+There was no fork and no listed lie, and at the end all four served every block, its transactions, every receipt and the same history.
+The chains were of 550 blocks, so the engine never had tables of any size, and no power was cut. The tests of the two restores fail with the fix undone, and the test of the proof without the check of the root.

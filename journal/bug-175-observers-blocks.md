@@ -23,3 +23,8 @@ signatures for the block before, which an observer does not keep, so the block c
 ## Tests
 
 `TestTheChainResumesFromAnObserversArchive` in `internal/node`. The tester's script, changed to copy the archive to three of the four validators, resumes in 9 s, and the fourth then jumps.
+
+## Attempts to break the fix
+
+See [bug 174](bug-174-copy-of-running-data.md#attempts-to-break-the-fix). The guide's step threw away the validators' own older blocks ([bug 190](bug-190-restore-discards-old-blocks.md)).
+By reading: an observer's archive has no finished orders and may be pruned, so the guide no longer says to remove the archives that it replaces. The test fails with the fix undone.

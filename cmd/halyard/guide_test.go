@@ -169,7 +169,8 @@ func TestTheOperatingGuide(t *testing.T) {
 
 // restoreTheArchive puts the archive of its last copy in the place of its blocks, while the others go on.
 func (m *machine) restoreTheArchive() {
-	m.do(`halyard status --home "$DIR" --wait spare`)
+	// Without its engine's stores it is behind the copy, as the step requires.
+	m.do(`halyard status --home "$DIR" --wait spare; systemctl kill halyard; rm -r "$DIR/data/engine"`)
 	m.follow("restore an archive")
 	m.do(fmt.Sprint(`halyard status --home "$DIR" --wait ready --timeout `, patience))
 	if log := read(m.t, m.path("log")); !strings.Contains(log, "going on from the ledger") {

@@ -169,7 +169,7 @@ const (
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number
 
-	// In the books' store.
+	// In the books' store, which also has a metaSpace for how far its Parts have been sought.
 	bookSpace      = 'o' // + height + part
 	fetchedSpace   = 'f' // likewise, for statements from peers
 	endingsSpace   = 'e' // + height

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -162,11 +163,25 @@ func (a *Archive) LackingReceipt(first, last uint64) (lacking uint64, err error)
 }
 
 // LastHeld is the highest number, up to last, of a receipt or a block that is on disk. It is 0 if there is none.
-func (a *Archive) LastHeld(part Part, last uint64) (number uint64, err error) {
-	space := byte(blockSpace)
+// A block in a gap does not count. Its record may be here, but without its transactions no peer can be given it.
+func (a *Archive) LastHeld(part Part, last uint64) (uint64, error) {
 	if part == Receipts {
-		space = withdrawalSpace
+		return a.lastIn(withdrawalSpace, last)
 	}
+	for {
+		number, err := a.lastIn(blockSpace, last)
+		if err != nil || number == 0 {
+			return 0, err
+		}
+		gap, _, err := a.GapUpTo(unit.Height(number))
+		if err != nil || uint64(gap.To) < number {
+			return number, err
+		}
+		last = uint64(gap.From) - 1
+	}
+}
+
+func (a *Archive) lastIn(space byte, last uint64) (number uint64, err error) {
 	err = a.ledgerStore.scan(space, func(it *pebble.Iterator) {
 		if it.SeekLT(append(numbered(space, last), 0)) {
 			number = uint64(heightOf(it.Key()))
@@ -196,17 +211,35 @@ func (a *Archive) KeptFrom() unit.Height { return a.keptFrom(a.Height()) }
 
 func soughtKey(part Part) []byte { return []byte{metaSpace, 's', byte(part)} }
 
+// soughtStores are those that note how far a part has been sought. A store whose log is damaged loses its newest
+// writes without a word, and must then lose the note with them. So it is in each store on which the part depends.
+func (a *Archive) soughtStores(part Part) []*store {
+	if part >= Statements {
+		return []*store{a.ledgerStore, a.bookStore}
+	}
+	return []*store{a.ledgerStore}
+}
+
 // SoughtTo is the number up to which no more items of a part are to be sought, as last given to SetSoughtTo.
 func (a *Archive) SoughtTo(part Part) (uint64, error) {
-	value, err := a.ledgerStore.get(soughtKey(part))
-	if err != nil {
-		return 0, fmt.Errorf("archive: how far %v have been sought: %w", part, err)
+	var noted []uint64
+	for _, s := range a.soughtStores(part) {
+		value, err := s.get(soughtKey(part))
+		if err != nil {
+			return 0, fmt.Errorf("archive: how far %v have been sought: %w", part, err)
+		}
+		number, _ := binary.Uvarint(value)
+		noted = append(noted, number)
 	}
-	number, _ := binary.Uvarint(value)
-	return number, nil
+	return slices.Min(noted), nil
 }
 
 // SetSoughtTo spares the next start a search through the items up to that number.
 func (a *Archive) SetSoughtTo(part Part, number uint64) error {
-	return a.ledgerStore.write(func(b *batch) { b.put(soughtKey(part), binary.AppendUvarint(nil, number)) })
+	for _, s := range a.soughtStores(part) {
+		if err := s.write(func(b *batch) { b.put(soughtKey(part), binary.AppendUvarint(nil, number)) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }

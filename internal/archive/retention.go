@@ -3,6 +3,7 @@ package archive
 // This file drops old blocks, and finds out at a start what has been dropped or lost and is now to be kept.
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -22,6 +23,8 @@ var (
 	prunedKey = []byte{metaSpace, 'p'}
 	// retentionKey holds how many blocks, and how long outcomes, were to be kept at the last start.
 	retentionKey = []byte{metaSpace, 'k'}
+	// doubtedKey holds the height from which any block may lack its transactions, until those blocks have been looked through.
+	doubtedKey = []byte{metaSpace, 'd'}
 )
 
 // PausePruningWhile keeps all blocks and outcomes for as long as needed reports true. It replaces any earlier call.
@@ -75,11 +78,39 @@ func (a *Archive) makeGapOfPruned() error {
 	})
 }
 
-// MakeGapOfLacking makes gaps of the oldest blocks that are to be kept, for as long as their transactions are not.
-// A validator's engine keeps those, and it can have pruned more than the archive when KeepBlocks is raised.
-func (a *Archive) MakeGapOfLacking(lacksTxs func(unit.Height) bool) error {
-	for from := a.KeptFrom(); ; {
-		lacking, end, err := a.lackingRun(from, lacksTxs)
+// DoubtTxsFrom has MakeGapOfLacking look at every block from a height on, even after a restart.
+func (a *Archive) DoubtTxsFrom(h unit.Height) error {
+	earlier, err := a.doubtedFrom()
+	if err != nil {
+		return err
+	}
+	from := min(h, earlier)
+	return a.ledgerStore.write(func(b *batch) { b.put(doubtedKey, binary.AppendUvarint(nil, uint64(from))) })
+}
+
+// noDoubt is above every height.
+const noDoubt = unit.Height(math.MaxUint64)
+
+func (a *Archive) doubtedFrom() (unit.Height, error) {
+	value, err := a.ledgerStore.get(doubtedKey)
+	if err != nil || value == nil {
+		return noDoubt, err
+	}
+	from, _ := binary.Uvarint(value)
+	return unit.Height(from), nil
+}
+
+// MakeGapOfLacking makes gaps of the blocks that are to be kept, and whose transactions are not. A validator's engine
+// keeps those. It can have pruned more than the archive when KeepBlocks is raised, so the oldest blocks are always
+// looked at. After a restore it can lack later ones too, and so those in doubt are looked at as well.
+func (a *Archive) MakeGapOfLacking(ctx context.Context, lacksTxs func(unit.Height) bool) error {
+	doubted, err := a.doubtedFrom()
+	if err != nil {
+		return err
+	}
+	last := a.Height()
+	for from := a.KeptFrom(); from <= last; {
+		lacking, end, err := a.lackingRun(ctx, from, lacksTxs)
 		if err == nil && lacking.From <= lacking.To {
 			err = a.ledgerStore.write(lacking.put)
 		}
@@ -87,18 +118,29 @@ func (a *Archive) MakeGapOfLacking(lacksTxs func(unit.Height) bool) error {
 			return err
 		}
 		gap, found, err := a.GapUpTo(end)
-		if err != nil || !found || gap.To < end {
+		if err != nil {
 			return err
 		}
-		from = gap.To + 1
+		if found && end <= gap.To {
+			from = gap.To + 1
+		} else {
+			from = max(end+1, doubted)
+		}
 	}
+	if doubted == noDoubt {
+		return nil
+	}
+	return a.ledgerStore.write(func(b *batch) { b.put(doubtedKey, nil) })
 }
 
 // lackingRun returns the blocks from a height on that lack their transactions. It also returns the height at which it
 // stopped, which is that of a whole block, of one that is not here, or of one in a gap.
-func (a *Archive) lackingRun(from unit.Height, lacksTxs func(unit.Height) bool) (lacking Gap, end unit.Height, err error) {
+func (a *Archive) lackingRun(ctx context.Context, from unit.Height, lacksTxs func(unit.Height) bool) (lacking Gap, end unit.Height, err error) {
 	lacking = Gap{from, from - 1}
 	for h := from; ; h++ {
+		if err := ctx.Err(); err != nil {
+			return lacking, h, err
+		}
 		gap, found, err := a.GapUpTo(h)
 		if err != nil || found && h <= gap.To {
 			return lacking, h, err

@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -86,5 +89,88 @@ func TestOutcomesAreNotSaidToOutlastTheirBlocks(t *testing.T) {
 		if got := c.OutcomesServedFor(250 * time.Millisecond); got != want {
 			t.Errorf("with %d blocks kept, outcomes are said to last %v; want %v", keep, got, want)
 		}
+	}
+}
+
+// Bug 189.
+func TestBlocksInDoubtThatLackTheirTxsBecomeGapsOnce(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	c := newChain(t, options)
+	c.trade(8, true)
+	if err := errors.Join(c.DoubtTxsFrom(3), c.DoubtTxsFrom(6)); err != nil {
+		t.Fatal(err)
+	}
+	c.reopen(options)
+	lacking := []unit.Height{3, 4, 7}
+	lacksTxs := func(h unit.Height) bool { return slices.Contains(lacking, h) }
+	for range 2 {
+		if err := c.MakeGapOfLacking(t.Context(), lacksTxs); err != nil {
+			t.Fatal(err)
+		}
+		for upTo, want := range map[unit.Height]Gap{2: {}, 6: {3, 4}, 8: {7, 7}} {
+			if gap, _, err := c.GapUpTo(upTo); err != nil || gap != want {
+				t.Errorf("the newest gap up to %d is %v, not %v (%v)", upTo, gap, want, err)
+			}
+		}
+		lacking = append(lacking, 6) // The doubt has ended, so this one is not looked at.
+	}
+}
+
+// Bug 191. A damaged log takes a store's newest writes, which may be of old heights that were fetched.
+func TestWhatWasFetchedAndThenLostIsSoughtAgain(t *testing.T) {
+	disk := vfs.NewMem()
+	options := Options{FS: disk}
+	c := newChain(t, options)
+	c.trade(3, false)
+	c.trade(1, true)
+	if err := c.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := vfs.Clone(disk, disk, "data/outcomes", "before"); err != nil {
+		t.Fatal(err)
+	}
+	c.open(options)
+	for part := Statements; part <= Endings; part++ {
+		if err := c.SetSoughtTo(part, 3); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(c.Close(), disk.RemoveAll("data/outcomes"), disk.Rename("before", "data/outcomes")); err != nil {
+		t.Fatal(err)
+	}
+	c.open(options)
+	c.checkBook(4)
+	for part := Statements; part <= Endings; part++ {
+		if got, err := c.SoughtTo(part); err != nil || got != 0 {
+			t.Errorf("%v count as sought up to %d (%v)", part, got, err)
+		}
+	}
+}
+
+// Bug 190.
+func TestBlocksInAGapAreNotOfferedToPeers(t *testing.T) {
+	c := newChain(t, Options{FS: vfs.NewMem()})
+	c.trade(6, true)
+	lacksTxs := func(h unit.Height) bool { return h == 3 || h == 4 }
+	if err := errors.Join(c.DoubtTxsFrom(1), c.MakeGapOfLacking(t.Context(), lacksTxs)); err != nil {
+		t.Fatal(err)
+	}
+	for upTo, want := range map[uint64]uint64{2: 2, 3: 2, 4: 2, 5: 5} {
+		if got, err := c.LastHeld(Blocks, upTo); err != nil || got != want {
+			t.Errorf("the last block held up to %d is %d, not %d (%v)", upTo, got, want, err)
+		}
+	}
+}
+
+func TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs(t *testing.T) {
+	if knownbug.Open(t, 192, "no peer can be given") {
+		return
+	}
+	c := newChain(t, Options{FS: vfs.NewMem()})
+	c.trade(1, true)
+	c.checkBlock(1)
+	item, _ := c.Export(Blocks, 1, func(unit.Height) ([][]byte, error) { return nil, ErrNoTxs })
+	if item == nil {
+		t.Error("the fills of block 1 are here, but no peer can be given them")
 	}
 }

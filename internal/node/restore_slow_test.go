@@ -145,3 +145,66 @@ func (n *comebackNetwork) resumesWith(fill *pb.GetBlockResponse) {
 		n.stop(all...)
 	}
 }
+
+// Bug 189. The engine keeps the blocks' transactions, without which no peer can be given a block.
+func TestAValidatorWithAnOlderEngineFetchesTheBlocksBetween(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.fill(0)
+	n.stop(0)
+	older := n.backUp(0)
+	n.start(0)
+	n.ready(0)
+	fill := n.fill(0)
+	n.stop(0)
+	stores := filepath.Join(n.configs[0].Dir, engineDir)
+	if err := errors.Join(os.RemoveAll(stores), os.Rename(filepath.Join(older, engineDir), stores)); err != nil {
+		t.Fatal(err)
+	}
+
+	n.start(0)
+	question := &pb.GetBlockRequest{Height: fill.Block.Height, WithTxs: true}
+	await(t, "the transactions of the fill's block", n.apis[0].GetBlock, question, nil)
+}
+
+// Bug 190. Every validator is given an archive of whose newest blocks no engine has the transactions.
+func TestANewDiskGetsTheOlderBlocksOfARestoredChain(t *testing.T) {
+	n := newComebackNetwork(t)
+	all := []int{0, 1, 2, 3}
+	n.start(all...)
+	n.ready(all...)
+	older := n.fill(0)
+	for _, v := range all {
+		await(t, "the older fill", n.apis[v].GetBlock, &pb.GetBlockRequest{Height: older.Block.Height}, nil)
+	}
+	n.stop(all...)
+	var copies []string
+	for _, v := range all {
+		copies = append(copies, n.backUp(v))
+	}
+	n.start(all...)
+	n.ready(all...)
+	n.fill(0)
+	n.stop(all...)
+	newest := n.configs[0].Dir
+	for v, dir := range copies {
+		n.configs[v].Dir = dir
+		for _, name := range []string{filepath.Join(dir, archiveDir), filepath.Join(dir, bookDir), n.configs[v].RecordPath()} {
+			if err := os.RemoveAll(name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		copyArchive(t, newest, dir)
+	}
+	n.start(all...)
+	n.ready(all...)
+
+	n.stop(3)
+	n.wipe(3)
+	n.start(3)
+	n.setUp("the new disk to get a block that every peer has whole", func() bool {
+		_, err := comebackAsk(n.apis[3].GetBlock, &pb.GetBlockRequest{Height: older.Block.Height})
+		return err == nil
+	})
+}

@@ -115,7 +115,7 @@ func (b *Backfill) Status() BackfillStatus { return b.status.Load() }
 // Fill works until ctx ends or the disk fails.
 func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	b.verify = verify
-	if err := b.archive.MakeGapOfLacking(b.lacksTxs); err != nil {
+	if err := b.archive.MakeGapOfLacking(ctx, b.lacksTxs); err != nil {
 		return err
 	}
 	for _, s := range b.searches {

@@ -1,0 +1,27 @@
+# Bug 190: after an archive was restored, a new disk got none of the older blocks
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of [bug 174](bug-174-copy-of-running-data.md)'s fix gave a validator's archive of 70 blocks to four validators that each had the first 33 whole, as the guide said.
+None then had any block's transactions. One replaced its disk, and got none of the 70, so replacing all would have lost every fill. That breaks P3 and P96.
+
+## Cause
+
+There were two, and either was enough.
+
+- The guide's step moved `data/engine` away, which alone has the transactions.
+- Asked where its blocks resume, a peer named the newest record that it had. It could not send that block, and was asked no further.
+
+## Fix
+
+The step leaves `data/engine` in place. A peer names only blocks that are in no gap (`archive/parts.go`), and since [bug 189](bug-189-older-engine-leaves-a-hole.md) those without transactions are in one.
+
+## Cost
+
+None. [Bug 192](bug-192-fills-without-transactions.md) is what is left.
+
+## Tests
+
+`TestANewDiskGetsTheOlderBlocksOfARestoredChain` in `internal/node`, and `TestBlocksInAGapAreNotOfferedToPeers` in `internal/archive`. `TestTheOperatingGuide` runs the step.
