@@ -28,3 +28,4 @@ signatures for the block before, which an observer does not keep, so the block c
 
 See [bug 174](bug-174-copy-of-running-data.md#attempts-to-break-the-fix). The guide's step threw away the validators' own older blocks ([bug 190](bug-190-restore-discards-old-blocks.md)).
 By reading: an observer's archive has no finished orders and may be pruned, so the guide no longer says to remove the archives that it replaces. The test fails with the fix undone.
+On real nodes, three times: four validators on old disks, with their records, were given an observer's archive by the new step, and each then replaced its disk. All served the same blocks and transactions, and no false history.

@@ -294,10 +294,10 @@ async function fromAny(method, query) {
   }
 }
 
-// collect records what the replay needs of a block besides its fills and outcomes.
+// collect records what the replay needs of a block besides its fills and outcomes. It reports whether it got all of that.
 async function collect(height) {
   const header = record.blocks.get(height)?.header;
-  if (!header) return;
+  if (!header) return false;
   const index = await fromAny("GetIndex", { height }),
     full = await fromAny("GetBlock", { height, withTxs: true, headerOnly: true });
   if (index) record.indexes.set(height, provenIndex(index.index, header));
@@ -308,11 +308,17 @@ async function collect(height) {
       height,
       block.withdrawalLeaves.map((leaf) => decodeWithdrawal(provenItem(leaf, header.withdrawals))),
     );
+  return Boolean(index && full && (block || !header.withdrawals.count));
 }
 
 // collectBeforePruning keeps a few blocks behind the newest, since the end of the run would be too late.
+// Nobody answers in a blackout, so it asks again for as long as a block is kept.
 async function collectBeforePruning() {
-  for (let height = 1; running; await sleep(100)) for (; height < newest - 2; height++) await collect(height);
+  const wanted = new Set();
+  for (let next = 1; running; await sleep(100)) {
+    while (next < newest - 2) wanted.add(next++);
+    for (const height of wanted) if ((await collect(height)) || height <= newest - keepBlocks) wanted.delete(height);
+  }
 }
 
 // At the end, every node is asked the same questions about the whole past.
