@@ -22,4 +22,4 @@ Three more synced writes in 1,024 blocks. The first start of this version looks 
 
 ## Tests
 
-`TestWhatWasFetchedAndThenLostIsSoughtAgain` in `internal/archive`. The tester's script now finds nothing missing.
+`TestWhatWasFetchedAndThenLostIsSoughtAgain` in `internal/archive`. The tester's script lost items with each of four places of the damage, and outcomes too with the earliest. It now loses none.
