@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -58,6 +59,20 @@ func TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused(t *testing.T) {
 		if slices.Contains(v.openOrders("maker"), order.Nonce) {
 			t.Error("the order has outlived its cancel")
 		}
+	}
+}
+
+func TestACancelThatComesLongBeforeItsOrderStillEndsIt(t *testing.T) {
+	if knownbug.Open(t, 198, "has outlived its early cancel") {
+		return
+	}
+	v := newGuardedVenue(t)
+	order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+7*unit.Second), testkit.Place(bidAt(99_000)))
+	v.commit(v.sign("maker", cancelsOf(order.Nonce)["refused"]))
+	v.time += 3 * unit.Second
+	v.commit(order)
+	if slices.Contains(v.openOrders("maker"), order.Nonce) {
+		t.Error("the order has outlived its early cancel")
 	}
 }
 

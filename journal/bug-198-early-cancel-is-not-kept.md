@@ -1,0 +1,24 @@
+# Bug 198: a cancel that comes long before its order is received, and not kept
+
+**Status: open.**
+
+## How it showed
+
+A tester of the fix of [bug 185](bug-185-cancel-from-a-slow-clock.md) cancelled IDs that were 8 and 25 s in the future, on four validators, and then placed those orders. Each cancel was received, and each order rested
+until the shipped client signed its cancel again, which it does every 15 s. A taker in that time would pass a cancel that had come long before it, which P51 forbids. No answer said that the order was cancelled.
+
+It takes a cancel whose target is over 5 s ahead of the block. No validator would yet have taken that order.
+
+## Cause
+
+A block keeps a cancel that overtakes its order until that order is too old to be placed. It does so only for IDs within the nonce window, which is what bounds that memory.
+
+## What was tried
+
+- **Refusing the cancel** was the first rule. A replay then made the refusal false, which was [bug 170](bug-170-refused-cancel-acts-later.md).
+- **Refusing it and never letting it act**, if its target was over an hour ahead, was built. It stopped the cancels of slow clocks, which was bug 185, and was taken out.
+- **Keeping it until its order's time** was not built. A trader could then have every book hold a mark for each message that it sends, for as long as it likes.
+
+## Tests
+
+`TestACancelThatComesLongBeforeItsOrderStillEndsIt` in `internal/match` is an expected failure.
