@@ -13,15 +13,25 @@ The search by client ID gave the last order of that name to end. That was the mo
 
 ## Fix
 
-If the last order of a name is a replacement that was dropped with `order_closed`, the search goes on to the last that is not (`history/orders.go`).
+If the last order of a name is a replacement that expired or was dropped before it could meet the book, the search goes on to the last that is not (`history/orders.go`).
 It gives the replacement only if the history that is kept has no other. By its own ID the replacement is found as before.
 
-A replacement that expired on its way, or was rejected after its cancel had worked, is still the last of its name.
+No outcome says that an order was a replacement, so the matcher notes it in the terms beside the outcome (`Terms.IsVoidReplacement`).
+A replacement that the book rejected after its cancel had worked is still the last of its name, and so is a new order that expired on its way.
 
 ## Cost
 
 Such a question searches twice. If a gap, or the bound on a search, could hide an earlier order, it is now refused with `not_kept`.
 
+The stored terms have one more bit, which an older binary cannot read. So the data folder's format is now 4. A folder of format 3 is used as it is and marked anew, after which an older binary refuses it.
+Replacements that an older binary recorded lack the bit, and hide an earlier order as before. Blocks and headers are unchanged.
+
 ## Tests
 
-`TestALateModifyDoesNotHideTheOrderThatFilled` in `internal/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
+`TestALateModifyDoesNotHideTheOrderThatFilled` and `TestAModifyThatExpiredOnItsWayDoesNotHideTheOrderThatFilled` in `internal/hlapi` fail without the fix. `TestDataOfThePriorFormatIsUsedAndMarkedAnew` in `internal/node` covers the marker. The tester's script was run again, and found the promise kept.
+
+## Attempts to break the fix
+
+The first fix passed over only a replacement that was dropped with `order_closed`, and its developer doubted that this was enough. A second tester broke it on four real validators:
+after a quote had filled, a `modify` whose `expiresAfter` passed on its way made both APIs call the cloid canceled or expired, 12 times in 12, by oid and by cloid.
+That tester wrote the present fix, with which all 12 say `filled`. Nobody else has tried to break it.

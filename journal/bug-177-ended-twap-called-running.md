@@ -21,3 +21,7 @@ A client that throws on `error` now throws for a TWAP that did trade. The client
 ## Tests
 
 `TestATWAPThatEndsInItsFirstBlockIsNotCalledRunning` in `internal/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
+
+## Attempts to break the fix
+
+A second tester read the fix, saw its test fail with the fix undone, and ran the first script on four real validators. Nothing was found.

@@ -23,3 +23,7 @@ One page of a list may read about 100,000 records, and is refused with `not_kept
 ## Tests
 
 `TestOrdersThatAreNotListedDoNotCountTowardTheLimit` in `internal/hlapi` fails without the fix. `TestAFilteredListIsWholeOrRefused` covers gaps and the bound. The tester's script was run again, and found the promise kept.
+
+## Attempts to break the fix
+
+A second tester read `entriesOf` for its cursors and gaps, saw the test fail with the query's filter undone, and ran the first script on four real validators. Nothing was found. The bound of 100,000 records was not tried on real nodes.

@@ -21,3 +21,7 @@ That of bug 178. An account whose latest 2,000 entries are made of over 100,000 
 ## Tests
 
 `TestAnAggregatedFillIsNotCutByTheLimit` in `internal/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
+
+## Attempts to break the fix
+
+A second tester read the fix, saw its test fail with the queries' part undone, and ran the first script on four real validators. Nothing was found.

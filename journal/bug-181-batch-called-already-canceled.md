@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `TestABatchWithAnImpossibleOidIsNotCalledTooLate` in `protocol/hyperliquid` fails without the fix.
+
+## Attempts to break the fix
+
+A second tester read the fix, and saw its test fail with the fix undone. Nothing was found. It was not tried on real nodes.

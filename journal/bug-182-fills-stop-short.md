@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestAListOfFillsThatStopsShortSaysSo` in `internal/cli/trader` fails without the fix. It searches fewer blocks than the command does.
+
+## Attempts to break the fix
+
+A second tester read the fix, and saw its test fail with the fix undone. Nothing was found. It was not tried on real nodes.

@@ -21,3 +21,7 @@ A script that passed the flag to no effect now fails, and sends nothing.
 ## Tests
 
 `TestExitsOfAnOrderAndOfAPosition` in `cmd/halyard` has a line that fails without the fix.
+
+## Attempts to break the fix
+
+A second tester read the fix, and saw its test fail with the fix undone. Nothing was found, and nothing else was tried.

@@ -42,52 +42,47 @@ func ordersOf(account unit.Address) []series {
 func (x *Index) Order(ctx context.Context, account unit.Address, id unit.ID) (Order, bool, error) {
 	// No block takes an ID that is further ahead of its time than this.
 	w := window{from: max(min(id, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0), to: endOfTime, oldest: true}
-	return x.find(ctx, account, w, func(o *block.Outcome) bool { return o.ID == id })
+	return x.find(ctx, account, w, func(o *Order) bool { return o.ID == id })
 }
 
 // OrderByClientID is Order for a name that the trader gave. Of several with that
 // name it gives the newest that is open, or else the last to end. It refuses if a
 // later one could have ended in a gap. Once any history is pruned, it can no longer report false.
 //
-// A maker keeps one name across replacements. So a replacement that came too late is given only if no
+// A maker keeps one name across replacements. So a replacement that never met the book is given only if no
 // other order has the name: it would otherwise hide the order that filled just before it.
 func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name unit.ClientID) (Order, bool, error) {
 	if name == (unit.ClientID{}) {
 		return Order{}, false, nil
 	}
 	newestFirst := window{to: endOfTime}
-	last, found, err := x.find(ctx, account, newestFirst, func(o *block.Outcome) bool { return o.ClientID == name })
-	if !found || !isLateReplacement(&last.Outcome) {
+	last, found, err := x.find(ctx, account, newestFirst, func(o *Order) bool { return o.ClientID == name })
+	if !found || !last.IsVoidReplacement {
 		return last, found, err
 	}
-	placed, found, err := x.find(ctx, account, newestFirst, func(o *block.Outcome) bool { return o.ClientID == name && !isLateReplacement(o) })
+	placed, found, err := x.find(ctx, account, newestFirst, func(o *Order) bool { return o.ClientID == name && !o.IsVoidReplacement })
 	if !found && (err == nil || errors.Is(err, ErrForgotten)) {
 		return last, true, nil
 	}
 	return placed, found, err
 }
 
-// isLateReplacement reports whether an order was never placed, because the one that it was to replace had ended.
-func isLateReplacement(o *block.Outcome) bool {
-	isFirstOutcome := !o.Envelope.IsZero()
-	return isFirstOutcome && o.Status == block.Dropped && o.Reason == refusal.OrderClosed && o.Filled == 0
-}
-
 // find reads the book first. An order that is not in it has ended by the book's
 // height if at all. To say that there is none, the book must have reached the
 // newest block, whose fills the trader may have seen, and the index the book.
-func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted func(*block.Outcome) bool) (Order, bool, error) {
+func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted func(*Order) bool) (Order, bool, error) {
 	head := x.archive.Height()
 	x.orders.linger(ctx, head)
 	open, height, noBook := x.openOrders(account)
 	awaitsOutcome := false
 	for _, o := range slices.Backward(open) {
 		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
-		if !wanted(&outcome) {
+		order := Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order)}
+		if !wanted(&order) {
 			continue
 		}
 		if !o.Dead {
-			return Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order)}, true, nil
+			return order, true, nil
 		}
 		awaitsOutcome = true
 	}
@@ -124,17 +119,18 @@ func (x *Index) openOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 }
 
 // search returns the first finished order in w that is wanted, or nil.
-func (x *Index) search(v *view, account unit.Address, w window, wanted func(*block.Outcome) bool) (found *Order, err error) {
+func (x *Index) search(v *view, account unit.Address, w window, wanted func(*Order) bool) (found *Order, err error) {
 	gaveUp := false
 	for _, s := range ordersOf(account) {
 		v.scanned = 0
 		err = cmp.Or(err, v.scan(s, w, func(e entry) bool {
-			if outcome := readOutcome(e.Place, wire.NewReader(e.payload)); !wanted(&outcome) {
+			order := x.readOrder(account, e.Place, wire.NewReader(e.payload))
+			if !wanted(&order) {
 				gaveUp = gaveUp || v.scanned > maxSearchBytes
 				return v.scanned <= maxSearchBytes
 			}
 			if found == nil || w.precedes(e.Place, found.Place) {
-				found = new(x.readOrder(account, e.Place, wire.NewReader(e.payload)))
+				found = &order
 			}
 			return false
 		}))
@@ -295,7 +291,7 @@ func (x *Index) readOrder(account unit.Address, at Place, r *wire.Reader) Order 
 
 func (x *Index) order(account unit.Address, at Place, outcome block.Outcome, terms match.Terms) Order {
 	if int(terms.Market) >= len(x.genesis.Markets) { // its price and size mean nothing
-		terms = match.Terms{}
+		terms = match.Terms{IsVoidReplacement: terms.IsVoidReplacement}
 	}
 	return Order{at, account, outcome, terms}
 }

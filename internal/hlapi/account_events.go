@@ -53,6 +53,9 @@ func (s *Server) orderHistoryBacklog(ctx context.Context, t topic, upTo unit.Hei
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(open, func(o openOrder) bool { return o.isUncertain }) {
+		return nil, errCannotRewind
+	}
 	open = slices.DeleteFunc(open, func(o openOrder) bool { return o.IsTWAP() })
 	slices.Reverse(open)
 	attachChildren(open)

@@ -51,6 +51,8 @@ type openOrder struct {
 	history.Order
 	bracket  unit.ID
 	children []history.Order
+	// isUncertain marks an order that was open after an earlier block, though its state and its bracket then are not known.
+	isUncertain bool
 }
 
 // attachChildren lists each waiting exit under its entry. As on Hyperliquid, it stays in the list itself too.

@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -89,4 +90,50 @@ func TestASnapshotShowsNothingThatItsEventsWillBring(t *testing.T) {
 		has("orderHistory.#", 1, "orderHistory.0.order.oid", old.ID(0), "orderHistory.0.status", "open", "orderHistory.0.order.sz", 2)
 	snapshotOf("userTwapHistory").
 		has("history.#", 1, "history.0.twapId", oldTWAP.ID(0), "history.0.status.status", "activated", "history.0.state.user", ana.Address())
+}
+
+func TestASnapshotIsAsItWouldHaveBeenAtItsBlockOrIsRefused(t *testing.T) {
+	stopAt := func(price unit.Ticks) func(*envelope.Order) {
+		return func(o *envelope.Order) { o.Trigger, o.TriggerPrice = envelope.Stop, 100*price }
+	}
+	entry := buy(1, 990, func(o *envelope.Order) { o.Link = envelope.Entry })
+	exit := sell(1, 900, ioc, stopAt(950), func(o *envelope.Order) { o.Link, o.ReduceOnly = envelope.EntryExit, true })
+	cancelAt := func(i int) func(*validator, signed) {
+		return func(v *validator, orders signed) { v.rest(ana, cancel(orders.ID(i))) }
+	}
+	fill := func(v *validator, _ signed) { v.rest(ben, sell(1, 990)) }
+	fillHalf := func(v *validator, _ signed) { v.rest(ben, sell(1, 990, func(o *envelope.Order) { o.Size = 50 })) }
+	for what, c := range map[string]struct {
+		orders      []envelope.Action
+		later       func(*validator, signed)
+		mustBeShown bool
+	}{
+		"an entry fills":                    {orders: []envelope.Action{entry, exit}, later: fill},
+		"an entry is cancelled":             {orders: []envelope.Action{entry, exit}, later: cancelAt(0)},
+		"an exit is cancelled":              {orders: []envelope.Action{entry, exit}, later: cancelAt(1)},
+		"a stop that rests is cancelled":    {orders: []envelope.Action{buy(1, 990, stopAt(999))}, later: cancelAt(0)},
+		"an armed market stop is cancelled": {orders: []envelope.Action{sell(1, 900, ioc, stopAt(950))}, later: cancelAt(0), mustBeShown: true},
+		"an entry fills in part":            {orders: []envelope.Action{entry, exit}, later: fillHalf, mustBeShown: true},
+	} {
+		t.Run(what, func(t *testing.T) {
+			v := newChain(t).serve()
+			orders := v.rest(ana, c.orders...)
+			v.commit()
+			_, upTo := v.Ledger()
+			snapshotOf := func(kind string) (any, error) {
+				return v.server.feed.backlog(t.Context(), topic{kind: kind, user: ana.Address()}, upTo)
+			}
+			want := string(encode(must(snapshotOf("userHistoricalOrders"))))
+			c.later(v, orders)
+
+			got, err := snapshotOf("userHistoricalOrders")
+			mayBeRefused := !c.mustBeShown && errors.Is(err, errCannotRewind)
+			if !mayBeRefused && string(encode(got)) != want {
+				t.Errorf("the snapshot is %s (%v), want %s", encode(got), err, want)
+			}
+			if _, err := snapshotOf("userTwapHistory"); err != nil {
+				t.Errorf("the snapshot of TWAPs is refused: %v", err)
+			}
+		})
+	}
 }

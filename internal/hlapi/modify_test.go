@@ -199,3 +199,37 @@ func TestAModificationOfAnOidInTheFutureIsNotCalledAReplay(t *testing.T) {
 	m.Type = eip712.BatchModify
 	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "ok", first+".code", unknownOutcome)
 }
+
+func TestAModifyThatExpiredOnItsWayDoesNotHideTheOrderThatFilled(t *testing.T) {
+	const byCloid = `,"oid":"` + name + `"`
+	for how, byName := range map[string]bool{"by oid": false, "by cloid": true} {
+		t.Run(how, func(t *testing.T) {
+			v := newChain(t).serve()
+			quote := v.rest(ana, buy(1, 999, named))
+			v.rest(ben, sell(1, 999))
+			commitExpired := func(action envelope.Action, change func(*eip712.Message)) unit.ID {
+				nonce := v.nonce.Add(1)
+				m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(nonce*1000), action))
+				m.ExpiresAfter = uint64(nonce + 1000)
+				change(m)
+				answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+				request := v.TakeLane()[0]
+				v.Pass(hour / 2)
+				v.commit(request)
+				<-answered
+				v.nonce.Add(int64(hour / 2 / unit.Millisecond))
+				return request.ID(0)
+			}
+			commitExpired(buy(1, 998, named, func(o *envelope.Order) { o.Replaces = quote.ID(0) }), func(m *eip712.Message) {
+				if byName {
+					m.Items[0].Target, m.Items[0].TargetName = 0, quote.Actions[0].Order.ClientID
+				}
+			})
+			v.about(ana, "historicalOrders").has("#", 2, "0.status", "canceled")
+			v.about(ana, "orderStatus", byCloid).has("order.order.oid", quote.ID(0), "order.status", "filled")
+
+			inItsOwnRight := commitExpired(buy(1, 998, named), func(*eip712.Message) {})
+			v.about(ana, "orderStatus", byCloid).has("order.order.oid", inItsOwnRight, "order.status", "canceled")
+		})
+	}
+}

@@ -12,8 +12,12 @@ import (
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// errCannotRewind says that an order has changed since the block of a snapshot, in a way that cannot be undone.
+var errCannotRewind = refusal.Errorf(refusal.CatchingUp, "the account's orders changed while their snapshot was made; subscribe again")
 
 // openAfter lists the orders and TWAPs that an account had open after a recent block, oldest first.
 // It reads the book, and undoes the later blocks.
@@ -56,6 +60,8 @@ func (s *Server) undoBlock(ctx context.Context, user unit.Address, height unit.H
 		switch isFirstOutcome := !o.Envelope.IsZero(); {
 		case isFirstOutcome:
 			delete(open, o.ID)
+		case hidesEarlierState(&o):
+			open[o.ID] = openOrder{Order: o, isUncertain: true}
 		case o.Known && o.Status.Ends():
 			open[o.ID] = reopened(&o)
 		}
@@ -67,6 +73,16 @@ func (s *Server) undoBlock(ctx context.Context, user unit.Address, height unit.H
 		}
 	}
 	return nil
+}
+
+// hidesEarlierState reports whether an order's later outcome leaves in doubt how it was listed before.
+// No outcome says which exits waited for which entry, whether a stop had fired, or what size it had until then.
+func hidesEarlierState(o *history.Order) bool {
+	if o.Link == envelope.Entry || o.Link == envelope.EntryExit {
+		return true
+	}
+	wasCancelledWhileArmed := o.Status == block.Cancelled && !o.TimeInForce.Rests()
+	return o.Trigger.IsPrice() && !wasCancelledWhileArmed
 }
 
 // reopened is an order as it was before its last outcome.

@@ -20,6 +20,8 @@ type Terms struct {
 	Trigger      envelope.Trigger
 	Link         envelope.Link // as signed, or as a replacement has inherited it
 	ReduceOnly   bool
+	// IsVoidReplacement is true of a replacement that expired or was dropped before its order could meet the book.
+	IsVoidReplacement bool
 	// Known is false, and all else zero, for an action that is not an order, and
 	// for an order whose cancel was heard before it.
 	Known bool
@@ -58,11 +60,12 @@ func (t *Terms) ShownSize() unit.Lots {
 const (
 	tagKnown       = 1 << 0
 	tagReduceOnly  = 1 << 1
-	tagSide        = 2 // shifts: one bit,
-	tagTimeInForce = 3 // two bits
-	tagTrigger     = 5 // two bits
-	tagLink        = 7 // and two bits
-	maxTag         = 1<<9 - 1
+	tagSide        = 2      // shifts: one bit,
+	tagTimeInForce = 3      // two bits
+	tagTrigger     = 5      // two bits
+	tagLink        = 7      // and two bits
+	tagVoid        = 1 << 9 // No order in the book has this.
+	maxTag         = 1<<10 - 1
 )
 
 func tagOf(o *envelope.Order) uint16 {
@@ -76,6 +79,9 @@ func (t *Terms) tag() uint16 {
 	if t.ReduceOnly {
 		tag |= tagReduceOnly
 	}
+	if t.IsVoidReplacement {
+		tag |= tagVoid
+	}
 	return tag
 }
 
@@ -83,7 +89,7 @@ func tagged(tag uint16) Terms {
 	return Terms{
 		Known: tag&tagKnown != 0, ReduceOnly: tag&tagReduceOnly != 0, Side: unit.Side(tag >> tagSide & 1),
 		TimeInForce: envelope.TimeInForce(tag >> tagTimeInForce & 3), Trigger: envelope.Trigger(tag >> tagTrigger & 3),
-		Link: envelope.Link(tag >> tagLink & 3),
+		Link: envelope.Link(tag >> tagLink & 3), IsVoidReplacement: tag&tagVoid != 0,
 	}
 }
 

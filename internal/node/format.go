@@ -17,7 +17,9 @@ import (
 // The archive's folder has a second, so that the loss of one file does not make the data look older than it is.
 const (
 	formatPrefix = "format-"
-	formatMarker = formatPrefix + "3"
+	formatMarker = formatPrefix + "4"
+	// priorMarker names a format that this binary reads as it is. A start marks such a folder anew.
+	priorMarker = formatPrefix + "3"
 )
 
 // ErrOtherFormat says that a data folder was written by a binary that stores things differently.
@@ -33,7 +35,8 @@ func CheckFormat(dir string) error {
 	if len(markers) == 0 && dataFolder(dir).has(archiveDir) {
 		markers = []string{formatPrefix + "1"} // That format had no marker.
 	}
-	if len(markers) == 0 || slices.Equal(markers, []string{formatMarker}) {
+	markers = slices.DeleteFunc(markers, func(marker string) bool { return marker == formatMarker || marker == priorMarker })
+	if len(markers) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is of %s, and this binary needs %s; it has been left as it is, so run the binary that wrote it",
@@ -82,5 +85,5 @@ func (d dataFolder) mark() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Sync(), marker.Close(), durable.SyncDir(string(d)))
+	return errors.Join(marker.Sync(), marker.Close(), os.RemoveAll(d.path(priorMarker)), durable.SyncDir(string(d)))
 }
