@@ -549,3 +549,5 @@ P85 has also gained a negative control, and all 26 were caught.
 | `TestTheOperatingGuide` runs two more steps under load, and its `systemctl` knows `stop` and `start` | Read by a tester who did not write it. Nothing is looser. It did not notice that the step threw away the older blocks' transactions, since the peers had them |
 | For [bug 190](bug-190-restore-discards-old-blocks.md), that test kills the validator and removes `data/engine` itself, since the step no longer moves it | The validator starts on the same data, and the assertions are the same. Only its author has read this change |
 | With `--keep-blocks`, the storm asks again for a block that nobody gave it | It had asked once, even in a blackout, and then reported that block's receipts as missing. A run of `blackout` showed that for four receipts, of blocks that it had asked for in vain. The same seed now passes. No rule changed. Only its author has read this change |
+
+The fixes of bugs 176 to 183 changed one existing test. `TestExitsOfAnOrderAndOfAPosition` gained an assertion and lost none, so it is stricter. Somebody who did not write it read the change.
