@@ -220,3 +220,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 195 | [A TWAP was refused for good by an old index](bug-195-twap-refused-by-an-old-index.md) | fixed |
 | 196 | [The command exited with 1 after a TWAP had removed the trader's own order](bug-196-status-one-after-a-twaps-self-trade.md) | fixed |
 | 198 | [A cancel that comes long before its order is received, and not kept](bug-198-early-cancel-is-not-kept.md) | **open** |
+| 197 | [A repeat by a forgotten API wallet was refused once that key had an account](bug-197-repeat-by-a-forgotten-wallet.md) | fixed |

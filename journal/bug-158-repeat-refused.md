@@ -43,4 +43,4 @@ A stranger then sent 16,200 payments over 20 sockets in 8 s. All were answered, 
 The three tests fail with the fix undone.
 
 Reading found a seventh refusal that a repeat can meet, which is now fixed as part of [bug 195](bug-195-twap-refused-by-an-old-index.md).
-One more case was only read, and not tried. An API wallet that has been forgotten may open an account of its own. A repeat of what it signed as a wallet is then looked up under the wrong account, and would be told `nonce_too_old`.
+It also found a repeat that was looked up under the wrong account. That was shown on real nodes, and is fixed as [bug 197](bug-197-repeat-by-a-forgotten-wallet.md).

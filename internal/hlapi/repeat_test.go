@@ -47,3 +47,11 @@ func TestARepeatOfATWAPIsReplayedAfterTheIndexHasFallen(t *testing.T) {
 	v.post("/exchange", twap.json).is(http.StatusOK).has("code", "replayed")
 	v.post("/exchange", v.sign(ana, buyOverFiveMinutes(11)).json).is(http.StatusOK).has("code", "below_minimum")
 }
+
+func TestARequestFromBeforeItsSignersAccountMayBeThatOfAForgottenWallet(t *testing.T) {
+	v := newChain(t).serve()
+	longAgo := unit.TimeOf(time.Now()) - 2*hour
+	v.rest(ana, payment(nobody.Address(), 1000*unit.USD))
+	v.post("/exchange", v.signAt(longAgo, nobody, buy(1, 990)).json).is(http.StatusGatewayTimeout).says("response", "Invalid nonce")
+	v.post("/exchange", v.signAt(longAgo, ana, buy(1, 990)).json).is(http.StatusOK).has("code", "nonce_too_old")
+}

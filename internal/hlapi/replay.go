@@ -73,7 +73,9 @@ func (s *Server) findFirstCopy(ctx context.Context, e *envelope.Envelope, code r
 		return 0, wasIdle
 	}
 	if canMeetARepeat(code) || gate.RestsOnIndex(e, code) {
-		return s.search(ctx, e)
+		by, isSure = s.search(ctx, e)
+		state, _ := s.Node.Ledger()
+		return by, isSure && !state.MayHaveBeenForAnother(&e.Seal)
 	}
 	if state, _ := s.Node.Ledger(); e.Nonce.Time() < state.Time() {
 		by = s.tookEffect(ctx, e)

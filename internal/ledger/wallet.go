@@ -273,3 +273,20 @@ func (s *State) auditWallets() error {
 	}
 	return nil
 }
+
+// MayHaveBeenForAnother reports whether a request may have acted for another account than the seal's, since
+// its signer was then an API wallet that has been forgotten. It is for explaining refusals, and no block depends on it.
+func (s *State) MayHaveBeenForAnother(seal *envelope.Seal) bool {
+	if seal.Request == nil || seal.Nonce >= s.horizon() {
+		return false
+	}
+	signer := seal.Signer
+	if _, named := seal.Request.Names(signer); named {
+		return false
+	}
+	if w, bound := s.wallets.Get(signer[:]); bound && seal.Nonce < w.since {
+		return true
+	}
+	own, exists := s.Account(signer)
+	return exists && seal.Nonce < max(own.since, own.ownSince)
+}
