@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the promises from outside and of the project's own records.
+
 Two validators of four came back from backups, a third had been down, and the one with the newest blocks was a second late. The three decided
 the old heights again. A confirmed fill vanished, and two withdrawal receipts got one number. Nobody lied.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of safety.
+
 The power was cut while LevelDB was writing out its last 16 MiB, with blocks of over 640 KiB. The store then had a block's header and commit, and lacked
 some of its parts. Clients had been shown that block. Validators exited at every start, and those that had begun together were hit in the same block.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of safety and of the project's own records.
+
 A validator precommitted a block, prevoted in the next round, and then lost its write-ahead log: to a second crash while CometBFT mended a torn end, or because
 one height had outgrown the log. It came back unlocked. With one liar of four, two honest validators committed different blocks.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery and of the project's own records.
+
 A validator prevoted while only the proposer was up to see it. The proposer went down, the validator came back on an empty disk, and it prevoted otherwise in the same round.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the protocol.
+
 Five liars of 16 committed 44 MiB that one honest witness held, and answered each pull with one batch. The books were given up after 20 s, while they
 were making progress, and the reset came 31 s after the block.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of catching up.
+
 A liar showed two validators a commit and withheld its block for 7 s. They fetched the ledger of that very block, got the block as they did so, and restarted
 their parts all the same. That dropped their books, and the book was reset.
 

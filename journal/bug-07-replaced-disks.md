@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the promises from outside and of the project's own records.
+
 Each validator's disk was replaced once, as the guide says, with default settings. Afterwards no node had the signed orders behind an old fill, or listed any
 earlier transfer, payment of funding or finished order. `--wait ready` did not wait for the backfill, so fills and receipts could go too.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery and of the project's own records.
+
 With the recommended `keep_blocks` on every validator, a receipt that its trader had not fetched within a day was gone. The account had been debited.
 
 ## Cause

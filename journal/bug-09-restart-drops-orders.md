@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of recovery.
+
 A quorum was stopped cleanly and started again, on intact disks. The book was reset, even if the other validators still had it.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the promises from outside and of the project's own records.
+
 All validators crashed at once. A transfer had moved money, and its outcome was `not_kept` everywhere. After a power cut, so was a `cancelled` that a client had been given.
 
 ## Cause

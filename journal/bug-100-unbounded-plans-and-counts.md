@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 - 20,000 pools of $8 were arranged so that a gap bankrupted them in a chain, each paid last by the next and each with a small surplus. The block's plan took 20 s, and the time grew with the square of their number.
   Every witness and every voter makes that plan, so $1.6 million and one real gap would have stopped the exchange for over half an hour.
 - Each block went through all the dead orders that were still waiting, to count them. And it swept a large account whole, on one core: 1.0 to 1.5 s of CPU for each 200,000 orders.

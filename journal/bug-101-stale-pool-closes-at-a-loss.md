@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 A pool was long $1 million in a stale market, which had really fallen by more than all its money. It sold $1 million in another market to a friend, 2.4% under the index. The friend gained $23,902,
 and the stale market's short was paid that much less. A liquidation of the same position did the same.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 `PastFills` with no account gave 12 of 16 fills, and no error, when a lying validator left out a block's. The TypeScript client's README says that no fill is hidden
 if there is no filter, and `halyard fills` warns only of one account's list.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 In about one run of nine, the two liars of `TestTheCheckerReportsAForkByTooManyLiars` never forked the chain. In every log that was read, all validators had found the
 first proposer overdue at height 1, and then passed it over. It happened to be a liar. If its first lie fell in a turn that the others skipped, the liars were caught
 for nothing, and got no other turn.

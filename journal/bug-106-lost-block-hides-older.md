@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 In a test, three blocks of thirteen were on no validator. A newcomer fetched those above them, and said that its past was whole. It never got the older blocks,
 receipts, outcomes or finished orders, which two peers had. Replacing those peers' disks in turn would have lost them for good.
 

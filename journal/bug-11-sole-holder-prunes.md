@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the protocol.
+
 Liars and one honest witness certified block after block while the other books fetched the first. At twice the retention the witness dropped it.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 A maker had $400,000 behind 2,048 bids of $500. A thief with $110,000 put bids of its own in front of them and behind them, and sent one large sale. All the maker's bids were dropped,
 with no fill and no fee. It could be repeated in every block, and would leave the thief's own quote as the best. The documents said that this took much more money than the victim had.
 

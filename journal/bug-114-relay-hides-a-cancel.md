@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 The guarantees listed it as a cost, from reading alone. It was then run on the gossip of seven validators, with a fake clock and links that have no delay.
 
 An honest validator with a busy lane took a cancel and entrusted its batch to a relay, which did not forward it. The liar took a taker 1.35 s later, and made a cut

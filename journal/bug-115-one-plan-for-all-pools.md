@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 The fix of [bug 100](bug-100-unbounded-plans-and-counts.md) left it as a cost, worked out from 40,000 pools. The ledger was then run alone on that bug's chain of pools of $8.
 With a million of them, one block took 21 s on three cores of a busy machine. That breaks P39. It takes $8 million in such pools and a real gap of 20%, or a crash among as many honest traders.
 No validator need be faulty. [Overtime](bug-35-slow-block.md) let trading resume by itself, and no answer was wrong.

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 A maker has $100,000 behind 2,048 bids of $10 at the index. A trader with $1 million sells $300,000. It fills some of those bids, drops the rest with `block_full`,
 and trades with a worse bid behind them. P10 says that a taker meets resting orders best price first. No order fills ahead of one that stays on the book.
 

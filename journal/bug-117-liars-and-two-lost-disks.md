@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 Liars commit a block whose batches only they and two honest validators have saved. Both of those lose their disks before they have passed the batches on, and the liars withhold them.
 After 20 s the other 39 of 60 give up their books, and every resting order is dropped. No fill is lost. P30 allows a reset only if over two thirds have lost the book.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 Among four validators, one is down and another gets its gossip 3 s late. The laggard does not vote until it has fetched and saved the block's orders.
 P46 says that it validates the block without stalling. Trading goes at the laggard's pace, and stops if it can get no orders at all.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 A cross pool with $100,000 is long $1 million in each of two markets, and one of them goes stale. The other's index reaches the pool's stop, and a bid for the whole position stands 0.1% under it.
 The stop stays armed and sells nothing. P54 says that it fires in the first ordinary block in which the index has reached its price.
 

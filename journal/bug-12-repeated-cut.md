@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of catching up.
+
 A lying proposer asked a witness for one large cut eight times, and then committed it. After a restart the witness lacked an earlier block, of which it was the only honest holder.
 
 ## Cause

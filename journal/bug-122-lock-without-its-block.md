@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 One liar of four completed a polka for one honest validator alone, which precommitted and then lost `data/`. The liar left. The three honest validators were up and said that
 they voted, but every round failed. The same happened to a validator that had lost its record too, and had taken for its own [a lock that only the liar held](bug-04-wiped-validator-signs-twice.md).
 A go-ahead could not have ended either halt.

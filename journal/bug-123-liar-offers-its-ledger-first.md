@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 In virtual time, a validator whose next block had been pruned found no ledger in 20 minutes. Two honest peers of three had it, and each needed a second to write it out.
 
 ## Cause

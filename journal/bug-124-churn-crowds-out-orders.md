@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 The guarantees listed it as a cost, from reading. It was then run on the budget of 60 validators. Nineteen liars filled their lanes with their own orders and cancels.
 Each got 13,478 units of work a second, and each honest lane 583, which is an eighth of an equal share. Together the honest lanes could carry about a seventh of the peak. It takes four liars to begin to do so.
 

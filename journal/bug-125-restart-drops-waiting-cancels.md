@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 When [all validators were killed at the peak](saved-book.md#all-killed-at-the-peak), up to 4% of the fills in the next minute were stale.
 To trace them, a build of the validator logged its verdict on every cancel, and the entry of each into its lane. That log was joined to the clients' record.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 13 engines ran in one process, each behind an uplink of 60 Mbit/s and links of 40 ms, with blocks of 600 KB that every peer wanted whole, and a fixed first timeout of 600 ms.
 Every block committed in its first round. They were then told of one failed round, and in the next 90 s the first round failed at 53 heights of 55.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the promises from outside.
+
 A bot was told `done` for its switch. The book was reset, the bot placed its order again, and the deadline passed. The order went on resting.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 Every honest book has been lost, so only a reset can restart trading. Each liar offers a copy, and sends it just fast enough to be waited for. In virtual time, 19 liars with a book of 4 MiB kept a validator
 from consenting for 6 minutes. By arithmetic it was 27 hours with the largest copy at the design peak. Trading is promised within 30 s (P40).
 

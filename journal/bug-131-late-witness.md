@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 The guarantees said, from reading alone, that liars and a witness whose gossip is late could hide a cancel for over 1.25 s. P51 makes no such exception, and the fix of
 [bug 114](bug-114-relay-hides-a-cancel.md) left it. Two tests of the witness's judgement then showed it. In each, a witness found a cut level that read a liar's taker and left out a cancel which
 had come to it 1.251 s earlier. In one its book had trailed, and in the other it had verified nothing meanwhile. No block was committed in them.

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 It was read from the code, in the search for [one stale fill](saved-book.md) after a kill of all validators, and then run on the rule alone. After a halt of 15 s one validator reported for 6 s that its cancels were backed up.
 Trading resumed after 1 s. That breaks P52. No real network has been seen to do it, and it is not known to be the cause of that fill.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery and of the project's own records.
+
 Liars give a batch to one honest witness, and commit a cut that reads it. If that witness then stayed away for ten minutes, or came back without its disk,
 every book was given up and reset.
 

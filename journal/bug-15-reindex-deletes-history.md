@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of clocks.
+
 With `keep_blocks` set, `halyard reindex` on a healthy home left only the history of the blocks that the archive still had. Every account's past values went too.
 One bad block in the index, or a new version of its format, did the same unasked.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 One liar passed a transfer on, and refused it. An honest validator then refused it too, because it had already acted. The command failed with no ID,
 and the screen offered the payment again. A liar could also tell a custodian `replayed` of a deposit that was never credited.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the clients, of the APIs and of the promises from outside.
+
 A validator that had come back on an old or empty disk answered `ListFills` and `ListOutcomes` with no pages and `more: false`, even from the height of a confirmed fill.
 A stream with no cursor played old fills as new. A list with no cursor passed over the blocks that the node had jumped.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 Nine tenths of a resting order filled, and the book was reset. The ticket said `dropped` with nothing filled, and the command said "sign it again".
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 A bot kept its client ID across `modify`. The new order filled while a validator's book was away. That validator then gave the replaced order's end, `canceled`, as the status of the client ID.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the APIs and of the promises from outside.
+
 A block cancelled the old order and dropped the new one, for example a post-only order that would cross. The answer was `err`, which means that nothing changed, so the bot believed that its quote still rested.
 
 ## Cause

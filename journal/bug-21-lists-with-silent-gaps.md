@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the APIs, of the promises from outside and of the project's own records.
+
 After a restart or a jump, lists from `startTime: 0`, lists with no start, and the sockets' snapshots joined the two sides of a gap with HTTP 200. TWAP slices were missing with any start.
 
 ## Cause

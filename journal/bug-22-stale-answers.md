@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the promises from outside, of the project's own records and of clocks.
+
 A validator that had just been cut off or paused called an order `resting` after its cancel was confirmed, for up to 4 s, and gave no height. With f liars for company it did so for ever.
 One that came back called itself current while it held the commit of a block that it lacked. An observer whose machine had been paused with its clock answered through the whole of its replay.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the promises from outside and of the APIs.
+
 A node that was a little behind listed a closed range of time with no gaps, though the chain had a fill in it. Over 2,000 fills of one account in one block could not be listed by time.
 Open orders could be of a book that trailed by eight blocks of any age.
 

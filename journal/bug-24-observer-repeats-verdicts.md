@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 One lying upstream answered `replayed` to a cancel, and dropped it. The observer then answered every resend with `replayed` itself, and the order stayed open.
 The same liar could refuse an order and carry it, so that a trader who signed it again had it twice.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the APIs and of the project's own records.
+
 One upstream hung up with a cancel in its hands, and the next had no room. The trader was told `received`, and the cancel was never sent again.
 
 ## Cause

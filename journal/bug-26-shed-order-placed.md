@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 A busy validator took only the cancel of a modification, and told the trader to place the new order again. A liar carried the whole request, so the trader had the order twice.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the rules of money.
+
 A stranger approved the victim's address as an API wallet, and the victim's bot sent one cancel before its deposit was credited. The victim then
 deposited $50,000. Its order was `filled`, and the position was the stranger's.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 A liar that gave its pages the height 0 had fills of other ranges counted again. One that answered with nothing and a slightly later cursor kept both clients asking for ever.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 If the block that said `resting` was lost, the ticket ended when its nonce left the window, and the order filled later. One liar could have blocks marked as lost during a halt.
 
 ## Cause

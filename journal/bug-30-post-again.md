@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 A second `Post` of a transfer that was done gave a ticket that ended as `refused`, `nonce_too_old`.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 `twap sell all` sold the whole position in its first slice. `--stop "$PRICE"` with an empty variable sent a market order.
 
 ## Cause

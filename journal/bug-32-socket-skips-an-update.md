@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 A bot was the first to subscribe, while the book trailed. It then read an order as open, whose end never came on the socket.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 A stale market pays no funding, but `fundingHistory` and `ListFunding` showed the rate of the payment before as paid again.
 
 ## Cause

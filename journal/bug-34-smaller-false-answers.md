@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 These were found by reading the documents. Each of the first four now has a test.
 
 ## Cause

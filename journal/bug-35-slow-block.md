@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the rules of money.
+
 A trader with $1 million on deposit made a million orders end in one block. The proposer ran out of time and offered an empty block, and the next
 block had the same work. Heights went on rising, and nothing traded again.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the protocol.
+
 Three liars spent their lanes' credit. Each lane then went on in two ways: by a large batch that a third of the honest validators held, and by the
 first batch of a later incarnation, which all held. No cut committed again, even after the liars had left.
 

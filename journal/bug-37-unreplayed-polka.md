@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of safety.
+
 A liar prevoted twice, and its second vote completed a polka for one validator, which locked and was restarted. It then prevoted for that block in every round, and nobody proposed it again.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the fault tests, of the promises from outside and of the project's own records.
+
 With one validator of four down, two others restarted. One book was left, and only empty blocks committed until the fourth came back. If it came back without
 a book too, the book was reset, though an honest validator had all of it. The saved book ends that for restarts. This fix is for lost disks.
 

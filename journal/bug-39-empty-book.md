@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery, of the fault tests and of the promises from outside.
+
 A validator that replayed a reset, or began from genesis, had an empty book at that old height. The next block's batches were gone, so it never moved. It still
 counted as a book, and with one validator down no reset was signed for 608 s.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of clocks.
+
 With f liars and one clock that was a year ahead, or with a third of the clocks, a cut of that date committed. Every later cut had to be later still,
 so nothing traded. Every node also pruned all of its history.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of catching up and of the project's own records.
+
 One liar made a validator hold 570 MiB of early votes, where the bound is 40. Sixteen could fill a machine.
 
 ## Cause

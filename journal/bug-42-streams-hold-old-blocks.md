@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 200 unread streams of old, busy blocks held 717 MiB, and one address may have 4,096. Streams that were read decoded blocks on every core, and so shrank the network's budget of work.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the fault tests and of the project's own records.
+
 Gossip was cut for four seconds in a burst, on slow hosts. Only empty blocks followed, for the 25 s that were watched.
 
 ## Cause

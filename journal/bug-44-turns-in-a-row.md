@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the protocol and of the project's own records.
+
 Nine liars of 28 with turns in a row held one height for 32 s. One liar of seven cost six honest proposers their turns in six tries, by giving each 7 MiB of its lane alone.
 
 ## Cause

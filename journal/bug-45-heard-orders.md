@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the protocol.
+
 One liar sent batches that the store refused. While only empty blocks committed, 80 MiB of them left 192 MiB in the heap.
 
 ## Cause

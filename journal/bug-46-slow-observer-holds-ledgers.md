@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of catching up.
+
 A downstream asked for the ledger every 5 s, and read each answer just fast enough not to be dropped. Each of up to 63 calls kept the ledger of its own height in memory.
 
 ## Cause

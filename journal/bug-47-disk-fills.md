@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of clocks and of recovery.
+
 The consensus store grew by about 1 kB a block with four validators, whatever `keep_blocks` was. Each jump also left behind all the blocks that the validator had held.
 
 ## Cause

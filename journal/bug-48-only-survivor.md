@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of recovery and of the project's own records.
+
 Three validators of four lost their disks. The fourth had pruned its old blocks, or had once jumped over them. The chain never went on.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of recovery.
+
 After a kill and one wrong bit in LevelDB's journal, every start ended with a nil pointer or a missing set of validators. Nothing was set aside.
 
 ## Cause

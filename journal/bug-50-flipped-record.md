@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of recovery.
+
 A bit turned the recorded height from 1x into 9x. The validator refused every signature as a step back, and still counted as voting.
 
 ## Cause

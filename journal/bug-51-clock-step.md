@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of clocks and of the clients.
+
 After its clock had been an hour ahead for 2 s, a validator refused every order, lost early cancels, wasted its turns and stopped pruning outcomes, all for an
 hour. A client had its cancels refused as too new.
 

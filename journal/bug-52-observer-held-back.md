@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the APIs and of the project's own records.
+
 With honest upstreams up, a liar held an observer back in three ways. It sent true blocks in bursts, a little slower than the chain. It sent 100 MiB of padding for a ledger, and then nothing.
 Or it dripped a long false ledger at the least pace that was allowed.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 4 MiB of empty elements took 520 MiB in the Go client, and aborted a Node process.
 
 ## Cause

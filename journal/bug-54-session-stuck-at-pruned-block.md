@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 A client that was away for longer than `keep_blocks` asked for its next height for ever, while its new payments were carried out.
 
 ## Cause

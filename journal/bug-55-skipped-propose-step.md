@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the protocol and of the project's own records.
+
 A log held the validator's own prevote, a split quorum of prevotes and the whole block, all before the height's first timeout. After the replay the validator stayed in the prevote step for ever.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of clocks.
+
 With powers like stakes, a jump took 2.6 s on a chain of four days, and so would take four minutes after a year.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of clocks.
+
 `halyard check` said that a home of an older binary was in order. The validator then called its data damaged, and set it aside.
 A genesis whose `halt_gap_us` was below its `block_interval_us` was accepted, and every block was cancel-only.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 By reading, and then in a test of the ration: a validator that had fetched two books waited up to 512 blocks for a third. If trading needed that book, those were empty blocks of seconds each.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 Both were found by reading. No such panic or hang is known, so the tests plant them.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the fault tests and of recovery.
+
 With lost votes injected on connections that stayed open, one simulated seed in about 400 halted for good, with one validator of four down.
 Apart from that, a validator that was started on a full disk hung instead of exiting, while Pebble logged megabytes of errors a second.
 

@@ -6,6 +6,8 @@ Four ways to stay slow were found in a model of slow hosts, and removed. The col
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 Twice, on older code. At 961dcce, 100 validators on a lossy network collapsed some 80 s after all had restarted, with no fault in force ([short-blocks.md](short-blocks.md)).
 And `recovers` broke on 60 slow hosts at the peak ([earlier-performance.md](earlier-performance.md#since-the-budget-of-work)).
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the rules of money and of the project's own records.
+
 After a halt of 10 s, a stop for $1 million filled at a standing bid 9% under the index, a block before the maker was back. Its owner lost $87,469.
 A far bid for one lot ended another stop, and a TWAP whose last slice fell due in the halt was dropped.
 

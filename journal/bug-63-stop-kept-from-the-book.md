@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the rules of money and of the project's own records.
+
 A thief with $12,288 kept 2,048 bids of $1 above the best. A stop for $1 million sold $2,048 a block, until the index passed its limit and its owner was liquidated.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the rules of money and of the project's own records.
+
 The index rose 20% for one block, a long sold to a friend at the top, and a short that did nothing lost $138,150. In a stale market, a long lost its spare
 money to a friend in another market, and the short was paid $110,560 less than it won.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the APIs and of the project's own records.
+
 With no account, one address took every topic, kept the four turns for queries busy, held the whole budget of bytes so that 5,000 cancels were refused, or followed all the accounts that may be followed.
 
 ## Cause

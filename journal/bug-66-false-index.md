@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 With a slippage of 0.5%, an order paid over 7% more than the index. On the screen, a false index or book could change a limit or a size in dollars.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the protocol and of the project's own records.
+
 The first of eight liars in a row had a cut witnessed and kept it. The last proposed it, and it filled a quote 9 s after every honest validator had taken the
 cancel. They could have dropped it if the price had moved the other way.
 

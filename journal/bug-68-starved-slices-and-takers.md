@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the rules of money and of the project's own records.
+
 Eight fill-or-kill stops and 2,049 bids, sent once with $11,000 on deposit, used all of every block's steps, and no slice traded. Wash trades for $6 a block
 left no room for a slice or for anybody's ordinary order.
 

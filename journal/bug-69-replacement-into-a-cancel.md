@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the rules of money and of the project's own records.
+
 A liar carried a replacement as "cancels only", a block ahead of the honest copy. The old order went and the new one was never placed. It could end a stop
 in that way while the stop was on its way, or by holding the replacement until its order had expired.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the rules of money.
+
 Two cancels of one account had the same ID. The second was by client id, its order was in the same block, and that order filled.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the promises from outside and of the project's own records.
+
 A cancel that was received in a halt of 10 s was never carried, and its order then rested. Apart from that, a node that was not current refused cancels.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 In the lab, a validator that backdated its batches had its orders first in every block, ahead of 151 earlier requests on average, of 238.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the APIs.
+
 A stranger sent an observer 200 copies of one of an account's envelopes. The owner's own cancels were then `rate_limited`.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the rules of money and of the project's own records.
+
 Orders from large requests held 1,384 bytes of the book for each dollar on deposit. And an account whose $10 was traded away stayed in the ledger for ever, at a cost of 6 cents.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of safety.
+
 A minute after a wallet was removed, a block that offered its filled order as one of the key's own account passed a voter. It takes f+1 lying witnesses.
 
 ## Cause

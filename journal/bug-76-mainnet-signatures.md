@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the APIs and of the project's own records.
+
 Every devnet, and every network made with `--stock-domains`, made a payment that was signed for Hyperliquid's mainnet. Clients at their defaults signed here what moves real money there.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the clients.
+
 A genesis with 32 zero bytes as a custodian's or a validator's key was valid, though anyone can sign for that key. A network that was founded again with the same
 chain id and custodians would credit every old deposit again.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of catching up.
+
 Two liars of seven filled their lanes with empty cancels under one signature. The budget rose from 420,000 to over 3 million a second, where blocks carry 2.1 million, and honest
 batches waited two to four blocks.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the rules of money.
+
 With open interest at its cap, a bid 4% over the index gave the highest sample, while sellers got `open_interest_cap`.
 
 ## Cause

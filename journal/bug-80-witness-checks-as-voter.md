@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 It was found by reading. In a test, a validator that had matched a block itself voted for it although a fill in it exceeded its order.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our reviews of the project's own records and of the rules of money.
+
 - `halyard history transfers` printed a destination's control characters as they were.
 - A gift of one micro made a withdrawal of the whole balance fail with `below_minimum`.
 - An account that a haircut left as dust lost its keys, but the book went on showing their orders.

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the fault tests.
+
 Of the 200 worlds from seed 900001, 16 failed: the ledger refused a probe with `order_closed`, and the model allowed it.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the project's own records.
+
 A review read the checkers beside the documents. Fourteen checks passed things that their promises forbid, and two tests could skip themselves.
 
 ## Cause

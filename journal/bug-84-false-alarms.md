@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of the fault tests.
+
 Runs with new seeds on a busy machine failed though no promise was broken. Two tests in `internal/engine` could skip themselves, and one hung when it failed.
 
 ## Cause

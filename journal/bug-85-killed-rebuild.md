@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of power cuts.
+
 `halyard reindex` was killed while it removed the old index. The validator then listed 5 of 28 trades, and named no gap.
 An archive that lacked the marker of its manifest opened with no error, and deleted all its tables.
 

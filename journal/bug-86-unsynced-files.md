@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of power cuts.
+
 The power was cut 20 s after `withdraw`, `init`, `enrol`, `genesis`, `join` and `keys new` had succeeded. Every file that they had written, except the keys, had 0 bytes.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of power cuts.
+
 A validator was cut off and prevoted nil, which only its signer heard. Its replacement asked for another prevote at that step, was refused for ever, and said that it voted. With f others down, the chain halted.
 
 ## Cause

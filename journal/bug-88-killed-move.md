@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our review of power cuts.
+
 A validator was killed between moving the engine's store and the archive. Its next start set a second pair aside, and every later one put back that pair, which did not belong together.
 
 ## Cause

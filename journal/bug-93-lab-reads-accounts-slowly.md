@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 A run of `workloads/peak.toml` on four validators, measured for 120 s, used to end in 260 s. After the fix of [bug 22](bug-22-stale-answers.md) it had not ended in 520 s, three times of three, with no more CPU time used.
 The same 20,000 accounts under a light load of 10 s showed it too: blocks went on, the validators were idle, and the lab was still reading accounts when it was stopped four minutes later.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 `TestAReceiptOutlivesKeepBlocksAndTheReplacementOfEveryDisk` failed once in CI. The second validator whose disk was replaced had no ledger after 90 s, while the other three went on.
 On busy cores it happened in 8 runs of 36. That validator logged `could not fetch the ledger` every 30 s, each time for a height of half a minute before.
 

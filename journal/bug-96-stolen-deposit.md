@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 The seeded liar swallowed a deposit, and sent its attestations in an envelope of its own. Both clients said `refused`, `nonce_too_old`, and after a reset the command said `book_reset`.
 A custodian who believed that would attest the same money under another number.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 The seeded liar let a withdrawal through and falsified its receipt. The message said that the money was withdrawn, but a script sees only status 1, and withdraws again.
 A replacement that was dropped had cancelled the old order, and the command did not say so.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+It was found by our developers or reviewers, while they worked on earlier fixes.
+
 Six accounts' orders ended in a block that had room to remove only one account's. The other five still had them listed as open, and the depth showed them, for up to five more blocks.
 With the real bounds that takes over 131,072 orders. It was so for expiries, dead-man switches, cancels of everything, lost keys and emptied accounts.
 
