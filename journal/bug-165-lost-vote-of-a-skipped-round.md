@@ -62,3 +62,5 @@ A tester who did not write it found no fork, no double signature and no new halt
 
 Reading found one slip. A peer that announced height 0 to a validator that had not yet voted made `ownLastVotes` follow a nil pointer. CometBFT catches a panic there and closes only that peer's connection.
 It is mended, and `TestAValidatorThatHasNotVotedShowsNothingOfHeightZero` fails without that.
+
+Another tester put the old line back, and saw that test panic.

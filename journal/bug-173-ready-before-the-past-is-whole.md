@@ -29,3 +29,5 @@ A tester undid the fix, and its test failed. The script that had lost 690 of an 
 
 **By reading, the tester found a hole.** A pass that had begun at a jump could end after the book had been fetched. The backfill then said that it had looked as far as the book, and was finished for 250 ms, before it sought the blocks in between.
 It now says how far its last part has been sought. `TestTheEndOfAnEarlierPassDoesNotFinishABackfill` failed before, and passes. The hole did not show in 22 replacements of a disk on real validators.
+
+Another tester read that repair, and saw its test fail with the repair undone.

@@ -26,6 +26,9 @@ Such a question searches twice. If a gap, or the bound on a search, could hide a
 The stored terms have one more bit, which an older binary cannot read. So the data folder's format is now 4. A folder of format 3 is used as it is and marked anew, after which an older binary refuses it.
 Replacements that an older binary recorded lack the bit, and hide an earlier order as before. Blocks and headers are unchanged.
 
+Peers also send each other these terms, so **all validators and observers must take this version together.** An older validator that fetches them stops with `malformed: 513 is above the limit of 511`.
+Validators that changed version at different heights differ on the terms of the blocks between, and one that fetches those logs "a peer sent false history" of an honest peer.
+
 ## Tests
 
 `TestALateModifyDoesNotHideTheOrderThatFilled` and `TestAModifyThatExpiredOnItsWayDoesNotHideTheOrderThatFilled` in `internal/hlapi` fail without the fix. `TestDataOfThePriorFormatIsUsedAndMarkedAnew` in `internal/node` covers the marker. The tester's script was run again, and found the promise kept.
@@ -34,4 +37,7 @@ Replacements that an older binary recorded lack the bit, and hide an earlier ord
 
 The first fix passed over only a replacement that was dropped with `order_closed`, and its developer doubted that this was enough. A second tester broke it on four real validators:
 after a quote had filled, a `modify` whose `expiresAfter` passed on its way made both APIs call the cloid canceled or expired, 12 times in 12, by oid and by cloid.
-That tester wrote the present fix, with which all 12 say `filled`. Nobody else has tried to break it.
+That tester wrote the present fix, with which all 12 say `filled`.
+
+A third tester ran that script again, and upgraded real validators. Four were stopped on format 3 and started on format 4. All listed the same past, but for one list that was refused with `catching_up`, and so did one that then replaced its disk.
+Upgrades one at a time showed the two costs of mixed versions above, in two runs of two in which the older validator had to fetch the past. No list had a false row. The older binary refused a folder of format 4.

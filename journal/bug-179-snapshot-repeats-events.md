@@ -31,6 +31,8 @@ It is also refused in the case above, which a client met each time that it put 1
 ## Attempts to break the fix
 
 The first fix guessed an order's earlier state, as its developer noted. A second tester showed on four real validators that an entry which was cancelled just after the subscription
-was shown open with no `children`, 4 times in 4. A test showed a stop that had fired shown as waiting for its price. That tester added the refusal, and the 4 cases then got it. Nobody else has tried to break that.
+was shown open with no `children`, 4 times in 4. A test showed a stop that had fired shown as waiting for its price. That tester added the refusal, and the 4 cases then got it.
 
 Not tried: an order that is dead but has yet to get its outcome, or a reduce-only order that is cut down, in the blocks that are undone. Neither change has an outcome to undo.
+
+A third tester read the refusal and ran the script again on real validators. Each of 8 snapshots was whole or refused.

@@ -23,3 +23,7 @@ After such a start the validator reads those blocks once, in the background. It 
 ## Tests
 
 `TestAValidatorWithAnOlderEngineFetchesTheBlocksBetween` in `internal/node`, and `TestBlocksInDoubtThatLackTheirTxsBecomeGapsOnce` in `internal/archive`. The tester's script now finds nothing missing.
+
+## Attempts to break the fix
+
+A second tester read the fix, and saw the archive's test fail with it undone. The script was run again on four real validators, three of which then replaced their disks. Nothing was missing or wrong.

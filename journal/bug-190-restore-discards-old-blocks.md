@@ -25,3 +25,10 @@ None. [Bug 192](bug-192-fills-without-transactions.md) is what is left.
 ## Tests
 
 `TestANewDiskGetsTheOlderBlocksOfARestoredChain` in `internal/node`, and `TestBlocksInAGapAreNotOfferedToPeers` in `internal/archive`. `TestTheOperatingGuide` runs the step.
+
+## Attempts to break the fix
+
+A second tester read the fix, and saw the archive's test fail with it undone. It was not tried on real nodes again.
+
+One side effect was found by reading. History uses the same search to look below a block that it cannot read (`lastReadable` in `history/stream.go`), and so now passes over records that lack their transactions.
+If its index already had a hole there before a restore, their fills could stay listed as `missed` until `data/history` is rebuilt. That was not reproduced.

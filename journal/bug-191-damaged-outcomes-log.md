@@ -23,3 +23,7 @@ Three more synced writes in 1,024 blocks. The first start of this version looks 
 ## Tests
 
 `TestWhatWasFetchedAndThenLostIsSoughtAgain` in `internal/archive`. The tester's script lost items with each of four places of the damage, and outcomes too with the earliest. It now loses none.
+
+## Attempts to break the fix
+
+A second tester read the fix for a crash between its two writes, which leaves the lower note and so only costs a search. Its test fails with the fix undone. It was not tried on real nodes again.

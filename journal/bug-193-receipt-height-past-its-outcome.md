@@ -23,3 +23,7 @@ Beside an envelope that was received, a refusal can carry a lower height than th
 ## Tests
 
 `TestAReceiptsHeightIsBelowTheOutcomeOfWhatItReceived` in `internal/api`. On real nodes the height was wrong in 3 tries of 3, and now in none.
+
+## Attempts to break the fix
+
+Another tester read the fix, saw its test fail with it undone, and ran the script again on real nodes. The height was right in 9 tries of 9, 3 of them controls.

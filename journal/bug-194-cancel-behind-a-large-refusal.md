@@ -23,3 +23,8 @@ The refusals that waited are then `catching_up`.
 ## Tests
 
 `TestAStreamTakesACancelBehindALargeRequestWithARefusal` in `internal/api`. On real nodes the cancel is now admitted in about 30 ms.
+
+## Attempts to break the fix
+
+Another tester read the fix for a reader that blocks on its own signal, and found none. Its test fails with it undone.
+On real nodes the cancel was taken within 40 ms, and a validator and an observer each answered 2,500 requests of a stream in order.

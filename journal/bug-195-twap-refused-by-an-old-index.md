@@ -24,3 +24,7 @@ Such a refusal takes a round trip longer.
 ## Tests
 
 `TestATWAPIsNotCalledTooSmallByAnOldIndex` in `internal/api`, and `TestARepeatOfATWAPIsReplayedAfterTheIndexHasFallen` in `internal/hlapi`. On real nodes the validator that is cut off now says `catching_up`.
+
+## Attempts to break the fix
+
+Another tester read the fix, and saw both tests fail with it undone. On real nodes the validator that was cut off said `catching_up` in 2 tries of 2.

@@ -25,4 +25,7 @@ So does one in whose lifetime another order of the account had a self-trade, sin
 ## Tests
 
 `TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne` in `cmd/halyard` fails without the fix. The tester's script was run again, and gave 4 twice, and 1 for its control.
-Nobody but its author has tried to break this fix.
+
+## Attempts to break the fix
+
+Another tester read the fix, and saw its test fail when only the first and last blocks count. On real nodes the script again gave 4 twice, and 1 for its control.

@@ -22,3 +22,7 @@ A first request whose nonce is that old gets the same answer.
 ## Tests
 
 `TestARequestFromBeforeItsSignersAccountMayBeThatOfAForgottenWallet` in `internal/hlapi`. On real nodes the repeat is now `unknown_outcome`.
+
+## Attempts to break the fix
+
+Another tester read the fix, and saw its test fail with it undone. On real nodes the script's repeat was again answered `unknown_outcome`.

@@ -542,12 +542,37 @@ A calm storm's record had nine such batches. Each was given a late repeat, in fi
 
 P85 has also gained a negative control, and all 26 were caught.
 
+A tester who did not write it read the change, and doctored a fresh record. **It is as strict wherever a block's outcomes are known.**
+
+| The repeat's answer | Cases | Flagged before | Flagged now |
+|---|---|---|---|
+| `order_closed`, or `no_liquidity`, for an order that filled | 86 each | all | all |
+| `order_closed` for an order that rested, with its height or none | 116 each | all | all |
+| A batch's items in reverse, or with another reason | 11 each | all | all |
+| A batch's true answer | 11 | all | none |
+
+The 26 controls were caught again, and the names of the reasons match the protocol's numbers.
+In a block whose outcomes are lost, any reason passes for an order with no known effect. The record has nothing to compare it with. That case was only read.
+
 ## The changes for bugs 174, 175 and 190, and the storm's collector
 
 | Change | Finding |
 |---|---|
 | `TestTheOperatingGuide` runs two more steps under load, and its `systemctl` knows `stop` and `start` | Read by a tester who did not write it. Nothing is looser. It did not notice that the step threw away the older blocks' transactions, since the peers had them |
-| For [bug 190](bug-190-restore-discards-old-blocks.md), that test kills the validator and removes `data/engine` itself, since the step no longer moves it | The validator starts on the same data, and the assertions are the same. Only its author has read this change |
-| With `--keep-blocks`, the storm asks again for a block that nobody gave it | It had asked once, even in a blackout, and then reported that block's receipts as missing. A run of `blackout` showed that for four receipts, of blocks that it had asked for in vain. The same seed now passes. No rule changed. Only its author has read this change |
+| For [bug 190](bug-190-restore-discards-old-blocks.md), that test kills the validator and removes `data/engine` itself, since the step no longer moves it | The validator starts on the same data, and the assertions are the same. A second reader found it as strict. It does not run the step with an engine left in place, which `TestANewDiskGetsTheOlderBlocksOfARestoredChain` covers |
+| With `--keep-blocks`, the storm asks again for a block that nobody gave it | It had asked once, even in a blackout, and then reported that block's receipts as missing. A run of `blackout` showed that for four receipts, of blocks that it had asked for in vain. The same seed now passes. No rule changed. A second reader found it as strict: it only gathers more for the verdict, and a block that it never gets is missing as before |
 
 The fixes of bugs 176 to 183 changed one existing test. `TestExitsOfAnOrderAndOfAPosition` gained an assertion and lost none, so it is stricter. Somebody who did not write it read the change.
+
+## The changes for bugs 135 and 142
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| `TestReplaysNeitherFlood…` allows no replay of a cancel of everything, where it allowed 8 | Stricter |
+| Two expected failures of bug 135 must now pass | Stricter. Their assertions stand, and the one with a trailing book replays cancels of everything too. A new expected failure shows what is left |
+| The matcher's listing of a restored book also compares markets | Stricter |
+| `TestAClientIDIsForgottenWithItsLastOrder` follows new fields | As strict. It requires both of the new tables to be empty |
+
+The second fixes of bugs 176 and 179, and the fix of bug 197, only added tests.
