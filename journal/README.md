@@ -214,7 +214,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 189 | [A validator with an older `data/engine` never got the blocks between](bug-189-older-engine-leaves-a-hole.md) | fixed |
 | 190 | [After an archive was restored, a new disk got none of the older blocks](bug-190-restore-discards-old-blocks.md) | fixed |
 | 191 | [What a damaged log took from the outcomes' store was not fetched again](bug-191-damaged-outcomes-log.md) | fixed |
-| 192 | [Fills whose transactions nobody has cannot be given to a new disk](bug-192-fills-without-transactions.md) | **open** |
+| 192 | [Fills whose transactions nobody has cannot be given to a new disk](bug-192-fills-without-transactions.md) | fixed |
 | 193 | [A receipt's height could be past the outcome of what it received](bug-193-receipt-height-past-its-outcome.md) | fixed |
 | 194 | [A cancel waited while the refusal in a large request was confirmed](bug-194-cancel-behind-a-large-refusal.md) | fixed |
 | 195 | [A TWAP was refused for good by an old index](bug-195-twap-refused-by-an-old-index.md) | fixed |

@@ -32,7 +32,7 @@ until [the other validators are given the archive](../docs/operating.md#restorin
 
 ## Attempts to break the fix
 
-A second tester used four real validators, and found three bugs: [189](bug-189-older-engine-leaves-a-hole.md), which this fix had caused, [190](bug-190-restore-discards-old-blocks.md) and [192](bug-192-fills-without-transactions.md), which is open.
+A second tester used four real validators, and found three bugs: [189](bug-189-older-engine-leaves-a-hole.md), which this fix had caused, [190](bug-190-restore-discards-old-blocks.md) and [192](bug-192-fills-without-transactions.md).
 
 With the first two fixed, two runs under load spoiled one validator's data 37 times. The fault was drawn from these: `data/engine` lost or older, its journal cut or changed, and an older `data/` or `data/engine` unpacked over the present one.
 A third of the time another validator was down too, or the start was killed and repeated. The validator landed on its archive 30 times, and set its data aside 5 times.

@@ -20,7 +20,7 @@ The step leaves `data/engine` in place. A peer names only blocks that are in no 
 
 ## Cost
 
-None. [Bug 192](bug-192-fills-without-transactions.md) is what is left.
+None. [Bug 192](bug-192-fills-without-transactions.md) was what this left.
 
 ## Tests
 

@@ -1,23 +1,37 @@
 # Bug 192: fills whose transactions nobody has cannot be given to a new disk
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
 A tester of [bug 174](bug-174-copy-of-running-data.md)'s fix put all four validators on old disks, and gave them a newer validator's archive. All served the fills of the blocks that only the archive had.
-One then replaced its disk, and did not get those. Once all have done so, only the copy has them. That breaks P3 and P96.
-It takes the loss of those blocks from every engine. An observer's archive has the transactions, and is not affected. `status` warns that no peer has some blocks.
+One then replaced its disk, and did not get those. Once all had done so, only the copy would have had them. That breaks P3 and P96.
+It takes the loss of those blocks from every engine. An observer's archive has the transactions, and is not affected.
 
 ## Cause
 
-Peers give a block only whole, with its transactions (`exportBlock` in `archive/parts.go`), and a validator's archive has none.
+Peers gave a block only whole, with its transactions (`exportBlock` in `archive/parts.go`), and a validator's archive has none.
 
-## What was tried
+## Fix
 
-The older blocks were lost in the same way, and that is fixed: see [bug 190](bug-190-restore-discards-old-blocks.md). No fix for these was tried.
-One needs a new kind of item, a block without its transactions. It may be taken only once every peer has said that it lacks the whole block, or a liar could withhold those.
-That changes the protocol between validators, and the bug was found too late to test such a change. Until then, the guide says to keep the copy.
+There is a new kind of item, a block's record with its notes (`archive.Records`). The commit proves it by the same checks as a whole block's, since the record has the hashes of the transactions.
+The backfill asks for it only once every peer has said that it lacks the whole block (`recovery/backfill_records.go`). Each peer is asked separately what it holds, so a liar can end only its own part of that search.
+If records are still lacking at its end, the search is repeated after 30 s.
+
+The block stays in its gap. So the node goes on asking for all of it, `status` goes on warning that no peer has it, and peers are offered only the record.
+The search for outcomes and the history index now look for records inside gaps too.
+
+## Cost
+
+The protocol between nodes has one more kind of page. An older node ignores a request for it, and so counts as silent. No format on disk has changed.
+
+While any peer is silent, a new disk takes no record alone, and says `Whole past: no`. So a validator that is down, or a liar, can put this off, but cannot make the node say that it has finished.
+The signed orders of such blocks are on no disk, and stay lost.
 
 ## Tests
 
-`TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` in `internal/archive` is an expected failure.
+`TestTheRecordsOfBlocksThatNoPeerHasWholeAreFetched` in `internal/recovery` has a liar that denies, boasts or forges a fill. Beside it are `TestNoRecordIsTakenAloneWhileAPeerMayHaveItsBlock`
+and `TestARecordAndThenItsBlockAreFetchedOnceAPeerHasThem`. `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` in `internal/archive`, which was the expected failure, now asks for the new item.
+
+In the tester's script the new disk now serves all 68 blocks, 27 of them without their transactions. In a longer run on four real validators, all four replaced their disks in turn, and one was then restarted.
+Each served the same fills, trades, transfers, orders and outcomes as before.

@@ -20,17 +20,18 @@ import (
 // A Part is one kind of item that a node keeps of the past. Items are numbered by height, except for receipts.
 type Part uint8
 
-// The parts. A block's commit proves the first three. No header commits to the last two.
+// The parts. No header commits to Terms or Endings. A block's commit proves the others.
 const (
 	Receipts   Part = iota // by the number of a withdrawal: its block's record, without the fills
 	Blocks                 // a record, with the block's transactions and notes
 	Statements             // a block's outcomes
 	Terms                  // the rest of a Book: the terms of those outcomes' orders, and the changes of depth
 	Endings                // see Ending
+	Records                // a record with its notes, for a block whose transactions nobody has
 )
 
 func (p Part) String() string {
-	return [...]string{"receipts", "blocks", "outcomes", "terms of orders", "finished orders"}[p]
+	return [...]string{"receipts", "blocks", "outcomes", "terms of orders", "finished orders", "records of blocks"}[p]
 }
 
 // A TxsSource gives a block's transactions, wherever the node keeps them.
@@ -46,8 +47,8 @@ func (a *Archive) Export(part Part, number uint64, txsOf TxsSource) ([]byte, err
 			return nil, err
 		}
 		return record.receipt().encode(), nil
-	case Blocks:
-		return a.exportBlock(h, txsOf)
+	case Blocks, Records:
+		return a.exportBlock(part, h, txsOf)
 	case Statements:
 		return a.EncodedOutcomes(h)
 	case Terms:
@@ -60,7 +61,7 @@ func (a *Archive) Export(part Part, number uint64, txsOf TxsSource) ([]byte, err
 	}
 }
 
-func (a *Archive) exportBlock(h unit.Height, txsOf TxsSource) ([]byte, error) {
+func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte, error) {
 	encoded, err := a.Encoded(h)
 	if err != nil || encoded == nil {
 		return nil, err
@@ -77,16 +78,20 @@ func (a *Archive) exportBlock(h unit.Height, txsOf TxsSource) ([]byte, error) {
 	if err != nil || notes == nil {
 		return nil, err
 	}
+	item = wire.AppendBytes(item, notes)
+	if part == Records {
+		return item, nil
+	}
 	txs, err := txsOf(h)
 	if err != nil || len(txs) != block.TxCount {
 		return nil, err
 	}
-	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(item, notes), txs[1]), txs[2]), nil
+	return wire.AppendBytes(wire.AppendBytes(item, txs[1]), txs[2]), nil
 }
 
-// DecodeBlock reads an item of Blocks, and checks its transactions and notes against its record.
+// DecodeBlock reads an item of Blocks or Records, and checks its transactions and notes against its record.
 // It is safe on hostile bytes. The caller must still check that the record Matches its commit.
-func DecodeBlock(h unit.Height, item []byte) (*Record, error) {
+func DecodeBlock(part Part, h unit.Height, item []byte) (*Record, error) {
 	r := wire.NewReader(item)
 	record, err := DecodeRecord(h, r.Bytes(len(item)))
 	if err != nil {
@@ -96,15 +101,18 @@ func DecodeBlock(h unit.Height, item []byte) (*Record, error) {
 		return record, r.Close()
 	}
 	record.notes = r.Bytes(len(item))
+	if !ledger.ProvesNotes(&record.Index, record.notes) {
+		return nil, errors.New("its notes are not those that its ledger commits to")
+	}
+	if part == Records {
+		return record, r.Close()
+	}
 	body, certificate := r.Bytes(block.MaxBytes), r.Bytes(block.MaxBytes)
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
 	if unit.Sum(body) != record.Header.Body || unit.Sum(certificate) != record.CertificateHash {
 		return nil, errors.New("its transactions are not those that its record names")
-	}
-	if !ledger.ProvesNotes(&record.Index, record.notes) {
-		return nil, errors.New("its notes are not those that its ledger commits to")
 	}
 	record.txs = [][]byte{record.RawHeader, body, certificate}
 	return record, nil
@@ -115,6 +123,16 @@ func (a *Archive) FillReceipts(records []*Record) error {
 	return a.ledgerStore.write(func(b *batch) {
 		for _, record := range records {
 			record.putReceipt(b)
+		}
+	})
+}
+
+// FillRecords stores the records of blocks in a gap. The caller must have verified them.
+// The gap stays, so the whole blocks are still sought, and are not offered to peers.
+func (a *Archive) FillRecords(records []*Record) error {
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range records {
+			record.put(b)
 		}
 	})
 }
@@ -147,11 +165,20 @@ func (a *Archive) FillEndings(items map[unit.Height][]byte) error {
 }
 
 // LackingReceipt is the highest number, from first to last, of a withdrawal whose receipt is not on disk, or 0.
-func (a *Archive) LackingReceipt(first, last uint64) (lacking uint64, err error) {
+func (a *Archive) LackingReceipt(first, last uint64) (uint64, error) {
+	return a.lackingIn(withdrawalSpace, first, last)
+}
+
+// LackingRecord is LackingReceipt for the records of blocks.
+func (a *Archive) LackingRecord(first, last uint64) (uint64, error) {
+	return a.lackingIn(blockSpace, first, last)
+}
+
+func (a *Archive) lackingIn(space byte, first, last uint64) (lacking uint64, err error) {
 	lacking = last
-	err = a.ledgerStore.scan(withdrawalSpace, func(it *pebble.Iterator) {
-		it.SeekLT(numbered(withdrawalSpace, last+1))
-		for lacking >= first && it.Valid() && bytes.Equal(it.Key(), numbered(withdrawalSpace, lacking)) {
+	err = a.ledgerStore.scan(space, func(it *pebble.Iterator) {
+		it.SeekLT(numbered(space, last+1))
+		for lacking >= first && it.Valid() && bytes.Equal(it.Key(), numbered(space, lacking)) {
 			lacking--
 			it.Prev()
 		}
@@ -162,11 +189,14 @@ func (a *Archive) LackingReceipt(first, last uint64) (lacking uint64, err error)
 	return lacking, err
 }
 
-// LastHeld is the highest number, up to last, of a receipt or a block that is on disk. It is 0 if there is none.
-// A block in a gap does not count. Its record may be here, but without its transactions no peer can be given it.
+// LastHeld is the highest number, up to last, of a receipt, a record or a block that is on disk. It is 0 if there is none.
+// A block in a gap does not count. Its record may be here, but its transactions are not.
 func (a *Archive) LastHeld(part Part, last uint64) (uint64, error) {
 	if part == Receipts {
 		return a.lastIn(withdrawalSpace, last)
+	}
+	if part == Records {
+		return a.lastIn(blockSpace, last)
 	}
 	for {
 		number, err := a.lastIn(blockSpace, last)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -162,14 +161,12 @@ func TestBlocksInAGapAreNotOfferedToPeers(t *testing.T) {
 	}
 }
 
+// Bug 192.
 func TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs(t *testing.T) {
-	if knownbug.Open(t, 192, "no peer can be given") {
-		return
-	}
 	c := newChain(t, Options{FS: vfs.NewMem()})
 	c.trade(1, true)
 	c.checkBlock(1)
-	item, _ := c.Export(Blocks, 1, func(unit.Height) ([][]byte, error) { return nil, ErrNoTxs })
+	item, _ := c.Export(Records, 1, func(unit.Height) ([][]byte, error) { return nil, ErrNoTxs })
 	if item == nil {
 		t.Error("the fills of block 1 are here, but no peer can be given them")
 	}

@@ -18,7 +18,7 @@ func (v *validator) backfill(donor *validator, part archive.Part, lost ...unit.H
 	v.check(err)
 	for ; gap.To >= gap.From; gap.To-- {
 		export := func(part archive.Part) []byte { return must(donor.archive.Export(part, uint64(gap.To), v.chain.txs)) }
-		record := must(archive.DecodeBlock(gap.To, export(archive.Blocks)))
+		record := must(archive.DecodeBlock(archive.Blocks, gap.To, export(archive.Blocks)))
 		v.check(v.archive.Fill(gap, []*archive.Record{record}))
 		switch {
 		case record.Header.Statements.Count == 0, slices.Contains(lost, gap.To):
@@ -137,7 +137,7 @@ func TestABlockThatIsLostHidesNoOlderTrade(t *testing.T) {
 		if h != lost {
 			item := must(donor.archive.Export(archive.Blocks, uint64(h), c.txs))
 			gap, _, err := v.archive.GapUpTo(h)
-			v.check(errors.Join(err, v.archive.Fill(gap, []*archive.Record{must(archive.DecodeBlock(h, item))})))
+			v.check(errors.Join(err, v.archive.Fill(gap, []*archive.Record{must(archive.DecodeBlock(archive.Blocks, h, item))})))
 		}
 	}
 	v.growUntilMended()

@@ -268,7 +268,7 @@ func (s *stream) lastReadable(low, high unit.Height) (unit.Height, error) {
 		return a.LastEndings(low, high)
 	}
 	for {
-		held, err := a.LastHeld(archive.Blocks, uint64(high))
+		held, err := a.LastHeld(archive.Records, uint64(high))
 		height := unit.Height(held)
 		if err != nil || height < max(low, 1) {
 			return 0, err

@@ -85,13 +85,15 @@ type search struct {
 	sweep     *sweep                  // nil unless every peer has been asked about that item in vain
 }
 
+var searchOrder = []archive.Part{archive.Receipts, archive.Blocks, archive.Records, archive.Statements, archive.Terms, archive.Endings}
+
 // NewBackfill registers its messages with the meshes, which must not have started.
 func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers int) *Backfill {
 	b := &Backfill{pager: newPager(cfg, a, txs, peers), peers: peers, loaded: cfg.Head.Load(), status: watch.New(BackfillStatus{})}
 	b.askAgainAfter = askAgainAfter
 	b.restsUntil = make([]time.Time, peers)
 	isObserver := int(cfg.Self) >= peers
-	for part := archive.Receipts; part <= archive.Endings; part++ {
+	for _, part := range searchOrder {
 		if isObserver && needsVouching(part) {
 			continue
 		}
@@ -103,7 +105,9 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 	return b
 }
 
-func comesFromTheBook(part archive.Part) bool { return part >= archive.Statements }
+func comesFromTheBook(part archive.Part) bool {
+	return part == archive.Statements || needsVouching(part)
+}
 
 func needsVouching(part archive.Part) bool { return part == archive.Terms || part == archive.Endings }
 
@@ -155,6 +159,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 	status := BackfillStatus{Begun: true}
 	last := uint64(lastHeight)
 	awaitsBlocks := false
+	var goneUpTo uint64
 	for _, s := range b.searches {
 		var ready bool
 		switch s.part {
@@ -163,6 +168,9 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		case archive.Blocks:
 			ready, err = b.lookForBlock(s)
 			awaitsBlocks = ready && s.sweep == nil
+			goneUpTo = s.goneUpTo()
+		case archive.Records:
+			ready, err = b.lookForRecords(s, goneUpTo)
 		default:
 			ready, err = b.lookThroughHeights(s, last, awaitsBlocks)
 			last = s.soughtTo // The next part follows behind this one, which it builds on.
@@ -172,6 +180,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		}
 		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
 		switch {
+		case s.part == archive.Records && !s.goneSince.IsZero(): // Their blocks are listed as gone.
 		case s.isSweeping():
 			status.Fetching = append(status.Fetching, Lack{s.part, s.sweep.highest()})
 		case !s.goneSince.IsZero():
@@ -232,7 +241,7 @@ func (b *Backfill) insistOn(s *search, number uint64) bool {
 	}
 	isGone := b.hopeless(s, number)
 	if s.sweep == nil && (isGone || b.hasAskedInVain(s)) {
-		b.beginSweep(s)
+		b.beginSweep(s, number-1)
 	}
 	if isGone {
 		clear(s.answers)
@@ -249,6 +258,9 @@ func (s *search) forgetFailures() {
 }
 
 func (b *Backfill) mayAskForNext(s *search) bool {
+	if s.part == archive.Records {
+		return false // That search is nothing but sweeps.
+	}
 	return s.goneSince.IsZero() || time.Since(s.goneSince) > b.askAgainAfter
 }
 
@@ -298,13 +310,15 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 	return false, err
 }
 
-// belowGap is the height just below the gap in which a block is, or 0 if that block has been pruned.
+// belowGap is the next height to look at below a block that has no record, or 0 if that block has been pruned.
+// It is just below the block's gap, unless the gap has records lower down.
 func (b *Backfill) belowGap(height uint64) (uint64, error) {
 	gap, found, err := b.archive.GapUpTo(unit.Height(height))
-	if !found || uint64(gap.To) < height {
+	if err != nil || !found || uint64(gap.To) < height {
 		return 0, err
 	}
-	return uint64(gap.From) - 1, err
+	recorded, err := b.archive.LastHeld(archive.Records, height-1)
+	return max(uint64(gap.From)-1, recorded), err
 }
 
 // A need is how one height stands, for a part that comes from the book.

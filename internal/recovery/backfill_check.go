@@ -22,8 +22,8 @@ func (b *Backfill) store(s *search, top uint64, items page) error {
 	switch s.part {
 	case archive.Receipts:
 		return b.storeReceipts(top, items)
-	case archive.Blocks:
-		return b.storeBlocks(unit.Height(top), items)
+	case archive.Blocks, archive.Records:
+		return b.storeBlocks(s.part, unit.Height(top), items)
 	default:
 		return b.storeFromBooks(s, top, items)
 	}
@@ -62,7 +62,7 @@ func (b *Backfill) checkReceipt(number uint64, item []byte) (*archive.Record, er
 	return record, b.checkCommit(record, record.MatchesReceipt)
 }
 
-func (b *Backfill) storeBlocks(top unit.Height, items page) error {
+func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page) error {
 	gap, found, err := b.archive.GapUpTo(top)
 	if err != nil || !found {
 		return err
@@ -74,7 +74,7 @@ func (b *Backfill) storeBlocks(top unit.Height, items page) error {
 			break
 		}
 		height := top - unit.Height(i)
-		record, err := archive.DecodeBlock(height, item)
+		record, err := archive.DecodeBlock(part, height, item)
 		if err == nil {
 			err = b.checkCommit(record, record.Matches)
 		}
@@ -87,7 +87,12 @@ func (b *Backfill) storeBlocks(top unit.Height, items page) error {
 	if err := b.reopenFor(records); err != nil {
 		return err
 	}
-	if err := b.archive.Fill(gap, records); err != nil {
+	if part == archive.Records {
+		err = b.archive.FillRecords(records)
+	} else {
+		err = b.archive.Fill(gap, records)
+	}
+	if err != nil {
 		return err
 	}
 	return lie

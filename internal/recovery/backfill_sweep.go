@@ -22,12 +22,12 @@ type sweep struct {
 	wentLast bool     // The search's last question was the sweep's.
 }
 
-// beginSweep follows the finding that no peer gives a search's next item.
-func (b *Backfill) beginSweep(s *search) {
+// beginSweep has every peer asked what it holds, from the number top downwards.
+func (b *Backfill) beginSweep(s *search, top uint64) {
 	s.sweep = &sweep{left: make([]uint64, b.peers), turn: s.turn}
 	for peer := range s.sweep.left {
 		if peer != int(b.Self) {
-			s.sweep.left[peer] = s.next - 1
+			s.sweep.left[peer] = top
 		}
 	}
 }
@@ -90,6 +90,9 @@ func (b *Backfill) lackingUpTo(part archive.Part, top uint64) (first, last uint6
 	if part == archive.Receipts {
 		last, err = b.archive.LackingReceipt(1, top)
 		return 1, last, err
+	}
+	if part == archive.Records {
+		return b.lackingRecordsUpTo(top)
 	}
 	keptFrom := b.archive.KeptFrom()
 	gap, found, err := b.archive.GapUpTo(unit.Height(top))

@@ -55,14 +55,19 @@ func newPast(t *testing.T, options archive.Options) *past {
 			t.Fatalf("the test's block has %d fills and %d withdrawals", len(r.Fills), len(r.Withdrawals))
 		}
 	}
+	p.newcomer = p.jumped(options)
+	return p
+}
+
+// jumped is an archive that has only the newest ledger.
+func (p *past) jumped(options archive.Options) *archive.Archive {
 	options.FS = vfs.NewMem()
 	state, height := p.Ledger()
 	a := p.open(options)
 	if err := errors.Join(a.Jump(state, height), a.Close()); err != nil {
-		t.Fatal(err)
+		p.t.Fatal(err)
 	}
-	p.newcomer = p.open(options)
-	return p
+	return p.open(options)
 }
 
 func (p *past) open(options archive.Options) *archive.Archive {
@@ -298,7 +303,7 @@ func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
 	for i := range item {
 		changed := slices.Clone(item)
 		changed[i] ^= 1
-		record, err := archive.DecodeBlock(pastBlocks, changed)
+		record, err := archive.DecodeBlock(archive.Blocks, pastBlocks, changed)
 		if err != nil || b.checkCommit(record, record.Matches) != nil {
 			continue
 		}

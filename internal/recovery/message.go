@@ -104,7 +104,7 @@ func (m *bookless) Read(r *wire.Reader) {
 type getPage struct {
 	Part     archive.Part
 	Hashes   bool // Only the hash of each item is wanted.
-	Locate   bool // Only the highest number of a receipt or block that is held is wanted, as the page's one item.
+	Locate   bool // Only the highest number of a receipt, record or block that is held is wanted, as the page's one item.
 	From, To uint64
 	Offset   uint64 // in the encoded page, of the piece that is wanted
 }
@@ -115,7 +115,7 @@ func (m *getPage) Append(b []byte) []byte {
 }
 
 func (m *getPage) Read(r *wire.Reader) {
-	m.Part = wire.UpTo(r, archive.Endings)
+	m.Part = wire.UpTo(r, archive.Records)
 	m.Hashes = r.Bool()
 	m.Locate = r.Bool()
 	m.From = wire.Uint[uint64](r)
