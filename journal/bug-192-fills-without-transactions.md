@@ -35,3 +35,19 @@ and `TestARecordAndThenItsBlockAreFetchedOnceAPeerHasThem`. `TestFillsCanBeGiven
 
 In the tester's script the new disk now serves all 68 blocks, 27 of them without their transactions. In a longer run on four real validators, all four replaced their disks in turn, and one was then restarted.
 Each served the same fills, trades, transfers, orders and outcomes as before.
+
+## Attempts to break the fix
+
+A tester who had not written it found no wrong answer, and no harm to ordinary recovery. Each run on real nodes was made once.
+
+- **After a restore,** four real validators had 45 blocks without their transactions, and three then replaced their disks under load. One was killed four times in its first ten seconds.
+  Another had a peer paused, and said `Whole past: no` until that peer came back. When each said yes, it served every block's fills as before the restore. Its history was whole within about 2 s more.
+  A client that compared their history all the while saw no false row, and none missing outside a named gap.
+- **A new observer,** in a second such network, fetched the records from its upstream, and served the same fills, trades, transfers and outcomes.
+- **With pruning** to 64 blocks, one validator had a new disk with that setting, and then one that keeps all. It then lowered the setting and raised it again. It finished each time, and gave no wrong answer.
+  `Whole past` stayed yes in all 157 readings over 36 s, which is longer than the wait before a search is repeated.
+- **Liars** were tried only in tests. With `TestNoByteOfAFetchedBlockGoesUnchecked` turned to records for one run, no changed byte was stored.
+- **With the fix undone** in four places, one at a time, its tests failed for three. Nothing tested that the history index looks for records inside gaps. `TestABlockThatIsLostHidesNoTradeOfAnOlderRecord` now does.
+
+Reading showed two limits of the repeated search. It does not begin again while a peer stays silent in it, so a copy that another peer is given meanwhile waits for that peer's answer.
+And `Whole past` stays yes while it fetches. In both cases the warning that no peer has those blocks stands.

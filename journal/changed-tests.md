@@ -576,3 +576,12 @@ A tester who wrote none of them read them.
 | `TestAClientIDIsForgottenWithItsLastOrder` follows new fields | As strict. It requires both of the new tables to be empty |
 
 The second fixes of bugs 176 and 179, and the fix of bug 197, only added tests.
+
+## The changes for bug 192
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` must now pass, and asks for a record in place of a block | As strict. It fails if a record needs its transactions. That a peer asks for the new item, and stores it, is tested in `internal/recovery` |
+| `newPast` is split, and the callers of `DecodeBlock` name the part | As strict. No assertion, limit or workload changed |

@@ -146,3 +146,27 @@ func TestABlockThatIsLostHidesNoOlderTrade(t *testing.T) {
 	honest(t, "trades", trades, gaps, c.trades(1))
 	same(t, "trades", trades, slices.DeleteFunc(c.trades(1), func(trade Trade) bool { return trade.Height == lost }))
 }
+
+// Bug 192. These blocks stay in their gap, since nobody has their transactions.
+func TestABlockThatIsLostHidesNoTradeOfAnOlderRecord(t *testing.T) {
+	c := newChain(t, 9, minute)
+	donor, v := c.validator(forever).run(), c.validator(forever)
+	top := c.grow(40)
+	lost := top - 5
+	v.check(v.archive.Jump(c.state, top))
+	v.boot(forever)
+	c.grow(10)
+	v.run().follow()
+	donor.follow()
+	for h := top; h >= 1; h-- {
+		if h != lost {
+			item := must(donor.archive.Export(archive.Records, uint64(h), nil))
+			v.check(v.archive.FillRecords([]*archive.Record{must(archive.DecodeBlock(archive.Records, h, item))}))
+		}
+	}
+	v.growUntilMended()
+
+	trades, gaps := all(t, v.Trades, 1, Page{})
+	honest(t, "trades", trades, gaps, c.trades(1))
+	same(t, "trades", trades, slices.DeleteFunc(c.trades(1), func(trade Trade) bool { return trade.Height == lost }))
+}
