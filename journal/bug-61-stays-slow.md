@@ -76,6 +76,12 @@ That workload misses its target of 0.1% stale fills, and this is not why. Its se
 The report traces 15 of their cancels. Each was sent during a halt, and was received only by validators that were cut off (4) or crashed (11) before trading resumed.
 The lab's clients resend only their last 2 s, and by then those went to validators that were down too. P51 assumes that the validator stays up and connected, so no promise was broken.
 
+## Slow after lies, once
+
+A tester of [the promises](../audit/results.md) saw it in `lying-and-lagging` on 13 validators, with seed 304379 on f2e2ebf. From 10 s after the last lie, 1.8 blocks a second could trade, against 3.8 before. That breaks P47.
+Eleven more runs, one of them with that seed, gave 3.3 to 3.8. Eight proposers were being passed over, four of them honest, and the run shared its disk with eleven storms. Neither is proved to be the cause.
+It is listed here for its symptom, and may be another bug. No test shows it, and no fix was tried.
+
 ## Attempts to break the fix
 
 With caution made endless again, the model fails for 109 of its 486 kinds of host.
