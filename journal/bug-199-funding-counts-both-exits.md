@@ -22,3 +22,28 @@ The rules of matching changed. An exit of the whole position is passed over too,
 ## Tests
 
 `TestOnlyOneExitOfABracketCountsForFunding` in `internal/match` fails without the fix.
+
+## Attempts to break the fix
+
+A tester who did not write the fix tried it on `4be31026`, and **found a hole, which that commit leaves open.** An exit for less than 1/512 of the impact size is passed over before its bracket is noted.
+So its sibling counts in full, although any taker fills the small exit first, and that ends the sibling. A trader can set the premium with one lot at risk.
+By reading, an exit that has not yet rested for a block is not noted either. That was not tried.
+
+Four real validators paid funding every 2 s. A long's exits fired and rested 0.3% under the index, the premium was read from all four, and a taker then asked for the impact size.
+
+| Exits, in lots, best first | Impact size | Premium | The taker got | Verdict |
+|---|---|---|---|---|
+| Siblings of 600 and 600, with the fix undone | 1,000 | −0.30% | 600 | The bug |
+| Siblings of 600 and 600 | 1,000 | 0 | 600 | Right |
+| 600 and 600 in two brackets | 1,000 | −0.30% | 1,000 | Right |
+| Siblings of 1,000 and 1,000 | 1,000 | −0.31% | 1,000 | Right |
+| Siblings of 5 and 2,000 | 2,000 | 0 | 5 | Right |
+| 1 and 2,000 in two brackets | 2,000 | −0.29% | 2,000 | Right |
+| Siblings of 1 and 2,000 | 2,000 | −0.29% | 1 | **Wrong**, 3 times of 3 |
+
+The fix's test fails with the fix undone. Two storms ran side by side, once each, with `--observers 2 --funding --seconds 90`. They do not check the amounts of funding, so they could not see the hole.
+
+| Schedule | Seed | Blocks | Fills | Result |
+|---|---|---|---|---|
+| `frenzy,beyond` | 199071 | 321 | 1,829 | Passed |
+| `observers` | 199072 | 471 | 2,855 | Passed |

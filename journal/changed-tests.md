@@ -585,3 +585,11 @@ A tester who wrote none of them read them.
 |---|---|
 | `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` must now pass, and asks for a record in place of a block | As strict. It fails if a record needs its transactions. That a peer asks for the new item, and stores it, is tested in `internal/recovery` |
 | `newPast` is split, and the callers of `DecodeBlock` name the part | As strict. No assertion, limit or workload changed |
+
+## The change for bug 199
+
+A tester who did not write it read it.
+
+| Change | Finding |
+|---|---|
+| The matcher's model passes over an exit whose sibling it has tried for the impact price | As strict. No comparison, limit, workload or seed changed. But it does not guard the new rule: `TestAgreesWithModel` also passed, in one run, with the fix undone. And it shares [the fix's hole](bug-199-funding-counts-both-exits.md#attempts-to-break-the-fix), since it does not note an exit that is too small or too new |
