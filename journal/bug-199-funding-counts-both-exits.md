@@ -13,19 +13,20 @@ The fix of [bug 143](bug-143-both-exits-fill.md) lets a taker fill only one of t
 
 ## Fix
 
-It passes over an exit whose sibling it has tried (`match/impact.go`). The model has the rule.
+An exit does not count while its sibling rests too (`restsWithSibling` in `match/impact.go`). The model has the rule, but its random blocks seldom or never meet the case.
+The first fix counted whichever exit it tried first, and had the hole that is described below.
 
 ## Cost
 
-The rules of matching changed. An exit of the whole position is passed over too, although it might have filled, so a sample can be 0 where a taker would have found enough.
+The rules of matching changed. Neither exit counts, although one could have filled, so a sample can be 0 where a taker would have found enough.
 
 ## Tests
 
-`TestOnlyOneExitOfABracketCountsForFunding` in `internal/match` fails without the fix.
+`TestExitsThatRestTogetherDoNotCountForFunding` in `internal/match` fails without the fix.
 
 ## Attempts to break the fix
 
-A tester who did not write the fix tried it on `4be31026`, and **found a hole, which that commit leaves open.** An exit for less than 1/512 of the impact size is passed over before its bracket is noted.
+A tester who did not write the fix tried its first form, `4be31026`, and **found a hole, which is now closed.** An exit for less than 1/512 of the impact size is passed over before its bracket is noted.
 So its sibling counts in full, although any taker fills the small exit first, and that ends the sibling. A trader can set the premium with one lot at risk.
 By reading, an exit that has not yet rested for a block is not noted either. That was not tried.
 
@@ -47,3 +48,5 @@ The fix's test fails with the fix undone. Two storms ran side by side, once each
 |---|---|---|---|---|
 | `frenzy,beyond` | 199071 | 321 | 1,829 | Passed |
 | `observers` | 199072 | 471 | 2,855 | Passed |
+
+With the second form, the tester's script gives a premium of 0 for siblings of 1 and 2,000. That case is in the test.

@@ -17,14 +17,13 @@ func (m *model) impacts() (impacts []block.Impact) {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
 			size, cost := m.draft.ImpactSize(market), unit.Lots(0)
 			left, trial := size, m.draft.Trial()
-			var tried []*modelOrder
-			for _, o := range m.side(market, side) {
+			resting := m.side(market, side)
+			for _, o := range resting {
 				isSibling := func(other *modelOrder) bool {
-					bothAreExits := o.ReduceOnly && other.ReduceOnly && o.bracket != 0
-					return bothAreExits && other.bracket == o.bracket && other.x.Account == o.x.Account
+					isExitInABracket := o.ReduceOnly && o.bracket != 0
+					return isExitInABracket && other != o && other.bracket == o.bracket && other.x.Account == o.x.Account
 				}
-				if o.seasoned && o.Size-o.filled >= size/impactParts && left > 0 && !slices.ContainsFunc(tried, isSibling) {
-					tried = append(tried, o)
+				if o.seasoned && o.Size-o.filled >= size/impactParts && left > 0 && !slices.ContainsFunc(resting, isSibling) {
 					taken := trial.Fill(o.x.Account, o.x.Signer, &o.x.Action.Order, min(left, o.Size-o.filled))
 					left -= taken
 					cost += taken * unit.Lots(o.Price)
