@@ -50,3 +50,6 @@ The fix's test fails with the fix undone. Two storms ran side by side, once each
 | `observers` | 199072 | 471 | 2,855 | Passed |
 
 With the second form, the tester's script gives a premium of 0 for siblings of 1 and 2,000. That case is in the test.
+
+Another tester tried the second form on four real validators, in 11 cases, among them tiny siblings, equal prices and repeated replacements. None gave a premium that a taker could not have had.
+Validators built with the race detector showed no race, and a storm passed (`frenzy,beyond`, seed 771903). That tester found the changed tests and the model as strict as before.

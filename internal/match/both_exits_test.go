@@ -55,7 +55,11 @@ func TestTheDepthShowsNoMoreOfABracketThanCouldFill(t *testing.T) {
 	}
 	v := withBothExitsResting(t, 600, 600)
 	_, asks := v.matcher.Depth(0, 2)
-	purchase := envelope.Order{TimeInForce: envelope.IOC, Price: asks[1].Price, Size: asks[0].Size + asks[1].Size, Expiry: v.height}
+	purchase := envelope.Order{TimeInForce: envelope.IOC, Expiry: v.height}
+	for _, level := range asks {
+		purchase.Price = level.Price
+		purchase.Size += level.Size
+	}
 	var filled unit.Lots
 	for _, fill := range v.commit(v.sign("buyer", testkit.Place(purchase))).Fills {
 		filled += fill.Size
