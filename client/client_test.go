@@ -11,7 +11,10 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -63,6 +66,35 @@ func TestAnotherKeysOutcomeUnderTheSameIDIsNotOurs(t *testing.T) {
 		t.Errorf("a cancel whose ID was taken: %+v, %v", r, err)
 	}
 	chain.commit(contents{statements: among(revocation.opening(block.Outcome{Status: block.Done}))})
+	expect(t, revocation.Wait, ending{height: 3, status: block.Done})
+}
+
+func TestAWalletsRevocationIsDoneThoughTheKeyTookItsID(t *testing.T) {
+	chain := ordinaryChain()
+	wallet := &signature.WalletKey{1}
+	endpoint := (&validator{chain: chain}).start(t).server.URL
+	c, err := New(Config{Genesis: chain.genesis, Endpoints: []string{endpoint}, Key: traderKey, Account: wallet.Address(), Patience: patient})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	removal := accountAction(envelope.GrantKey, envelope.AccountAction{Name: "bot"})
+	withWallets := *chain.genesis
+	withWallets.EIP712 = genesis.OwnDomains(withWallets.ChainID)
+	_, e, err := hyperliquid.Sign(&withWallets, wallet, c.Account(), unit.ID(unit.TimeOf(time.Now())), removal)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tickets, err := c.Post(deadline(t), e)
+	if err != nil {
+		t.Fatal(err)
+	}
+	revocation, thief := tickets[0], unit.Fingerprint{1}
+	commit := func(o block.Outcome) {
+		chain.commit(contents{statements: []block.Statement{{Account: c.Account(), Outcomes: []block.Outcome{o}}}})
+	}
+	commit(block.Outcome{ID: revocation.ID, Envelope: thief, Status: block.Done})
+	commit(revocation.opening(block.Outcome{Status: block.Done}))
 	expect(t, revocation.Wait, ending{height: 3, status: block.Done})
 }
 

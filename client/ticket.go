@@ -54,6 +54,8 @@ type Ticket struct {
 	fingerprint unit.Fingerprint
 	// mayBeInBracket is so by the order's own link, or if it replaces an order that may be in a bracket.
 	mayBeInBracket bool
+	// isRevocation is so for a RevokeKey, and for a wallet's approval of the zero address.
+	isRevocation bool
 
 	// The tracker's lock guards these.
 	taken    bool      // it has had an outcome
@@ -259,6 +261,7 @@ func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 		}
 		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
 		t.mayBeInBracket = k.mayJoinBracket(&action.Order)
+		t.isRevocation = (&envelope.Excerpt{Seal: e.Seal, Action: action}).IsRevocation()
 		tickets = append(tickets, t)
 		k.open[t.ID] = t
 		k.unsettled = append(k.unsettled, t)
@@ -439,7 +442,7 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	case o.ID == t.ID && o.Envelope == t.fingerprint:
 	case slices.Contains(t.copies, signing{o.ID, o.Envelope}):
 	case o.Envelope.IsZero() && isOrder && (t.taken || overtaken):
-	case t.taken, t.Action.Kind == envelope.RevokeKey:
+	case t.taken, t.isRevocation:
 		return // a revocation runs even under a used ID, and then has an outcome of its own
 	case o.Envelope.IsZero() && isOrder:
 		t.doubtful = true // the first outcome, which says whose order this is, was missed

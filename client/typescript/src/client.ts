@@ -159,7 +159,8 @@ export class Client {
    */
   async sendWithWallet(wallet: Wallet, action: WalletAction): Promise<Ticket> {
     const sender = this.#acting();
-    return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, this.#pool.now()));
+    const nonce = sender.reserveMillisecond();
+    return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, nonce));
   }
 
   /**

@@ -108,6 +108,11 @@ export class Sender {
     return tickets;
   }
 
+  /** Gives the nonce for a wallet's action, whose ID no other action of this client will have. */
+  reserveMillisecond(): number {
+    return this.signer.reserveMillisecond(this.pool.now());
+  }
+
   /** Sends an envelope of one account action, which another of the account's keys has signed. */
   async sendSigned(envelope: Envelope): Promise<Ticket> {
     await this.track();

@@ -13,6 +13,7 @@ const MAX_ENVELOPE_BYTES = 16_384;
 const MAX_NONCE = Number.MAX_SAFE_INTEGER - MAX_ACTIONS;
 /** How many runs of IDs a Signer remembers, so as not to use them again when it goes back to the clock. */
 const REMEMBERED_RUNS = 256;
+const IDS_PER_MILLISECOND = 1000;
 const DEFAULT_TOLERANCE: Time = 5_000_000;
 
 /** An ed25519 key. Its secret shows in no log or JSON: only `exportSeed` gives it. */
@@ -90,10 +91,23 @@ export class Signer {
   /** Puts actions in one envelope, under fresh IDs. */
   sign(actions: Action[], now: Time = timeOf(Date.now())): Envelope {
     const envelope = this.signUnder(this.#freshIds(actions.length, now), actions);
-    this.#next = envelope.nonce + actions.length;
-    this.#used.push({ first: envelope.nonce, end: this.#next });
-    if (this.#used.length > REMEMBERED_RUNS) this.#used.shift();
+    this.#markUsed(envelope.nonce, envelope.nonce + actions.length);
     return envelope;
+  }
+
+  /** Sets aside all the IDs of one millisecond, and returns that millisecond. A wallet's action may get any ID in it. */
+  reserveMillisecond(now: Time): number {
+    // Any run of twice that length holds a whole millisecond.
+    const first = this.#freshIds(2 * IDS_PER_MILLISECOND, now);
+    const millisecond = Math.ceil(first / IDS_PER_MILLISECOND);
+    this.#markUsed(first, (millisecond + 1) * IDS_PER_MILLISECOND);
+    return millisecond;
+  }
+
+  #markUsed(first: ID, end: ID): void {
+    this.#next = end;
+    this.#used.push({ first, end });
+    if (this.#used.length > REMEMBERED_RUNS) this.#used.shift();
   }
 
   /** The first of so many IDs that have not been used. */

@@ -69,10 +69,12 @@ function requestFor(action: WalletAction, network: string, nonce: number): Reque
     { name: "agentName", type: "string", value: agentName },
     { name: "nonce", type: "uint64", value: nonce },
   ];
+  // To approve the zero address is a revocation, which works even if another action has used its ID.
+  const revokes = key === ZERO_ADDRESS;
   return {
     struct: { name: "HyperliquidTransaction:ApproveAgent", members },
     type: 10,
-    action: { kind: "grant_key", key, until: until ?? Number.MAX_SAFE_INTEGER },
+    action: revokes ? { kind: "revoke_key", key } : { kind: "grant_key", key, until: until ?? Number.MAX_SAFE_INTEGER },
   };
 }
 
@@ -128,10 +130,9 @@ export async function signWithWallet(
   wallet: Wallet,
   account: Address,
   walletAction: WalletAction,
-  now: Time,
+  nonce: number, // in milliseconds
 ): Promise<Envelope> {
   const network = `Halyard:${genesis.chainId}`;
-  const nonce = Math.floor(now / 1000);
   const { struct, type, action } = requestFor(walletAction, network, nonce);
   const fields = new Writer();
   for (const member of struct.members.slice(1, 3)) {
