@@ -223,3 +223,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 198 | [A cancel that comes long before its order is received, and not kept](bug-198-early-cancel-is-not-kept.md) | **open** |
 | 199 | [Funding counted both exits of a bracket, though only one can fill](bug-199-funding-counts-both-exits.md) | fixed |
 | 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | **open** |
+| 207 | [A wallet's revocation that worked was reported as refused](bug-207-wallet-revocation-called-refused.md) | fixed |
+| 208 | [Two wallet actions in one millisecond could share an ID, and one ticket never ended](bug-208-wallet-actions-share-an-id.md) | fixed |
+| 209 | [`halyard faucet` exited with 1, and the money arrived](bug-209-faucet-status-one.md) | fixed |

@@ -6,8 +6,10 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -41,41 +43,59 @@ func faucetCommand() *cobra.Command {
 			return err
 		}
 		if err := askFaucet(ctx, s.directory.Faucet, to, amount); err != nil {
-			return fmt.Errorf("%w: %w", errFaucet, err)
+			return err
 		}
-		// The faucet answers once its own validator has the deposit; ours may be a moment behind.
-		for {
-			account, err := s.client.Holdings(ctx, to)
-			if err == nil {
-				return s.report(account, "Deposited %v USD to %v.", amount, to)
-			} else if refusal.CodeOf(err) != refusal.UnknownAccount {
-				return err
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
+		return doneInPart(s.reportGrant(ctx, to, amount))
 	})
 }
 
+// reportGrant shows the account that the faucet has paid.
+func (s *session) reportGrant(ctx context.Context, to unit.Address, amount unit.Micros) error {
+	// The faucet answers once its own validator has the deposit; ours may be a moment behind.
+	for {
+		account, err := s.client.Holdings(ctx, to)
+		if err == nil {
+			return s.report(account, "Deposited %v USD to %v.", amount, to)
+		} else if refusal.CodeOf(err) != refusal.UnknownAccount {
+			return fmt.Errorf("%w\nThe money WAS deposited, but the account could not be read", err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// askFaucet returns nil once the deposit is committed. Its error wraps errFaucet
+// if the faucet was not reached or has refused, and client.ErrUnknownOutcome otherwise.
 func askFaucet(ctx context.Context, faucet string, to unit.Address, amount unit.Micros) error {
 	if faucet == "" {
-		return refusal.Errorf(refusal.BadRequest, "this network has no faucet: money comes by `halyard deposit` or `halyard transfer`")
+		return fmt.Errorf("%w: this network has no faucet: money comes by `halyard deposit` or `halyard transfer`", errFaucet)
 	}
 	body := fmt.Appendf(nil, `{"address":"%v","usd":"%v"}`, to, amount)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, faucet+"/fund", bytes.NewReader(body))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errFaucet, err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+		return fmt.Errorf("%w: %w\nIs `halyard devnet` running?", errFaucet, err)
+	}
 	if err != nil {
-		return fmt.Errorf("%w\nIs `halyard devnet` running?", err)
+		return grantInDoubt(err.Error())
 	}
 	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status stands in for a missing reason
-		return fmt.Errorf("%s", cmp.Or(Printable(strings.TrimSpace(string(text))), response.Status))
+	if response.StatusCode/100 == 2 {
+		return nil
 	}
-	return nil
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status stands in for a missing reason
+	reason := cmp.Or(Printable(strings.TrimSpace(string(text))), response.Status)
+	if response.StatusCode/100 == 4 {
+		return fmt.Errorf("%w: %s", errFaucet, reason)
+	}
+	return grantInDoubt(reason)
+}
+
+func grantInDoubt(reason string) error {
+	return fmt.Errorf("%w: the faucet may have made the deposit, or may yet: %s\nCheck the account before you repeat it", client.ErrUnknownOutcome, reason)
 }
 
 type withdrawalView struct {

@@ -13,10 +13,14 @@ import { money, usd } from "../parts/format";
 const GRANT_USD = "10000";
 const GRANT_POLL_MS = 100;
 
+/** The faucet turned the request down. After any other failure, the money may still come. */
+class FaucetRefusal extends Error {}
+
 /** Resolves once the validator in use has the deposit: another may have told the faucet of it first. */
 async function fund(client: Client, address: Address, amount: string) {
   const response = await fetch("/faucet", { method: "POST", body: JSON.stringify({ address, usd: amount }) });
-  if (!response.ok) throw new Error((await response.text()) || "It is not running.");
+  if (response.status >= 400 && response.status < 500) throw new FaucetRefusal(await response.text());
+  if (!response.ok) throw new Error((await response.text()) || "The faucet did not answer.");
   const { height } = (await response.json()) as { height: number };
   while ((await client.head()).height < height) await new Promise((resolve) => setTimeout(resolve, GRANT_POLL_MS));
   refresh();
@@ -32,7 +36,8 @@ function useFaucet() {
       setState({});
       onDone?.();
     } catch (error) {
-      setState({ failure: `The faucet failed. ${problemOf(error).text}` });
+      const verdict = error instanceof FaucetRefusal ? "The faucet failed." : "The deposit is not confirmed, and may yet arrive.";
+      setState({ failure: `${verdict} ${problemOf(error).text}` });
     }
   };
   return { ...state, ask };
