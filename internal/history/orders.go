@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
@@ -40,9 +41,26 @@ func ordersOf(account unit.Address) []series {
 // far has had it: it may still be on its way. If that cannot be told, it
 // refuses with not_kept or catching_up.
 func (x *Index) Order(ctx context.Context, account unit.Address, id unit.ID) (Order, bool, error) {
+	return x.find(ctx, account, x.windowOf(id), func(o *Order) bool { return o.ID == id })
+}
+
+// OrdersWithIDs is Order for count IDs from first, in one search. It gives those that it
+// has found, in no order, even with an error. One that has just ended may be given as open.
+func (x *Index) OrdersWithIDs(ctx context.Context, account unit.Address, first unit.ID, count int) ([]Order, error) {
+	found := map[unit.ID]Order{}
+	_, _, err := x.find(ctx, account, x.windowOf(first), func(o *Order) bool {
+		if first <= o.ID && o.ID < first+unit.ID(count) {
+			found[o.ID] = *o
+		}
+		return len(found) == count
+	})
+	return slices.Collect(maps.Values(found)), err
+}
+
+// windowOf is the time in which an order with that ID, or a higher one, can have ended.
+func (x *Index) windowOf(id unit.ID) window {
 	// No block takes an ID that is further ahead of its time than this.
-	w := window{from: max(min(id, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0), to: endOfTime, oldest: true}
-	return x.find(ctx, account, w, func(o *Order) bool { return o.ID == id })
+	return window{from: max(min(id, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0), to: endOfTime, oldest: true}
 }
 
 // OrderByClientID is Order for a name that the trader gave. Of several with that

@@ -27,7 +27,7 @@ const maxWaitingActions = 1 << 17
 
 var (
 	errTooManyWaiting = refusal.Errorf(refusal.Overloaded, "too many requests wait for a block here; nothing was sent, so try again or try another validator")
-	errIDInUse        = refusal.Errorf(refusal.Replayed, "a request with this nonce waits for a block")
+	errAlreadyWaiting = refusal.Errorf(refusal.Replayed, "this very request already waits for a block")
 )
 
 // A ticket is a request that waits for a block.
@@ -37,6 +37,8 @@ type ticket struct {
 	done   chan struct{}
 	reader *reader
 	share  api.Share // of its sender's address
+	// hasRival says that another ticket had one of its IDs when it was issued.
+	hasRival bool
 
 	// These belong to the lock of answers until the ticket is done or withdrawn.
 	results []result // for each action
@@ -54,8 +56,15 @@ type answers struct {
 	orders, others *reader
 
 	mu      sync.Mutex
-	tickets map[unit.Address]map[unit.ID]*ticket // under each ID that they use
-	waiting int                                  // actions
+	tickets map[unit.Address]map[unit.Fingerprint]*ticket
+	claims  map[accountID]int // how many tickets have each ID
+	waiting int               // actions
+}
+
+// An accountID is one of an account's IDs.
+type accountID struct {
+	account unit.Address
+	id      unit.ID
 }
 
 // A reader goes through the blocks for its own tickets.
@@ -72,12 +81,13 @@ func newReader(needsBook bool) *reader {
 func newAnswers(a *archive.Archive, g *genesis.Genesis) *answers {
 	return &answers{
 		archive: a, genesis: g, limit: maxWaitingActions, places: api.NewBound(2 * maxWaitingActions),
-		orders: newReader(true), others: newReader(false), tickets: map[unit.Address]map[unit.ID]*ticket{},
+		orders: newReader(true), others: newReader(false),
+		tickets: map[unit.Address]map[unit.Fingerprint]*ticket{}, claims: map[accountID]int{},
 	}
 }
 
 // issue must come before the envelope is published, so that its block cannot be
-// missed. No two tickets share an ID: one would be told the other's outcome.
+// missed. Different requests may share IDs, since an outcome names the envelope that it is of.
 func (a *answers) issue(ctx context.Context, e *envelope.Envelope) (*ticket, error) {
 	t := &ticket{Envelope: e, done: make(chan struct{}), reader: a.others, results: make([]result, len(e.Actions))}
 	if slices.ContainsFunc(e.Actions, func(action envelope.Action) bool { return action.Kind == envelope.Place }) {
@@ -89,21 +99,22 @@ func (a *answers) issue(ctx context.Context, e *envelope.Envelope) (*ticket, err
 		return nil, errTooManyWaiting
 	}
 	own := a.tickets[e.Account]
-	for i := range e.Actions {
-		if own[e.ID(i)] != nil {
-			return nil, errIDInUse
-		}
+	if own[e.Fingerprint] != nil {
+		return nil, errAlreadyWaiting
 	}
 	t.share = a.places.ShareOf(ctx)
 	if !t.share.TryAcquire(int64(len(e.Actions))) {
 		return nil, errTooManyWaiting
 	}
 	if own == nil {
-		own = map[unit.ID]*ticket{}
+		own = map[unit.Fingerprint]*ticket{}
 		a.tickets[e.Account] = own
 	}
+	own[e.Fingerprint] = t
 	for i := range e.Actions {
-		own[e.ID(i)] = t
+		id := accountID{e.Account, e.ID(i)}
+		t.hasRival = t.hasRival || a.claims[id] > 0
+		a.claims[id]++
 	}
 	signal(t.reader.wake)
 	a.waiting += len(e.Actions)
@@ -120,11 +131,16 @@ func (a *answers) withdraw(t *ticket) {
 
 func (a *answers) remove(t *ticket) {
 	own := a.tickets[t.Account]
-	if own[t.ID(0)] != t {
+	if own[t.Fingerprint] != t {
 		return
 	}
+	delete(own, t.Fingerprint)
 	for i := range t.Actions {
-		delete(own, t.ID(i))
+		id := accountID{t.Account, t.ID(i)}
+		a.claims[id]--
+		if a.claims[id] == 0 {
+			delete(a.claims, id)
+		}
 	}
 	t.share.Release(int64(len(t.Actions)))
 	if a.waiting -= len(t.Actions); len(own) == 0 {
@@ -224,8 +240,8 @@ func statementOf(outcomes *archive.Outcomes, account unit.Address) *block.Statem
 func (a *answers) settle(r *reader, n *news) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for id, t := range a.tickets[n.account] {
-		if t.reader == r && id == t.ID(0) && t.after < n.height && n.decide(t.Envelope, t.results) {
+	for _, t := range a.tickets[n.account] {
+		if t.reader == r && t.after < n.height && n.decide(t.Envelope, t.results) {
 			a.remove(t)
 			close(t.done)
 		}
@@ -237,8 +253,8 @@ func (a *answers) miss(r *reader, height unit.Height) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, own := range a.tickets {
-		for id, t := range own {
-			if t.reader == r && id == t.ID(0) && t.after < height {
+		for _, t := range own {
+			if t.reader == r && t.after < height {
 				t.blind = true
 				a.remove(t)
 				close(t.done)

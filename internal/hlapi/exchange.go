@@ -86,7 +86,7 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 		case t == nil:
 			return nil, unknown(e, "the cancel was sent on, but too many requests wait here for this one to wait too")
 		case early && s.wouldRest(t):
-			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then it guards its IDs
+			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then a rival is not acknowledged too
 			return s.acknowledge(e)
 		}
 		return s.await(ctx, t)
@@ -188,10 +188,11 @@ func (s *Server) acknowledge(e *envelope.Envelope) (*success, error) {
 
 // wouldRest reports whether t holds only plain orders that would rest on the
 // last committed book. A book that may already show their effect does not count.
+// A request that shares an ID with one that waits is likely to lose it, so only its block can answer it.
 func (s *Server) wouldRest(t *ticket) bool {
 	e := t.Envelope
 	p, err := s.now()
-	if err != nil || e.Request.Type != eip712.Order || time.Since(e.Nonce.Time().Clock()) > earlyAge {
+	if err != nil || t.hasRival || e.Request.Type != eip712.Order || time.Since(e.Nonce.Time().Clock()) > earlyAge {
 		return false
 	}
 	for i := range e.Actions {
@@ -223,9 +224,14 @@ func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
 	switch {
 	case slices.ContainsFunc(t.results, func(r result) bool { return r.decided }):
 		s.answers.noteSpared(t)
+		s.noteLostIDs(ctx, t)
 		return s.describeResults(t.Envelope, t.results)
 	case t.blind:
 		return nil, unknown(t.Envelope, "this validator lost its book while the request was on its way")
+	case replay && t.Request.Type.Modifies():
+		f := duplicateModification(t.Nonce)
+		f.Response += oldOrderInDoubt
+		return nil, f
 	case replay:
 		return nil, duplicate(t.Nonce)
 	}

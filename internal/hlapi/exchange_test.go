@@ -113,7 +113,7 @@ func (v *validator) holdsNothing() {
 		defer a.mu.Unlock()
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		return a.waiting == 0 && len(a.tickets) == 0 && f.subscriptions == 0 && len(f.audiences) == 0
+		return a.waiting == 0 && len(a.tickets) == 0 && len(a.claims) == 0 && f.subscriptions == 0 && len(f.audiences) == 0
 	})
 }
 
@@ -198,10 +198,11 @@ func TestARequestIsNotToldTheOutcomeOfAnotherWithItsID(t *testing.T) {
 		one, byID[other.Nonce] = byID[other.Nonce], other
 	}
 	answer := v.send(one)
-	v.post("/exchange", other.json).has("code", "replayed")
+	othersAnswer := v.send(other)
 	v.TakeLane() // the other reaches a block first, by another validator
 	v.commit(other.Envelope, one.Envelope)
 	(<-answer).has(first+".code", "replayed")
+	(<-othersAnswer).has(first+".resting.oid", other.ID(0))
 }
 
 func TestABatchIsToldWhichOfItsOrdersLostTheirIDs(t *testing.T) {

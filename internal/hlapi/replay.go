@@ -29,12 +29,28 @@ func duplicate(id unit.ID) *failure {
 		"but the first request with that nonce may have taken effect, under id %d: look before you sign it again.", id))
 }
 
-// isReplay reports whether t's first ID was used by a block that has been read
+// duplicateModification is duplicate for a modification that was sent on, whose cancel runs even under a used ID.
+func duplicateModification(id unit.ID) *failure {
+	return refuse(refusal.Replayed, fmt.Sprintf("Invalid nonce: duplicate nonce. This copy placed no order, "+
+		"but the first request with that nonce may have, under id %d: look before you sign it again.", id))
+}
+
+// A usage is what the history shows of a request's IDs. It cannot tell which request used them.
+type usage struct {
+	by     unit.Height      // a height by which one of them had placed an order or moved money, or 0
+	all    bool             // every one of them had been used, or cancelled, by then
+	orders map[unit.ID]bool // those that placed an order
+}
+
+// isReplay reports whether all of t's IDs were used by blocks that have been read
 // for t, or came before it. If it was t's own doing, t then has its results.
 func (s *Server) isReplay(ctx context.Context, t *ticket) bool {
-	by := s.tookEffect(ctx, t.Envelope)
-	if by == 0 || by <= t.after {
-		return by != 0
+	used := s.searchWithinRate(ctx, t.Envelope)
+	if used.by == 0 || !used.all {
+		return false
+	}
+	if used.by <= t.after {
+		return true
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -45,8 +61,22 @@ func (s *Server) isReplay(ctx context.Context, t *ticket) bool {
 		case <-ctx.Done():
 		}
 	}()
-	_, err := t.reader.passed.Await(ctx, func(h unit.Height) bool { return h >= by })
+	_, err := t.reader.passed.Await(ctx, func(h unit.Height) bool { return h >= used.by })
 	return err == nil
+}
+
+// noteLostIDs completes the results of the orders that t's block passed over, if earlier orders had their IDs.
+// The others stay unknown: a cancel may have overtaken them, or the block may have been too early for them.
+func (s *Server) noteLostIDs(ctx context.Context, t *ticket) {
+	if !slices.ContainsFunc(t.results, func(r result) bool { return r.passedOver }) {
+		return
+	}
+	used := s.searchWithinRate(ctx, t.Envelope)
+	for i := range t.results {
+		if r := &t.results[i]; r.passedOver && used.orders[t.ID(i)] {
+			r.decided, r.foreign = true, true
+		}
+	}
 }
 
 // mayBeARepeat takes the place of a refusal when the history cannot rule out that a first copy took effect.
@@ -73,22 +103,23 @@ func (s *Server) findFirstCopy(ctx context.Context, e *envelope.Envelope, code r
 		return 0, wasIdle
 	}
 	if canMeetARepeat(code) || gate.RestsOnIndex(e, code) {
-		by, isSure = s.search(ctx, e)
+		used, isWhole := s.search(ctx, e)
 		state, _ := s.Node.Ledger()
-		return by, isSure && !state.MayHaveBeenForAnother(&e.Seal)
+		// The cancel in a modification can take effect alone, and the history does not say whose cancel ended an order.
+		return used.by, isWhole && !e.HasCancel() && !state.MayHaveBeenForAnother(&e.Seal)
 	}
 	if state, _ := s.Node.Ledger(); e.Nonce.Time() < state.Time() {
-		by = s.tookEffect(ctx, e)
+		by = s.searchWithinRate(ctx, e).by
 	}
 	return by, true
 }
 
-// tookEffect is search within lookupRate. It gives 0 if nothing is known.
-func (s *Server) tookEffect(ctx context.Context, e *envelope.Envelope) (by unit.Height) {
+// searchWithinRate is search within lookupRate. Beyond that it finds nothing.
+func (s *Server) searchWithinRate(ctx context.Context, e *envelope.Envelope) (used usage) {
 	if isInHistory(e) && s.lookups.Allow() {
-		by, _ = s.search(ctx, e)
+		used, _ = s.search(ctx, e)
 	}
-	return by
+	return used
 }
 
 func isInHistory(e *envelope.Envelope) bool {
@@ -96,30 +127,44 @@ func isInHistory(e *envelope.Envelope) bool {
 	return kind == envelope.Place || kind == envelope.Transfer || kind == envelope.Withdraw || kind == envelope.OpenSubaccount
 }
 
-// search gives a height by which e's first ID had placed an order or moved money.
-// Otherwise it gives 0, and reports whether it is sure that there is none.
-func (s *Server) search(ctx context.Context, e *envelope.Envelope) (by unit.Height, isSure bool) {
+// search looks for e's IDs in the history, and reports whether it has found all that there is to find.
+func (s *Server) search(ctx context.Context, e *envelope.Envelope) (used usage, isWhole bool) {
 	if !isInHistory(e) {
-		return 0, false
+		return usage{}, false
 	}
 	err := s.askHistory(ctx, func(upTo unit.Height) error {
 		if e.Actions[0].Kind == envelope.Place {
-			o, found, err := s.History.Order(ctx, e.Account, e.Nonce)
-			if found && o.Known { // else a cancel used the ID, and e may be on its first way
-				by = cmp.Or(o.Height, s.Archive.Height()) // an open order has no height
-			}
+			orders, err := s.History.OrdersWithIDs(ctx, e.Account, e.Nonce, len(e.Actions))
+			used = s.usageOf(orders, len(e.Actions))
 			return err
 		}
 		list, err := s.History.Transfers(ctx, e.Account, s.since(e.Nonce.Time()))
 		for _, t := range list.Items {
 			if t.ID == e.Nonce && t.From == e.Account {
-				by = t.Height
+				used = usage{by: t.Height, all: true}
 				return nil
 			}
 		}
 		return cmp.Or(err, checkAll(list, upTo))
 	})
-	return by, err == nil
+	return used, err == nil
+}
+
+// usageOf sums up the orders that were found under count IDs.
+func (s *Server) usageOf(orders []history.Order, count int) usage {
+	used := usage{all: len(orders) == count, orders: map[unit.ID]bool{}}
+	var latest unit.Height
+	for i := range orders {
+		o := &orders[i]
+		latest = max(latest, cmp.Or(o.Height, s.Archive.Height())) // an open order has no height
+		if o.Known {                                               // else a cancel used the ID, and the request may be on its first way
+			used.orders[o.ID] = true
+		}
+	}
+	if len(used.orders) > 0 {
+		used.by = latest
+	}
+	return used
 }
 
 // findClosedAccount looks for an account that an address had when a request was signed. It gives the ID of a payment with

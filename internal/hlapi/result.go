@@ -23,6 +23,8 @@ type result struct {
 	// foreign says that the outcome under this ID is not this request's doing:
 	// an earlier copy, or another request with its nonce, used the ID first.
 	foreign bool
+	// passedOver says that the block had the request, and gave this order no outcome. That block does not tell why.
+	passedOver bool
 	// replaced is the order that the action named to be replaced, if that block cancelled it.
 	replaced unit.ID
 	// inForce says that a cancel by client ID ended no order in that block, but will end any that it has overtaken.
@@ -48,7 +50,6 @@ type action struct {
 // news is what one block says of one account, ready to be looked up.
 type news struct {
 	height    unit.Height
-	newest    unit.ID // the highest ID that the block could take
 	account   unit.Address
 	last      map[unit.ID]*block.Outcome
 	firsts    map[action]*block.Outcome // the outcomes that name their envelope
@@ -63,7 +64,6 @@ func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, ter
 		height: record.Height, account: s.Account, last: make(map[unit.ID]*block.Outcome, len(s.Outcomes)),
 		terms: make(map[unit.ID]*match.Terms, len(s.Outcomes)), cancelled: map[unit.ClientID]unit.ID{}, traded: map[unit.ID]traded{},
 		firsts: make(map[action]*block.Outcome, len(s.Outcomes)), replaced: map[unit.ClientID]unit.ID{},
-		newest: unit.ID(record.Time + g.Rules.NonceAhead),
 	}
 	for i := range s.Outcomes {
 		o := &s.Outcomes[i]
@@ -159,10 +159,10 @@ func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 		return result{}
 	case a.Kind == envelope.Place && last != nil && last.Status == block.Cancelled && !n.terms[id].Known:
 		r.Outcome = *last // a cancel overtook it
-	case last == nil && a.Order.Replaces > n.newest: // The block has passed over it, and left its ID unused.
-		return result{}
-	case last != nil || here:
+	case last != nil:
 		r.foreign = true
+	case here:
+		return result{passedOver: true, replaced: r.replaced}
 	default:
 		return result{}
 	}
@@ -200,13 +200,18 @@ type placed struct {
 	Cloid   *string `json:"cloid,omitempty"`
 }
 
+// lostItsID reports whether another request, or a noop, had used the action's ID.
+func (r *result) lostItsID() bool { return r.foreign || r.Reason == refusal.Replayed }
+
 // problem says what went wrong with action i, or is nil.
 func (r *result) problem(x *explainer, i int) *failure {
 	e := x.request
 	switch {
 	case !r.decided:
-		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used before", e.ID(i)))
-	case r.foreign, r.Reason == refusal.Replayed:
+		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used or canceled before", e.ID(i)))
+	case r.lostItsID() && e.Request.Type.Modifies():
+		return duplicateModification(e.ID(i))
+	case r.lostItsID():
 		return duplicate(e.ID(i))
 	case r.spared != 0:
 		const text = "Order %d has this cloid and is still open after block %d: its nonce is later than this request's, " +
@@ -232,16 +237,18 @@ func (r *result) problem(x *explainer, i int) *failure {
 	return x.refusal(i, r.Reason, r.height)
 }
 
+const oldOrderInDoubt = " (The old order may have been, or may yet be, canceled all the same.)"
+
 // mayHaveCancelled reports whether action i is a modification whose cancel may have had an effect, or may yet.
 // The block that decides it need not show that. Any validator can carry the cancel alone in an earlier block, and if the
 // new order was cancelled on its way, the cancel comes in a later one. A cancel by client ID also reaches an order
-// that no block has had. So the cancel is known to have failed only if it named an ID, and the block refused it.
+// that no block has had, and any cancel runs under a used ID.
+// So the cancel is known to have failed only if it named an ID, and the block refused it.
 func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
 	if r.replaced != 0 {
 		return true
 	}
-	isOwnOutcome := r.decided && !r.foreign && r.Reason != refusal.Replayed
-	if !e.Request.Type.Modifies() || !isOwnOutcome {
+	if !e.Request.Type.Modifies() || !r.decided {
 		return false
 	}
 	_, byName := e.ReplacedName(i)
@@ -260,7 +267,7 @@ func (r *result) status(x *explainer, i int) any {
 		case r.replaced != 0:
 			status.Error += fmt.Sprintf(" (The old order %d has been canceled all the same.)", r.replaced)
 		case r.mayHaveCancelled(e, i):
-			status.Error += " (The old order may have been, or may yet be, canceled all the same.)"
+			status.Error += oldOrderInDoubt
 		}
 		return status
 	} else if a.Kind != envelope.Place {
