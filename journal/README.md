@@ -226,3 +226,9 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 207 | [A wallet's revocation that worked was reported as refused](bug-207-wallet-revocation-called-refused.md) | fixed |
 | 208 | [Two wallet actions in one millisecond could share an ID, and one ticket never ended](bug-208-wallet-actions-share-an-id.md) | fixed |
 | 209 | [`halyard faucet` exited with 1, and the money arrived](bug-209-faucet-status-one.md) | fixed |
+| 201 | [A cancel was refused as `replayed` if another waiting request had one of its IDs](bug-201-cancel-refused-for-a-shared-id.md) | fixed |
+| 202 | [A repeat got a plain refusal if its first ID had placed no order](bug-202-repeat-looked-up-by-its-first-id.md) | fixed |
+| 203 | [A modification under a used ID was told that it had changed nothing](bug-203-used-id-said-to-change-nothing.md) | fixed |
+| 204 | [An order that a cancel had overtaken was called `replayed`](bug-204-overtaken-order-called-replayed.md) | fixed |
+| 205 | [An order that had rested was called `rejected`](bug-205-crumb-called-rejected.md) | fixed |
+| 206 | [A reduce-only order that had been cut was listed with a size that was never signed](bug-206-size-of-a-cut-order.md) | fixed |

@@ -14,6 +14,7 @@ The API knew the reasons that can end a resting order, but not those that can en
 ## Fix
 
 An order with a trigger is `canceled` if it was dropped for one of those (`dropsOfFired` in `hlapi/orders.go`). Halyard's `reason` is beside it, as before.
+The fix of [bug 205](bug-205-crumb-called-rejected.md) has since replaced these lists.
 
 ## Cost
 

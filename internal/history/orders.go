@@ -26,6 +26,7 @@ type Order struct {
 	Account unit.Address
 	block.Outcome
 	match.Terms
+	Cut unit.Lots // of an open order, as in match.OpenOrder
 }
 
 // Orders lists an account's finished orders, by when they ended.
@@ -95,7 +96,7 @@ func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted
 	awaitsOutcome := false
 	for _, o := range slices.Backward(open) {
 		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
-		order := Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order)}
+		order := Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order), Cut: o.Cut}
 		if !wanted(&order) {
 			continue
 		}
@@ -311,5 +312,5 @@ func (x *Index) order(account unit.Address, at Place, outcome block.Outcome, ter
 	if int(terms.Market) >= len(x.genesis.Markets) { // its price and size mean nothing
 		terms = match.Terms{IsVoidReplacement: terms.IsVoidReplacement}
 	}
-	return Order{at, account, outcome, terms}
+	return Order{Place: at, Account: account, Outcome: outcome, Terms: terms}
 }

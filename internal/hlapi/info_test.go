@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -92,6 +95,31 @@ func TestAStopThatFiredAndFoundNoLiquidityIsCanceled(t *testing.T) {
 	v.moveIndex(989)
 	v.commit()
 	ask().has("order.status", "canceled", "order.reason", "no_liquidity")
+}
+
+// Bug 205. Only an order's first outcome names its envelope. A crumb is dropped with block_full after it has rested.
+func TestOnlyAnOrderThatWasDroppedOnArrivalIsRejected(t *testing.T) {
+	crumb := history.Order{Outcome: block.Outcome{Status: block.Dropped, Reason: refusal.BlockFull}}
+	if got := statusName(&crumb); got != "canceled" {
+		t.Errorf("an order that had rested is %s", got)
+	}
+
+	v := newChain(t).serve()
+	unbacked := v.rest(ana, buy(5000, 990))
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, unbacked.Nonce)).has("order.status", "rejected", "order.reason", "insufficient_margin")
+}
+
+// Bug 206.
+func TestAReduceOnlyOrderThatWasCutKeepsItsOriginalSize(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ben, sell(10, 1000))
+	v.rest(ana, buy(10, 1000))
+	exit := v.rest(ana, sell(10, 1005, func(o *envelope.Order) { o.ReduceOnly = true }))
+	v.rest(ben, buy(7, 1000))
+	v.rest(ana, sell(7, 1000))
+	v.rest(ben, buy(1, 1005))
+	v.about(ana, "openOrders").has("#", 1, "0.sz", 2, "0.origSz", 10)
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, exit.Nonce)).has("order.order.sz", 2, "order.order.origSz", 10)
 }
 
 func TestAnOrderThatItsCancelOvertookIsCanceled(t *testing.T) {

@@ -95,7 +95,7 @@ func (s *Server) describeOrder(o *history.Order) order {
 	}
 	return order{
 		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: px(m, o.Price),
-		Sz: sz(m, max(o.ShownSize()-o.Filled, 0)), OrigSz: sz(m, o.ShownSize()),
+		Sz: sz(m, max(o.ShownSize()-o.Filled, 0)), OrigSz: sz(m, o.ShownSize()+o.Cut),
 		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
 		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: px(m, o.TriggerPrice),
 		TriggerCondition: triggerCondition(m, o), IsPositionTpsl: o.Link == envelope.PositionExit, Children: []order{},
@@ -111,7 +111,7 @@ func (s *Server) describeUpdate(o *history.Order) update {
 }
 
 // statusName keeps to the four names that every client knows, and those for exits. An order that
-// may have rested, been armed or traded before it was dropped counts as canceled.
+// rested, was armed or traded before it was dropped counts as canceled.
 func statusName(o *history.Order) string {
 	switch o.Status {
 	case block.Resting, block.Armed, block.Waiting:
@@ -122,19 +122,12 @@ func statusName(o *history.Order) string {
 	if name, ok := exitStatuses[o.Reason]; ok {
 		return name
 	}
-	mayHaveFired := o.Trigger != envelope.NoTrigger && slices.Contains(dropsOfFired, o.Reason)
-	if o.Status != block.Dropped || o.Filled > 0 || slices.Contains(dropsOfResting, o.Reason) || mayHaveFired {
-		return "canceled"
+	isFirstOutcome := !o.Envelope.IsZero()
+	if o.Status == block.Dropped && isFirstOutcome && o.Filled == 0 {
+		return "rejected"
 	}
-	return "rejected"
+	return "canceled"
 }
-
-var dropsOfResting = []refusal.Code{
-	refusal.InsufficientMargin, refusal.NothingToReduce, refusal.OutsideBand, refusal.SelfTrade,
-	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount, refusal.StalePrices,
-}
-
-var dropsOfFired = []refusal.Code{refusal.NoLiquidity, refusal.WouldCross, refusal.OpenInterestCap, refusal.MatchLimit}
 
 // isListed is false of an order that a cancel ended before it was heard of, and of a TWAP, which is listed apart.
 func isListed(o *history.Order) bool { return o.Known && !o.IsTWAP() }
@@ -162,7 +155,7 @@ func (s *Server) open(user unit.Address) ([]openOrder, error) {
 
 func fromBook(o *match.OpenOrder) openOrder {
 	outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
-	return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order)}, bracket: o.Bracket}
+	return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order), Cut: o.Cut}, bracket: o.Bracket}
 }
 
 func (s *Server) openOrders(_ context.Context, r request) (any, error) {

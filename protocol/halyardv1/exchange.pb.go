@@ -4179,7 +4179,8 @@ type OpenOrder struct {
 	Market string                 `protobuf:"bytes,2,opt,name=market,proto3" json:"market,omitempty"`
 	Side   string                 `protobuf:"bytes,3,opt,name=side,proto3" json:"side,omitempty"`
 	Price  string                 `protobuf:"bytes,4,opt,name=price,proto3" json:"price,omitempty"`
-	// As signed, and how much of that has filled. An exit of the whole position has
+	// As signed, less what has been cut from a reduce-only order while it is open;
+	// and how much of that has filled. An exit of the whole position has
 	// the size "0" until it fires, and then the size that the position had.
 	Size   string `protobuf:"bytes,5,opt,name=size,proto3" json:"size,omitempty"`
 	Filled string `protobuf:"bytes,6,opt,name=filled,proto3" json:"filled,omitempty"`

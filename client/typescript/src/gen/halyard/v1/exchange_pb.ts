@@ -2286,7 +2286,8 @@ export type OpenOrder = Message<"halyard.v1.OpenOrder"> & {
   price: string;
 
   /**
-   * As signed, and how much of that has filled. An exit of the whole position has
+   * As signed, less what has been cut from a reduce-only order while it is open;
+   * and how much of that has filled. An exit of the whole position has
    * the size "0" until it fires, and then the size that the position had.
    *
    * @generated from field: string size = 5;

@@ -1,0 +1,24 @@
+# Bug 204: an order that a cancel had overtaken was called `replayed`
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the clients sent a batch once, under a nonce of its own, after a cancel of its first order had committed. That order was answered `replayed`, "duplicate nonce", which breaks P24.
+[The API's page](../docs/hyperliquid-server.md) says that such an order is called unknown.
+
+## Cause
+
+If a block had a batch and gave one of its orders no outcome, the server concluded that another request had used the ID. A cancel that overtakes an order uses its ID too.
+
+## Fix
+
+Such an order is `replayed` only if the history has an order under its ID (`noteLostIDs` in `hlapi/replay.go`). Otherwise it is `unknown_outcome`.
+
+## Cost
+
+Such a batch costs a search of the history. Beyond 50 searches a second, or if its ID went to an action that is no order, the loser of an ID is `unknown_outcome`.
+
+## Tests
+
+`TestAnOrderThatACancelOvertookIsNotCalledReplayedInABatch` in `internal/hlapi` fails without the fix. The tester's script was run again on four validators, and the order was `unknown_outcome`.
