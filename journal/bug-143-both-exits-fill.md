@@ -20,7 +20,7 @@ An exit of the whole position is spared, as before, and an exit that was cut dow
 
 The rules of matching changed, so all validators must upgrade together. No format changed. Only an exit's fill does more work, and that was not measured.
 
-The fix caused two smaller bugs: [199](bug-199-funding-counts-both-exits.md), which is fixed, and [200](bug-200-depth-shows-both-exits.md), which is open.
+The fix caused two smaller bugs: [199](bug-199-funding-counts-both-exits.md) and [200](bug-200-depth-shows-both-exits.md). Both are fixed.
 
 ## Tests
 

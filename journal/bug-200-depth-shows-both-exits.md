@@ -1,6 +1,6 @@
 # Bug 200: the depth shows both exits of a bracket, though only one can fill
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -11,17 +11,31 @@ It takes a bracket whose two exits have both fired and rest. Nobody trades at a 
 
 ## Cause
 
-The depth is the book itself, and has both. Since that fix, the taker that fills one ends the other. Before it, one taker could fill both, although two could not.
+The depth was the book itself, and had both. Since that fix, the taker that fills one ends the other. Before it, one taker could fill both, although two could not.
+Funding counted both too, which is [bug 199](bug-199-funding-counts-both-exits.md).
 
-## What was tried
+## Fix
 
-- **Undoing that fix** cures it, and again sells a position that its owner meant to keep. That is the worse bug, so the fix stays.
-- **Funding** counted both too. That is [bug 199](bug-199-funding-counts-both-exits.md), and is fixed.
-- **Dropping the second exit as it comes to rest** was not built. The trader would have no exit left if the first were then cancelled or expired.
-- **Hiding it until its sibling has gone** was not built. The book can hide an order only for good, and this was found too late to add another state.
+The book can now hide an order from the depth, and show it again. At the end of a block, `hideSecondExits` looks at each bracket in which a resting order has changed.
+It hides an exit that a taker could reach only by filling its sibling in full. An exit of the whole position stays shown, since that fill spares it. So does one whose sibling was cut down, and cannot fill in full.
 
-The thief has been given no excuse for it, so `make thief` fails in about one game of 70.
+A hidden exit is still listed as open, and keeps its place. No order fills differently. Dropping the second exit was rejected, since the trader would have none left if the first were then cancelled.
+
+The first form of the fix was wrong for two brackets in different markets that their owner had signed under one ID. The model found that before it landed.
+
+## Cost
+
+The book's digest and its checkpoint say that an order is hidden, so all validators must upgrade together. Older checkpoints can still be read.
+Each block makes one more pass over the book's list of changes, which was not timed. A taker can get more than was shown, if the first exit fails its test of margin.
 
 ## Tests
 
-`TestTheDepthShowsNoMoreOfABracketThanCouldFill` in `internal/match` is an expected failure.
+These tests in `internal/match` fail without the fix:
+
+- `TestTheDepthShowsNoMoreOfABracketThanCouldFill` requires that a taker get exactly what was shown.
+- `TestTheSecondExitIsShownOnceTheFirstCannotEndIt` follows the changes of depth across an undo and a restart.
+- `TestTheDepthAgreesWithTheModelWhenExitsRest` plays random blocks in which exits rest. It also passed with 400 seeds, of 20,000 actions each.
+
+The model and the audit's checker have the new rule. The thief was given no excuse. The game above now passes, and 800 new games showed no false depth.
+
+Four real validators showed only the first of two resting exits, also after one of them was killed and restarted. They showed the second once the first was cancelled, and it then filled.

@@ -22,6 +22,19 @@ func (c *checker) tieBracket(o *action) {
 	before.sibling = o
 }
 
+// isBehindItsSibling reports whether a taker could reach a resting exit only by filling its sibling in full.
+// The depth leaves such an exit out. The audit signs no exit of a whole position.
+func (o *action) isBehindItsSibling() bool {
+	s := o.sibling
+	if s == nil || !s.onBook() || s.ended != 0 || s.cut > 0 {
+		return false
+	}
+	if s.Price == o.Price {
+		return s.arrival < o.arrival
+	}
+	return (s.Price < o.Price) == o.Sell
+}
+
 // isWaiting reports whether an open order is an exit that waits for its entry.
 func (o *action) isWaiting() bool { return o.waited != 0 && o.armed == 0 }
 

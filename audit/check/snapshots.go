@@ -147,9 +147,12 @@ func (c *checker) compareDepth(call *record.Call, s servedDepth) {
 		got[-c.ticks(level.Price)] += c.lots(level.Size)
 	}
 	for _, o := range c.book {
-		if o.onBook() && o.Sell {
+		if !o.onBook() || o.isBehindItsSibling() {
+			continue
+		}
+		if o.Sell {
 			want[-o.Price] += o.shown()
-		} else if o.onBook() {
+		} else {
 			want[o.Price] += o.shown()
 		}
 	}

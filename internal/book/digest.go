@@ -25,10 +25,7 @@ func mixAddress(a unit.Address) uint64 {
 
 // mix covers all of an order but its arrival.
 func (r *record) mix(owner *Account) uint64 {
-	kind := uint64(r.TiedTo)<<24 | uint64(r.Market)<<8 | uint64(r.Ladder)
-	if r.Dead {
-		kind |= 1 << 32
-	}
+	kind := uint64(r.Visibility)<<32 | uint64(r.TiedTo)<<24 | uint64(r.Market)<<8 | uint64(r.Ladder)
 	return mix(owner.hash, uint64(r.ID), uint64(r.Price), uint64(r.Size), uint64(r.Left), uint64(r.Expiry), kind)
 }
 

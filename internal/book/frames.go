@@ -189,7 +189,7 @@ func (d *frameDecoder) readOrder(f *frame, r *wire.Reader) {
 	o.Price = wire.Int[unit.Ticks](r)
 	o.Size = wire.Int[unit.Lots](r)
 	o.Left = wire.Int[unit.Lots](r)
-	o.Dead = r.Bool()
+	o.Visibility = wire.UpTo(r, Hidden)
 	o.Expiry = wire.Uint[unit.Height](r)
 	labels := wire.UpTo(r, uint8(Short)<<tiedToShift|hasBracket|hasClientID)
 	o.TiedTo = Position(labels >> tiedToShift)

@@ -32,6 +32,7 @@ type change struct {
 	evidence Evidence
 	order    ref
 	kind     changeKind
+	was      Visibility // before a marking
 }
 
 // A ladderChange is what a ladder has to undo.
@@ -40,6 +41,7 @@ type ladderChange struct {
 	order   ref
 	emptied ref // the level that a removal left empty
 	kind    changeKind
+	was     Visibility // before a marking
 }
 
 type changeKind uint8
@@ -48,7 +50,7 @@ const (
 	added changeKind = iota
 	reduced
 	cut
-	died
+	marked // its visibility has changed
 	removed
 )
 
@@ -216,7 +218,7 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 			open = append(open, Committed{rec.Order, Handle(r)})
 			open[len(open)-1].Size = was.size
 			open[len(open)-1].Left = was.left
-			open[len(open)-1].Dead = was.dead
+			open[len(open)-1].Visibility = was.visibility
 		}
 	}
 	for e := range a.ids.all() {
@@ -234,10 +236,10 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 // sizes are the fields of an order that can change.
 type sizes struct {
 	size, left unit.Lots
-	dead       bool
+	visibility Visibility
 }
 
-func (r *record) sizes() sizes { return sizes{r.Size, r.Left, r.Dead} }
+func (r *record) sizes() sizes { return sizes{r.Size, r.Left, r.Visibility} }
 
 // committedSizes returns the sizes at the last commit of each of the account's
 // orders that has changed since.
@@ -254,8 +256,8 @@ func (b *Book) committedSizes(a *Account) map[ref]sizes {
 		if c.kind == cut {
 			was.size += c.by
 		}
-		if c.kind == died {
-			was.dead = false
+		if c.kind == marked {
+			was.visibility = c.was
 		}
 		committed[c.order] = was
 		n = c.previous

@@ -32,7 +32,7 @@ func LadderOf(side unit.Side) Ladder { return Ladder(side) }
 // Waits reports whether the ladder's orders wait for something, and cannot yet trade.
 func (l Ladder) Waits() bool { return l >= Falling }
 
-// A level is the queue of orders at one price. Its size and its count leave out those that are marked as dead.
+// A level is the queue of orders at one price. Its size and its count leave out those that are dead or hidden.
 type level struct {
 	queue
 	size    unit.Lots

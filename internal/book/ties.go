@@ -3,9 +3,11 @@ package book
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidwall/btree"
 
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -79,6 +81,36 @@ func (a *Account) tiedTo(to anchor) (orders []Handle) {
 func (b *Book) Bracket(h Handle) unit.ID {
 	rec := b.orders.at(ref(h))
 	return rec.evidence.bracket(&b.sectionOf(rec.account).view)
+}
+
+// A BracketSide is the part of one account's bracket that rests on one side of one market.
+type BracketSide struct {
+	Owner   *Account
+	Bracket unit.ID
+	Market  unit.Market
+	Side    unit.Side
+}
+
+// ChangedBrackets lists where the newest speculation has added, changed or removed a bid or an ask
+// of a bracket. It may list one place more than once.
+func (b *Book) ChangedBrackets() []BracketSide {
+	var changed [shard.Count][]BracketSide
+	b.Crew.Each(shard.Count, func(i int) {
+		changes := b.sections[i].changes
+		if b.lower != nil {
+			changes = changes[b.lower.sections[i].changes:]
+		}
+		for j := range changes {
+			c := &changes[j]
+			if !c.evidence.inBracket() {
+				continue
+			}
+			if o, owner := b.Order(Handle(c.order)); !o.Ladder.Waits() {
+				changed[i] = append(changed[i], BracketSide{owner, b.Bracket(Handle(c.order)), o.Market, unit.Side(o.Ladder)})
+			}
+		}
+	})
+	return slices.Concat(changed[:]...)
 }
 
 func (s Evidence) bracket(from *arena) unit.ID {

@@ -42,8 +42,8 @@ func (b *Book) undoLadder(d *ladder, to ladderLengths) {
 			if c.kind == cut {
 				rec.Size += c.by
 			}
-		case died:
-			b.setDead(d, c.order, false)
+		case marked:
+			b.setVisibility(d, c.order, c.was)
 		case removed:
 			b.requeue(d, c.order)
 		}

@@ -80,6 +80,6 @@ func describes(x *envelope.Excerpt, open book.OpenOrder) bool {
 	}
 	return x.Action.Kind == envelope.Place && o == book.Order{
 		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry,
-		Tag: tagOf(&signed), TiedTo: positionOf(&signed, ladder), Bulk: bulkOf(x.Request), Dead: o.Dead,
+		Tag: tagOf(&signed), TiedTo: positionOf(&signed, ladder), Bulk: bulkOf(x.Request), Visibility: o.Visibility,
 	}
 }

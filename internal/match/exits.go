@@ -17,7 +17,7 @@ import (
 //
 //   - Every reduce-only order ends when its position is closed or turned round.
 //   - An entry's exits wait, on the book's Dormant ladder, until the entry has filled.
-//   - An exit that fills in full ends its sibling.
+//   - An exit that fills in full ends its sibling. So if both rest, the depth has only the first.
 //
 // A bracket goes by the ID of its first order as that was signed. The book keeps that ID
 // with each order of the bracket, and a replacement takes it over.
@@ -258,13 +258,17 @@ func (r *run) noteFilledExit(t *trader, h book.Handle, signed *envelope.Order) {
 		return
 	}
 	o, _ := r.book.Order(h)
-	wasCutDown := o.Size < signed.Size && !signed.ClosesWholePosition()
-	if bracket := r.book.Bracket(h); bracket != 0 && !wasCutDown {
+	if bracket := r.book.Bracket(h); bracket != 0 && !wasCutDown(&o, signed.Size) {
 		if r.exitedBrackets == nil {
 			r.exitedBrackets = map[subject]bool{}
 		}
 		r.exitedBrackets[subject{t, bracket}] = true
 	}
+}
+
+// wasCutDown reports whether an exit has been cut down to its position, and so can no longer fill in full.
+func wasCutDown(o *book.Order, signedSize unit.Lots) bool {
+	return o.Size < signedSize && signedSize != envelope.WholePosition
 }
 
 // endsWithSibling reports whether the present walk has filled the sibling of a resting order, and so ended it.
@@ -273,6 +277,44 @@ func (r *run) endsWithSibling(t *trader, h book.Handle, signed *envelope.Order) 
 		return false
 	}
 	return r.exitedBrackets[subject{t, r.book.Bracket(h)}]
+}
+
+// hideSecondExits keeps out of the depth each exit that a taker could reach only by filling its sibling, which would
+// end it. The exit stays open and keeps its place, and is shown again if the sibling ends in some other way.
+func (r *run) hideSecondExits() {
+	for _, changed := range r.book.ChangedBrackets() {
+		exits := r.restingExits(changed)
+		for i, exit := range exits {
+			endsIt := func(earlier book.Handle) bool { return r.wouldEnd(earlier, exit) }
+			r.book.SetHidden(exit, slices.ContainsFunc(exits[:i], endsIt))
+		}
+	}
+}
+
+// restingExits lists the live exits of a bracket on one side of one market, in the order in which a taker meets them.
+// The bracket can have exits elsewhere too, if its owner has signed two brackets under one ID.
+func (r *run) restingExits(at book.BracketSide) (exits []book.Handle) {
+	for _, h := range at.Owner.InBracket(at.Bracket) {
+		o, _ := r.book.Order(h)
+		restsHere := o.Market == at.Market && o.Ladder == book.LadderOf(at.Side)
+		if restsHere && o.Visibility != book.Dead && !r.isEntry(h) {
+			exits = append(exits, h)
+		}
+	}
+	r.sortByPriority(exits, at.Side)
+	return exits
+}
+
+// wouldEnd reports whether a taker that takes all that is left of an exit thereby ends its sibling.
+func (r *run) wouldEnd(exit, sibling book.Handle) bool {
+	o, _ := r.book.Order(exit)
+	return !wasCutDown(&o, r.signedSize(exit)) && r.signedSize(sibling) != envelope.WholePosition
+}
+
+// signedSize is the size with which an exit was signed.
+func (r *run) signedSize(exit book.Handle) unit.Lots {
+	r.evidence = r.book.AppendEvidence(r.evidence[:0], exit)
+	return trailerOf(r.evidence).size
 }
 
 // dropOrphans ends the exits that wait for an entry which is no longer open. It comes

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -42,6 +43,28 @@ func (t *traffic) bracket(account int) []envelope.Action {
 	return envelope.PositionExits(exits...)
 }
 
+// In ordinary traffic, two siblings seldom rest together. With seed 27, two brackets in different markets share an ID.
+func TestTheDepthAgreesWithTheModelWhenExitsRest(t *testing.T) {
+	hidden := 0
+	for _, seed := range []uint64{0, 1, 2, 27} {
+		c := newComparison(t, seed, false)
+		c.traffic.exitsRest = true
+		for c.seen["actions"] < 6_000 {
+			c.block()
+			for account := range randomAccounts {
+				for _, o := range c.matcher.book.OpenOrders(addressOf(account)) {
+					if o.Visibility == book.Hidden {
+						hidden++
+					}
+				}
+			}
+		}
+	}
+	if hidden == 0 {
+		t.Error("no exit was ever hidden")
+	}
+}
+
 // exit draws an exit that is likely to fire within its life, and to find orders to trade with.
 func (t *traffic) exit(market unit.Market, side unit.Side, trigger envelope.Trigger) envelope.Order {
 	o := envelope.Order{
@@ -56,6 +79,11 @@ func (t *traffic) exit(market unit.Market, side unit.Side, trigger envelope.Trig
 	}
 	o.TriggerPrice = (index + distance) / 100 * 100
 	o.Price = o.TriggerPrice + unit.Ticks(side.Signed(unit.Lots(100*(t.IntN(15)-3))))
+	if t.exitsRest {
+		o.TimeInForce = envelope.Limit
+		o.TriggerPrice = (index - distance) / 100 * 100
+		o.Price = index/100*100 - unit.Ticks(side.Signed(unit.Lots(100*t.IntN(8))))
+	}
 	if t.oneIn(8) {
 		o.Size = envelope.WholePosition
 	}

@@ -111,6 +111,6 @@ func (r *run) stage(p *placement, ladder book.Ladder, price unit.Ticks, left uni
 	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(&x, s.evidence))
 	return r.book.Stage(t.Account, book.Order{
 		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
-		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Dead: p.dead,
+		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Visibility: p.visibility,
 	}, evidence)
 }

@@ -145,6 +145,7 @@ func (c *coroner) commit(in Input, cancels []*envelope.Envelope) {
 }
 
 // compareDepth requires the depth, and a copy that is made from its changes, to hold just the orders that are listed as open.
+// Its traffic never leaves two sibling exits resting, of which the depth would have one.
 func (c *coroner) compareDepth(r *Result) {
 	listed, served := map[block.Level]unit.Lots{}, map[block.Level]unit.Lots{}
 	for _, o := range c.open {

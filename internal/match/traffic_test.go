@@ -24,16 +24,18 @@ const (
 // strangers and envelopes that come late.
 type traffic struct {
 	*rand.Rand
-	genesis  *genesis.Genesis
-	height   unit.Height
-	time     unit.Time
-	prices   []unit.Ticks
-	placed   [randomAccounts + walletAccounts][]unit.ID   // recently
-	linked   [randomAccounts + walletAccounts][]OpenOrder // recently, in brackets
-	sent     []*envelope.Envelope                         // recently, or held back
-	deposits uint64
-	wallets  bool // some of it is EIP-712 requests
-	signed   bool // or else the signatures are only the right size, which is much faster
+	genesis *genesis.Genesis
+	height  unit.Height
+	time    unit.Time
+	prices  []unit.Ticks
+	placed  [randomAccounts + walletAccounts][]unit.ID   // recently
+	linked  [randomAccounts + walletAccounts][]OpenOrder // recently, in brackets
+
+	exitsRest bool                 // its exits are likely to fire at once, and then to rest
+	sent      []*envelope.Envelope // recently, or held back
+	deposits  uint64
+	wallets   bool // some of it is EIP-712 requests
+	signed    bool // or else the signatures are only the right size, which is much faster
 }
 
 func newTraffic(seed uint64) *traffic {
