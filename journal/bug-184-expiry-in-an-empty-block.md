@@ -1,6 +1,6 @@
 # Bug 184: an order that expires in an empty block is still shown
 
-**Status: open.**
+**Status: partly fixed.** No question is answered with the order any more. The streams still tell of its end late.
 
 ## How it showed
 
@@ -13,9 +13,25 @@ Any empty block can do this, such as one whose proposer had no cut in time. Noth
 
 An empty block changes only the height, and the matcher does not run for it (`followEmpty` in `internal/replica`). But the height alone takes an order past its expiry. The fix of [bug 99](bug-99-dead-orders-shown.md) marks dead orders only in blocks that are matched.
 
+## What is fixed
+
+In an empty block the matcher notes, beside the book, which orders have reached their expiry (`match/lapse.go`). It does the same when a book is read from the disk or from a peer.
+Until the next block that is not empty, a node refuses with `catching_up` the depth of a market that has such an order, the open orders of an account that has one, and a question about that order.
+That holds for both APIs. Other markets and accounts are answered as before. No block, digest or stream has changed, and no order fills differently.
+
+The tester's case was run again on four real validators. `GetDepth`, `GetOpenOrders` and `GetOrder` showed the bid up to the height before its expiry, were refused from then on, and were right once the ports were open again.
+
+**The cost is availability.** A busy market has orders that expire at every height, so each empty block costs its depth for as long as that block is the newest. If trading has stopped, that lasts until it resumes.
+The Hyperliquid answers that need a best price, such as `allMids`, are refused with it, and its sockets push no such book meanwhile.
+
+## What is still open
+
+`StreamDepth` has no change for an empty block. So a copy of the book keeps the order until the next block that is not empty, which still breaks P100. The order's outcome comes then too, so a list that is kept from a socket's updates has it as long.
+The attempt to cure that is described below.
+
 ## What was considered
 
-These were first weighed by reading the code. The second was then built, with changes in the stream to go with it.
+These were first weighed by reading the code. The second was then built, with changes in the stream to go with it, and failed. The third is the fix above.
 
 - **Mark the orders in the empty block.** Marks are hashed into the book's digest, and an empty block has no header to carry a new one. Undoing, saving and replaying the book also pass over empty blocks.
 - **Leave them out of the answers.** The stream of depth has no change for an empty block, and the next block reports only the levels whose sizes it has changed. If that block put as much back at the price,
@@ -30,7 +46,7 @@ A developer built this in about 170 lines, with no change to blocks, headers or 
 - The empty block got changes of depth of its own, and the next block's changes were restated against what had been shown.
 - The storm's judge was made to count an order as gone at its expiry height.
 
-The tester's case then passed on four real validators: the bid went at height 20. So did the test below.
+The tester's case then passed on four real validators: the bid went at height 20. So did the test of the answers.
 
 **It failed in the stream of depth.** Today a node streams an empty block without a book, since such a block changes nothing. With the fix only a node whose book has followed the block knows its changes.
 But empty blocks are what commits while books are missing. Both ways of answering without a book were built, and run on four real validators.
@@ -57,4 +73,5 @@ A whole fix would have to let a node without a book learn an empty block's chang
 
 ## Tests
 
-`TestAnOrderThatExpiresInAnEmptyBlockIsNotShown`, in `internal/replica`, is an expected failure.
+In `internal/replica`, `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` and `TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder` fail without the fix.
+`TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth` is an expected failure.

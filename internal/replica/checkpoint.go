@@ -150,6 +150,7 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.matcher == nil || r.Position.Load().Height < height {
+		matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 		r.matcher, r.trials = matcher, nil
 		adopted(s.after.Time())
 		r.beginPeriod()

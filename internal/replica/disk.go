@@ -155,6 +155,7 @@ func (r *Replica) restore(height unit.Height) {
 	r.saving.replaysTo = r.backlog.newest.Load()
 	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
 		"blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
+	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 	r.matcher = matcher
 	adopted(state.Time())
 	r.arrive(height, state)

@@ -18,7 +18,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/savedbook"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -84,6 +83,7 @@ type validator struct {
 
 	cutsSync, outcomesSync chan struct{} // a sync waits until its channel is closed
 	published              unit.Height
+	lastChange             block.Level // of depth, among those published
 }
 
 func newValidator(t *testing.T, h *history, phase float64) *validator {
@@ -122,7 +122,12 @@ func (v *validator) restart(height unit.Height) {
 			disk.Since = append([]archive.Step{{Header: result.Header, Cut: result.Body.Cut}}, disk.Since...)
 		}
 	}
-	publish := func(height unit.Height, _ []block.Statement, _ []match.Terms, _ []block.Level) { v.published = height }
+	publish := func(height unit.Height, _ []block.Statement, _ []match.Terms, depth []block.Level) {
+		v.published = height
+		if len(depth) > 0 {
+			v.lastChange = depth[len(depth)-1]
+		}
+	}
 	v.told = height
 	v.Replica = New(Config{Lanes: v.history, Publish: publish, Disk: disk, Logger: slog.New(slog.DiscardHandler)}, height, v.states[height])
 	var following sync.WaitGroup
@@ -303,29 +308,6 @@ func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
 		v.restart(3)
 		if at := v.Position.Load(); at.HasBook || at.Restoring || v.published != 0 {
 			t.Errorf("the book is at %+v, and has published block %d", at, v.published)
-		}
-	})
-}
-
-// An empty block changes only the height, and that alone can take an order past its expiry.
-func TestAnOrderThatExpiresInAnEmptyBlockIsNotShown(t *testing.T) {
-	if knownbug.Open(t, 184, "is still shown") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		v := newValidator(t, newHistory(), 0)
-		v.addOrder(101_000)
-		for range orderLife + 1 {
-			v.addEmpty()
-		}
-		v.catchUp()
-		_, asks, height, err := v.Depth(0, 1)
-		if err == nil && len(asks) > 0 {
-			t.Errorf("at height %d the expired order is still shown in the depth", height)
-		}
-		orders, height, err := v.OpenOrders(testkit.Address("ana"))
-		if err == nil && len(orders) > 0 {
-			t.Errorf("at height %d the expired order is still shown as open", height)
 		}
 	})
 }

@@ -149,7 +149,7 @@ func (r *Replica) followEmpty(height unit.Height) {
 		return // a reset came first
 	}
 	height = r.backlog.lastOldEmpty(height)
-	r.matcher.Undo()
+	r.matcher.PassEmpty(height)
 	r.trials = nil
 	r.cfg.Publish(height, nil, nil, nil)
 	r.arrive(height, r.state)

@@ -147,6 +147,10 @@ func (r *Replica) announce(height unit.Height) {
 
 var errNoBook = refusal.Errorf(refusal.CatchingUp, "this validator is recovering its book; ask another")
 
+// errLapsed refuses an answer that would show an order which has expired in an empty block. To leave the order out
+// would not do: the streams tell of its end only with the next match, and a copy that began from that answer would be wrong.
+var errLapsed = refusal.Errorf(refusal.CatchingUp, "an order has expired in an empty block, and the next block that is not empty will end it; ask again")
+
 // Depth is the best levels of a market's committed book, and its height.
 func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
 	r.mu.RLock()
@@ -154,27 +158,37 @@ func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 	if r.matcher == nil {
 		return nil, nil, 0, errNoBook
 	}
+	if r.matcher.DepthHasLapsed(market) {
+		return nil, nil, 0, errLapsed
+	}
 	bids, asks = r.matcher.Depth(market, levels)
 	return bids, asks, r.Position.Load().Height, nil
 }
 
 // OpenOrders is an account's orders in the committed book that can still fill, and its height.
 func (r *Replica) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
-	return r.listOrders(account, (*match.Matcher).OpenOrders)
-}
-
-// UnfinishedOrders is OpenOrders with the dead ones that have yet to get their outcomes.
-func (r *Replica) UnfinishedOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
-	return r.listOrders(account, (*match.Matcher).UnfinishedOrders)
-}
-
-func (r *Replica) listOrders(
-	account unit.Address, list func(*match.Matcher, unit.Address) []match.OpenOrder,
-) ([]match.OpenOrder, unit.Height, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if r.matcher == nil {
 		return nil, 0, errNoBook
 	}
-	return list(r.matcher, account), r.Position.Load().Height, nil
+	orders := r.matcher.OpenOrders(account)
+	if slices.ContainsFunc(orders, r.matcher.HasLapsed) {
+		return nil, 0, errLapsed
+	}
+	return orders, r.Position.Load().Height, nil
+}
+
+// UnfinishedOrders is OpenOrders with the dead ones that have yet to get their outcomes.
+func (r *Replica) UnfinishedOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.matcher == nil {
+		return nil, 0, errNoBook
+	}
+	orders := r.matcher.UnfinishedOrders(account)
+	for i := range orders {
+		orders[i].Dead = orders[i].Dead || r.matcher.HasLapsed(orders[i])
+	}
+	return orders, r.Position.Load().Height, nil
 }
