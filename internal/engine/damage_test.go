@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -21,6 +23,17 @@ func TestDamageIsSurvivedOrNamed(t *testing.T) {
 		cfg.Dir = dir
 		return runOneBlock(t, what, cfg, &chainApp{roots: roots[:n:n], blocks: blocks[:n:n], durable: n})
 	})
+}
+
+// With one of four down, no block can be decided without the validator, and so it writes nothing else that could fail.
+func TestAValidatorThatCannotWriteItsLogStops(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.start(0, 1, 2)
+	w.reach(2, 0, 1, 2)
+	testkit.MakeUnwritable(t, w.configs[0].consensus().WalFile())
+	if err := w.expectFailure(0); !strings.Contains(err.Error(), "is a directory") || errors.Is(err, ErrDamaged) {
+		t.Errorf("the validator stopped with %v", err)
+	}
 }
 
 func runOneBlock(t *testing.T, name string, cfg Config, app *chainApp) (err error) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
@@ -23,6 +24,10 @@ func (l logger) With(...any) cmtlog.Logger       { return l }
 func (l logger) Error(msg string, keyvals ...any) {
 	if panicked, failed := comet.Failure(msg, keyvals); failed {
 		l.engine.fail(asError(panicked))
+	}
+	if err := comet.WALFailure(msg, keyvals); err != nil {
+		// The error is not wrapped, so that a missing file is not taken for damage to the stores.
+		l.engine.fail(fmt.Errorf("writing the write-ahead log: %v", err))
 	}
 	// An orderly stop is full of "already stopped", and sitting out of refusals.
 	if l.engine.ctx.Err() != nil || slices.ContainsFunc(keyvals, isSittingOut) {

@@ -47,3 +47,16 @@ func DamageEachFile(t *testing.T, good string, damaged error, use func(dir, what
 		t.Errorf("%d cases were named as damage; %v", named, err)
 	}
 }
+
+// MakeUnwritable puts a link to a folder in the place of a file, in one step. Whoever next opens it for writing fails.
+func MakeUnwritable(t *testing.T, path string) {
+	t.Helper()
+	folder := t.TempDir()
+	link := filepath.Join(folder, "link")
+	if err := os.Symlink(folder, link); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Rename(link, path); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -17,6 +17,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
 )
 
 const prevote, precommit = cmtproto.PrevoteType, cmtproto.PrecommitType
@@ -106,6 +108,30 @@ func TestAPanicIsReportedInTheLog(t *testing.T) {
 	}
 	n.start(0)
 	n.failures.await(t, "the report", func(panicked any) bool { return panicked == cause })
+}
+
+func TestEachFailureOfTheWriteAheadLogIsReportedInTheLog(t *testing.T) {
+	n := newNode(t, four...)
+	n.start(3)
+	propose := n.enter(1, 0)
+	testkit.MakeUnwritable(t, n.config.WalFile())
+	vote := n.nilPrevote(0, 1, 0)
+	await(t, "a write to fail", func() bool {
+		QueueVote(n.state, vote)
+		return slices.Contains(n.walLines.all(), "failed writing to WAL")
+	})
+	propose.Set(0)
+	for _, want := range walComplaints {
+		n.walLines.await(t, want, func(line string) bool { return line == want })
+	}
+}
+
+func TestOnlyTheDisksErrorsAreFailuresOfTheWriteAheadLog(t *testing.T) {
+	for _, line := range walComplaints {
+		if err := WALFailure(line, []any{"err", errors.New("msg is too big")}); err != nil {
+			t.Errorf("%q was taken for a failure of the disk: %v", line, err)
+		}
+	}
 }
 
 func TestEarlyRoundsAreRationedOnlyByThePeersName(t *testing.T) {

@@ -3,6 +3,8 @@ package comet
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -44,6 +46,25 @@ func Failure(msg string, keyvals []any) (panicked any, failed bool) {
 	}
 	return keyvals[1], true
 }
+
+// WALFailure looks at a line of CometBFT's error log. If the line says that the disk has failed the write-ahead
+// log, it returns the disk's error. After one failed write, CometBFT's buffer refuses every later one. It then
+// signs no more votes, but goes on running.
+func WALFailure(msg string, keyvals []any) error {
+	if !slices.Contains(walComplaints, msg) {
+		return nil
+	}
+	for _, value := range keyvals {
+		// These lines also report a message that is too large, and a signer's refusal.
+		if err, ofDisk := value.(*fs.PathError); ofDisk {
+			return err
+		}
+	}
+	return nil
+}
+
+// walComplaints are the lines with which CometBFT notes an error of the write-ahead log, and carries on.
+var walComplaints = []string{"failed writing to WAL", "Periodic WAL flush failed", "failed signing vote"}
 
 // QueueVote gives CometBFT another validator's vote, of any round. The caller must bound those rounds.
 //

@@ -12,6 +12,7 @@
 //	consensus.go Callbacks run on the goroutine that owns the round       Data races
 //	             A round's first hook may set the valid block, and unlock A height may never be decided
 //	             The text of the log line that reports a panic            A dead engine goes unnoticed
+//	             That of the lines that report a failed write             A full disk leaves a validator mute
 //	             Early rounds are rationed by the name of the peer        Early votes are dropped
 //	             The round that a block part names is ignored             Blocks are not taken
 //	             A stopped event bus takes events without blocking        Consensus blocks

@@ -115,6 +115,7 @@ type node struct {
 	timeouts  journal[Timeout]
 	announced journal[p2p.Envelope]
 	failures  journal[any]
+	walLines  journal[string] // those that WALFailure has recognised
 }
 
 func newNode(t *testing.T, powers ...int64) *node {
@@ -270,6 +271,9 @@ func (l logger) With(...any) cmtlog.Logger { return l }
 func (l logger) Error(msg string, keyvals ...any) {
 	if panicked, failed := Failure(msg, keyvals); failed {
 		l.node.failures.add(panicked)
+	}
+	if WALFailure(msg, keyvals) != nil {
+		l.node.walLines.add(msg)
 	}
 }
 
