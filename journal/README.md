@@ -234,3 +234,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 206 | [A reduce-only order that had been cut was listed with a size that was never signed](bug-206-size-of-a-cut-order.md) | fixed |
 | 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | fixed |
 | 211 | [A disk that was full for a moment left a validator that never voted again](bug-211-mute-after-a-full-disk.md) | fixed |
+| 212 | [The TypeScript client passed over a liquidation in a block that it did not mark lost](bug-212-forced-fill-passed-over.md) | fixed |

@@ -25,11 +25,20 @@ const IMMEDIATE_LIFETIME_MS = 10_000;
 /** After this many blocks with nothing to wait for, the session is closed. */
 const IDLE_BLOCKS = 120;
 
-const lost = (block: Block): Outcomes => ({ ...block, outcomes: [], lost: (block.header?.statements.count ?? 0) > 0 });
+const hasOutcomes = ({ header }: Block) => (header?.statements.count ?? 0) > 0;
+const hasFills = ({ header }: Block) => (header?.fills.count ?? 0) > 0;
 
 export const outcomeSource = (filter: Filter): Source<Outcomes> => ({
   read: (conn, from, signal) => readOutcomes(conn, from, filter, signal),
-  lost,
+  lost: (block) => ({ ...block, outcomes: [], lost: hasOutcomes(block) }),
+});
+
+/** A session that passes over a block misses its fills too, and a forced fill may be in a block that has no outcomes. */
+export const sessionSource = (read: Source<Settled>["read"]): Source<Settled> => ({
+  read,
+  lost: (block) => ({ ...block, outcomes: [], lost: hasOutcomes(block) || hasFills(block) }),
+  skip: (block) => ({ ...block, outcomes: [], lost: true }),
+  leads: true,
 });
 
 /**
@@ -273,12 +282,7 @@ export class Sender {
   }
 
   async #settle(from: number): Promise<void> {
-    const source: Source<Settled> = {
-      read: (conn, from, signal) => this.#readSession(conn, from, signal),
-      lost,
-      skip: (block) => ({ ...block, outcomes: [], lost: true }),
-      leads: true,
-    };
+    const source = sessionSource((conn, from, signal) => this.#readSession(conn, from, signal));
     try {
       for await (const { fills, ...block } of follow(this.pool, source, from)) {
         this.#tickets.apply(block, fills);

@@ -18,7 +18,10 @@ export interface Fills extends Block {
 /** One block, and those of its outcomes that were asked for, in order. */
 export interface Outcomes extends Block {
   outcomes: Outcome[];
-  /** The block has outcomes, but no validator that answered has kept them. */
+  /**
+   * The block has outcomes, but no validator that answered has kept them. `onOutcomes` also marks a block that has
+   * only fills, if the session had to pass over it.
+   */
   lost: boolean;
 }
 
