@@ -235,3 +235,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | fixed |
 | 211 | [A disk that was full for a moment left a validator that never voted again](bug-211-mute-after-a-full-disk.md) | fixed |
 | 212 | [The TypeScript client passed over a liquidation in a block that it did not mark lost](bug-212-forced-fill-passed-over.md) | fixed |
+| 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |

@@ -162,7 +162,7 @@ func writeNewConsensusKey(dir string, key ed25519.PrivateKey) error {
 	if err := WriteKey(filepath.Join(dir, KeyFile), key); err != nil {
 		return err
 	}
-	return signrecord.Create(filepath.Join(dir, signrecord.FileName))
+	return signrecord.CreateFor(filepath.Join(dir, signrecord.FileName), key.Public().(ed25519.PublicKey))
 }
 
 // WriteConfig replaces the config of the home folder dir.

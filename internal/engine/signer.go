@@ -60,6 +60,7 @@ func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
 	if err != nil {
 		return nil, err
 	}
+	record.UseWith(cfg.Validators[self].PubKey)
 	if record.Loss != nil {
 		cfg.Logger.Warn("the record of signatures cannot be relied on: learning from the peers what this validator may sign",
 			"file", cfg.Record, "why", record.Loss)

@@ -56,6 +56,7 @@ func Serve(ctx context.Context, cfg ServeConfig) error {
 	if err != nil {
 		return err
 	}
+	record.UseWith(cfg.Key.Public().(ed25519.PublicKey))
 	if record.Loss != nil {
 		cfg.Logger.Warn("the record of signatures cannot be relied on: only the validator's protects the next few heights",
 			"file", cfg.Record, "why", record.Loss)

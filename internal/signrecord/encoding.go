@@ -30,6 +30,8 @@ type stored struct {
 type origin struct {
 	ChainID string `json:"chain_id"` // empty until the key is first used
 	File    string `json:"file"`     // as identify gives it
+	// Key is the public key that the record was made for, in hex. Only the first version of a record has it.
+	Key string `json:"key,omitempty"`
 }
 
 func (s stored) checksum() string {
