@@ -236,3 +236,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 211 | [A disk that was full for a moment left a validator that never voted again](bug-211-mute-after-a-full-disk.md) | fixed |
 | 212 | [The TypeScript client passed over a liquidation in a block that it did not mark lost](bug-212-forced-fill-passed-over.md) | fixed |
 | 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |
+| 216 | [The screen's dialog could send a payment again while its outcome was unknown](bug-216-dialog-repeats-a-lost-payment.md) | fixed |

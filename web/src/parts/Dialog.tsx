@@ -48,26 +48,29 @@ interface Props {
  * it says so, and cannot send again.
  */
 export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting for a block…", children }: Props) {
-  const [state, setState] = useState<{ busy?: boolean; failure?: string; newestBefore?: number }>({});
+  const [state, setState] = useState<{ busy?: boolean; failure?: string; endedInDoubt?: boolean; newestBefore?: number }>({});
   const isInDoubt = (entry: Entry) => entry.stage === "Unknown" && entry.key > state.newestBefore!;
   const inDoubt = useStore(activity).find(isInDoubt);
   const form = useRef<HTMLFormElement>(null);
+  const canSend = send && !state.busy && !state.endedInDoubt;
   const submit = async (event: SubmitEvent) => {
     event.preventDefault();
-    if (!send || state.busy) return;
+    if (!canSend) return;
     setState({ busy: true, newestBefore: Math.max(-1, ...activity.get().map((entry) => entry.key)) });
     const entries = await send();
-    const failed = entries.find((entry) => entry.tone === "bad");
-    setState({ failure: failed && `${failed.stage}. ${failed.detail}` });
+    const unknown = entries.find((entry) => entry.stage === "Unknown");
+    const failed = unknown ?? entries.find((entry) => entry.tone === "bad");
+    setState({ failure: failed && `${failed.stage}. ${failed.detail}`, endedInDoubt: Boolean(unknown) });
     if (failed) return;
     if (onDone) onDone(entries);
     else if (form.current) closeDialog(); // otherwise it was dismissed, and another may be open by now
   };
+  const idleWarning = state.endedInDoubt ? state.failure : (warning ?? state.failure);
   return (
     <form className="stack" onSubmit={submit} autoComplete="off" ref={form}>
       {children}
-      <Warning>{state.busy ? inDoubt && `${inDoubt.stage}. ${inDoubt.detail}` : (warning ?? state.failure)}</Warning>
-      <button className="primary" disabled={!send || state.busy}>
+      <Warning>{state.busy ? inDoubt && `${inDoubt.stage}. ${inDoubt.detail}` : idleWarning}</Warning>
+      <button className="primary" disabled={!canSend}>
         {state.busy ? busyLabel : label}
       </button>
     </form>
