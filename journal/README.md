@@ -237,3 +237,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 212 | [The TypeScript client passed over a liquidation in a block that it did not mark lost](bug-212-forced-fill-passed-over.md) | fixed |
 | 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |
 | 216 | [The screen's dialog could send a payment again while its outcome was unknown](bug-216-dialog-repeats-a-lost-payment.md) | fixed |
+| 210 | [Clocks that were ahead for a moment put every observer out of service](bug-210-postdated-votes.md) | fixed |

@@ -48,6 +48,8 @@ type Proven struct {
 	Decided
 	// Voted is the median time of the votes that decided it.
 	Voted time.Time
+	// VotedIsInherited says that Voted tells nothing of when they were cast. See isInherited.
+	VotedIsInherited bool
 	// RootBefore is the app's root after the block before.
 	RootBefore []byte
 }
@@ -66,7 +68,14 @@ func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
 		return Proven{}, err
 	}
 	d, err := c.decidedBy(signed, txs)
-	return Proven{Decided: d, Voted: voted, RootBefore: signed.AppHash}, err
+	return Proven{Decided: d, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: signed.AppHash}, err
+}
+
+// isInherited reports whether the median time of a block's votes comes from the block, and not from the voters' clocks.
+// CometBFT dates a vote at least a millisecond after its block, and dates a block by the votes for the one before.
+// So once enough clocks have been ahead, all later votes carry their date until it has come.
+func isInherited(voted, blockTime time.Time) bool {
+	return !voted.After(blockTime.Add(time.Millisecond))
 }
 
 func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err error) {

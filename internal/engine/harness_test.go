@@ -29,6 +29,7 @@ type chainApp struct {
 	pace       time.Duration
 	onApply    func(Decided) error
 	onCheck    func(height uint64) error
+	onCommit   func()
 	onPropose  func(round int32)
 
 	mu      sync.Mutex
@@ -87,6 +88,9 @@ func (a *chainApp) Apply(d Decided) ([32]byte, error) {
 }
 
 func (a *chainApp) Commit() error {
+	if a.onCommit != nil {
+		a.onCommit()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.durable = len(a.roots)

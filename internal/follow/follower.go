@@ -288,11 +288,22 @@ func (f *Follower) onBlock(message []byte) (voted time.Time, err error) {
 	if err := f.cfg.Apply(b.Decided, f.matchOf(b.Txs)); err != nil {
 		return voted, fatal{err}
 	}
-	f.applied(b.Voted)
-	if f.seemsFarBehind(b.Voted) {
+	decided := f.dateOf(b)
+	f.applied(decided)
+	if f.seemsFarBehind(decided) {
 		return b.Voted, errFarBehind
 	}
 	return b.Voted, nil
+}
+
+// dateOf is the time by which the age of the block that has just been applied is judged. That is the time of its votes,
+// if they can be believed. But fewer wrong clocks than a quorum can postdate those, and the votes for later blocks
+// inherit the date. The newest cut is a little older than the votes, but it takes a quorum of clocks to postdate one.
+func (f *Follower) dateOf(b engine.Proven) time.Time {
+	if b.VotedIsInherited || time.Until(b.Voted) > freshFor {
+		return f.cfg.Head.Load().State.Time().Clock()
+	}
+	return b.Voted
 }
 
 // matchOf is the result of the last guess, if that gave the very header that has committed.

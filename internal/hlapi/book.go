@@ -36,7 +36,7 @@ func (s *Server) depth(p present, market unit.Market, levels int) (*depth, error
 		if err != nil {
 			return nil, errNoBook
 		}
-		return &depth{bids, asks, height, record.Time}, nil
+		return &depth{bids, asks, height, s.timeOf(record)}, nil
 	})
 }
 

@@ -285,7 +285,7 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 		for _, data := range messages {
 			l := letter{text: message(c.name, data)}
 			if c.state != nil {
-				l.state = &shownState{a.topic, height, record.Time}
+				l.state = &shownState{a.topic, height, f.timeOf(record)}
 			}
 			letters[i] = append(letters[i], l)
 		}
@@ -349,14 +349,14 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 // It is counted from the next block's own time, which is earlier than its commit.
 const oldestState = 4 * time.Second
 
-// wasLeftLongAgo reports whether the block after this one is old too. A node that gets the blocks that it missed all at
-// once is current again before its book has followed them, and the states on the way are no longer the present.
+// wasLeftLongAgo reports whether the block after this one is old too, or may be. A node that gets the blocks that it missed
+// all at once is current again before its book has followed them, and the states on the way are no longer the present.
 func (f *feed) wasLeftLongAgo(height unit.Height) bool {
 	if f.Archive.Height() <= height {
 		return false
 	}
 	next, err := f.Archive.Block(height + 1)
-	return err != nil || time.Since(next.Time.Clock()) > oldestState
+	return err != nil || isPostdated(next) || time.Since(next.Time.Clock()) > oldestState
 }
 
 // hasGrownOld reports whether a state that was the present one when it was made may no longer be shown.

@@ -39,7 +39,8 @@ func (s *Server) now() (present, error) {
 	if err != nil || s.Node.CatchingUp() {
 		return present{}, gate.ErrCatchingUp
 	}
-	if age := time.Since(newest.Time.Clock()); age > s.times.silence {
+	at := s.timeOf(newest)
+	if age := time.Since(at.Clock()); age > s.times.silence {
 		return present{}, refusal.Errorf(refusal.CatchingUp, "this validator has seen no block for %v; try another", age.Round(time.Second))
 	}
 	book, m := s.Archive.BookHeight(), s.memo.Load()
@@ -47,7 +48,22 @@ func (s *Server) now() (present, error) {
 		m = &memo{ledger: height, book: book}
 		s.memo.Store(m) // of two that race, either is right for those who match it
 	}
-	return present{state, height, newest.Time, m}, nil
+	return present{state, height, at, m}, nil
+}
+
+// timeOf dates the state at one of the newest blocks. If the block's own date is false, it takes the newest cut's.
+func (s *Server) timeOf(record *archive.Record) unit.Time {
+	if isPostdated(record) {
+		state, _ := s.Node.Ledger()
+		return state.Time()
+	}
+	return record.Time
+}
+
+// isPostdated reports whether a block is empty, and dated in the future. An empty block has CometBFT's time,
+// which stays ahead for as long as some validators' clocks once were ahead by.
+func isPostdated(record *archive.Record) bool {
+	return record.Empty() && time.Until(record.Time.Clock()) > time.Second
 }
 
 // blockOf is the record of the ledger's height, which the archive gets a moment after the ledger.

@@ -236,6 +236,15 @@ func (c *Chain) Apply(r *ledger.Result) unit.Height {
 	return c.height
 }
 
+// ApplyEmpty commits an empty block to which CometBFT has given that time.
+func (c *Chain) ApplyEmpty(at unit.Time) unit.Height {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.height++
+	c.Archive.PublishBlock(archive.Block{Height: c.height, Time: at, Commit: c.signedHeader(c.height, nil)})
+	return c.height
+}
+
 func (c *Chain) apply(r *ledger.Result) {
 	saved := c.state
 	var txs [][]byte
