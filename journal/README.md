@@ -238,3 +238,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |
 | 216 | [The screen's dialog could send a payment again while its outcome was unknown](bug-216-dialog-repeats-a-lost-payment.md) | fixed |
 | 210 | [Clocks that were ahead for a moment put every observer out of service](bug-210-postdated-votes.md) | fixed |
+| 213 | [A modification that a noop had voided cancelled its old order later](bug-213-voided-modification-cancels-later.md) | fixed |
+| 214 | [A revocation that was refused beyond the message rate acted when it was replayed](bug-214-refused-revocation-acts.md) | fixed |

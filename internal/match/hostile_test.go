@@ -12,7 +12,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -187,8 +186,9 @@ func TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate(t *testing.T) {
 	grant := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: testkit.Address("bot"), Until: unit.Time(2 * now)}}
 	revoke := envelope.Action{Kind: envelope.RevokeKey, Account: &envelope.AccountAction{Address: testkit.Address("stranger")}}
 	r := h.commit(testkit.Sign(testkit.Key("ana"), now, append([]envelope.Action{grant}, slices.Repeat([]envelope.Action{revoke}, 50)...)...))
-	if last := r.Statements[len(r.Statements)-1].Outcomes; last[len(last)-1].Reason != refusal.RateLimited {
-		t.Errorf("the last of 50 got %+v", last[len(last)-1])
+	// The book remembers just those revocations that it answers.
+	if outcomes := r.Statements[len(r.Statements)-1].Outcomes; len(outcomes) != 2*ledger.MinMessageRate {
+		t.Errorf("%d of the 51 actions were answered, but the rate allows %d", len(outcomes), 2*ledger.MinMessageRate)
 	}
 }
 
