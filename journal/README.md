@@ -222,17 +222,16 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 197 | [A repeat by a forgotten API wallet was refused once that key had an account](bug-197-repeat-by-a-forgotten-wallet.md) | fixed |
 | 198 | [A cancel that comes long before its order is received, and not kept](bug-198-early-cancel-is-not-kept.md) | **open** |
 | 199 | [Funding counted both exits of a bracket, though only one can fill](bug-199-funding-counts-both-exits.md) | fixed |
-| 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | **open** |
-| 207 | [A wallet's revocation that worked was reported as refused](bug-207-wallet-revocation-called-refused.md) | fixed |
-| 208 | [Two wallet actions in one millisecond could share an ID, and one ticket never ended](bug-208-wallet-actions-share-an-id.md) | fixed |
-| 209 | [`halyard faucet` exited with 1, and the money arrived](bug-209-faucet-status-one.md) | fixed |
+| 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | fixed |
 | 201 | [A cancel was refused as `replayed` if another waiting request had one of its IDs](bug-201-cancel-refused-for-a-shared-id.md) | fixed |
 | 202 | [A repeat got a plain refusal if its first ID had placed no order](bug-202-repeat-looked-up-by-its-first-id.md) | fixed |
 | 203 | [A modification under a used ID was told that it had changed nothing](bug-203-used-id-said-to-change-nothing.md) | fixed |
 | 204 | [An order that a cancel had overtaken was called `replayed`](bug-204-overtaken-order-called-replayed.md) | fixed |
 | 205 | [An order that had rested was called `rejected`](bug-205-crumb-called-rejected.md) | fixed |
 | 206 | [A reduce-only order that had been cut was listed with a size that was never signed](bug-206-size-of-a-cut-order.md) | fixed |
-| 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | fixed |
+| 207 | [A wallet's revocation that worked was reported as refused](bug-207-wallet-revocation-called-refused.md) | fixed |
+| 208 | [Two wallet actions in one millisecond could share an ID, and one ticket never ended](bug-208-wallet-actions-share-an-id.md) | fixed |
+| 209 | [`halyard faucet` exited with 1, and the money arrived](bug-209-faucet-status-one.md) | fixed |
 | 211 | [A disk that was full for a moment left a validator that never voted again](bug-211-mute-after-a-full-disk.md) | fixed |
 | 212 | [The TypeScript client passed over a liquidation in a block that it did not mark lost](bug-212-forced-fill-passed-over.md) | fixed |
 | 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |
@@ -240,3 +239,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 210 | [Clocks that were ahead for a moment put every observer out of service](bug-210-postdated-votes.md) | fixed |
 | 213 | [A modification that a noop had voided cancelled its old order later](bug-213-voided-modification-cancels-later.md) | fixed |
 | 214 | [A revocation that was refused beyond the message rate acted when it was replayed](bug-214-refused-revocation-acts.md) | fixed |
+| 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |

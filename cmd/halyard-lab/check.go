@@ -50,7 +50,7 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 	}
 	fmt.Fprintf(out, "\npromises:\n%v", verdict)
 	if n := verdict.Violations(); n > 0 {
-		failure = errors.Join(failure, fmt.Errorf("promise_broken: %d violations", n))
+		failure = errors.Join(failure, fmt.Errorf("promise_broken: %d violations\n%s", n, verdict.Broken()))
 	}
 	failure = errors.Join(failure, verdict.Unexercised())
 	r, err := figures()

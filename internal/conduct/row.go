@@ -3,7 +3,7 @@ package conduct
 // Liars whose turns are adjacent stop trading for as long as those turns last. A *row* is the turns since the last block
 // that let trading go on, for as long as all of them may be liars'. In a row nobody gets time that an honest proposer
 // can do without, and proposers choose cuts that liars cannot spoil. Once the row has outgrown the liars, or if a third of
-// the power is unfit, something else is wrong, and the usual allowances return.
+// the power is unfit, or this host is starved, something else is wrong, and the usual allowances return.
 
 import (
 	"time"
@@ -52,8 +52,10 @@ func (s *Standing) IsInARow() bool {
 func (s *Standing) liarsMayBeToBlame() bool {
 	third := s.validators.OneHonest()
 	unfit := s.powerOf(func(r *record) bool { return r.isUnfit })
-	return s.row.power <= third && unfit < third
+	return s.row.power <= third && unfit < third && !s.isStarved()
 }
+
+func (s *Standing) isStarved() bool { return s.IsStarved != nil && s.IsStarved() }
 
 // VoteGrace is how long after a round's deadline to wait for more votes, when those that have come disagree.
 func (s *Standing) VoteGrace() time.Duration {

@@ -28,6 +28,10 @@ const (
 
 // Standing is this validator's own opinion of proposers. It reads no clock, and is safe for concurrent use.
 type Standing struct {
+	// IsStarved, if set, reports whether this validator's host is so short of processors that it loses turns with no
+	// liar's help; see gossip/starved.go. Set it before any other use.
+	IsStarved func() bool
+
 	validators genesis.Validators
 
 	mu        sync.Mutex

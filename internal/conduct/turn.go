@@ -18,6 +18,8 @@ const (
 	// leastDeadline is the deadline in a healthy network. It covers a witness round and the block's journey
 	// halfway round the world. Every liar can waste about this long before it is passed over.
 	leastDeadline = 450 * time.Millisecond
+	// A starved validator allows at least starvedDeadline, since a block that has come may be waiting for a core.
+	starvedDeadline = 2 * leastDeadline
 	// The deadline is at least lateFactor times the median proposer's wait, so a slow network makes nobody late.
 	lateFactor = 3
 	// It is also at least travelTime, plus workFactor times as long as the median proposer's cut takes to read and
@@ -140,6 +142,9 @@ func (s *Standing) Deadline(down, trailing int64) time.Duration {
 
 	needed := max(s.allowedWait(), travelTime+workFactor*s.medianWork())
 	deadline := max(needed, leastDeadline<<doublings)
+	if s.isStarved() {
+		deadline = max(deadline, starvedDeadline)
+	}
 	extra := time.Duration(s.partOfAThird(max(down, trailing)) * float64(deadline))
 	if s.row.turns >= lengthenedTurns && s.liarsMayBeToBlame() {
 		extra = 0

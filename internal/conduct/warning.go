@@ -6,6 +6,7 @@ package conduct
 // proposer does in a row, and so has no such excuse again.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -97,15 +98,31 @@ func (s *Standing) grantPardons() {
 func (s *Standing) IsWarned(v unit.Validator, now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return now.Before(s.records[v].warnedUntil)
+	return now.Before(s.records[v].warnedUntil) && !s.isStarved()
 }
 
 // IsWary reports whether some proposer reads only what has spread, and so needs to know soon what the others hold.
-func (s *Standing) IsWary(now time.Time) bool {
+// Outside a row that is only one of those whose turns are upcoming. Otherwise one lost turn would have every validator
+// hurry for minutes, and on busy hosts that work loses the next.
+func (s *Standing) IsWary(upcoming func() []int, now time.Time) bool {
 	if s.IsInARow() {
 		return true
 	}
+	careful := s.careful(now)
+	return len(careful) > 0 && slices.ContainsFunc(upcoming(), func(v int) bool { return slices.Contains(careful, v) })
+}
+
+// careful lists the validators for whose cuts this one would hurry.
+func (s *Standing) careful(now time.Time) (validators []int) {
+	if s.isStarved() {
+		return nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.powerOf(func(r *record) bool { return r.mayBeCareful(now) }) > 0
+	for v := range s.records {
+		if s.records[v].mayBeCareful(now) {
+			validators = append(validators, v)
+		}
+	}
+	return validators
 }

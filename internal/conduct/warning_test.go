@@ -25,13 +25,13 @@ func (s *Standing) isSuspect(v unit.Validator, at time.Time) bool {
 
 func TestASpoiledTurnDoesNotHaveItsProposerPassedOver(t *testing.T) {
 	s := newStanding()
-	if s.IsWary(now) {
+	if s.IsWary(everyone, now) {
 		t.Error("gossip hurries while all is well")
 	}
 	// Its first cut can be spoiled again as soon as it has stopped being careful.
 	for at := now; at.Before(now.Add(2 * probation)); at = at.Add(warningLife + warningMargin) {
 		loseTurns(s, at, 7)
-		if s.isSuspect(7, at) || !s.IsWarned(7, at) || !s.IsWary(at) {
+		if s.isSuspect(7, at) || !s.IsWarned(7, at) || !s.IsWary(everyone, at) {
 			t.Fatalf("after %v, a spoiled turn is not just a warning", at.Sub(now))
 		}
 	}
@@ -126,7 +126,7 @@ func TestTheOthersAllowForACarefulCutForAsLongAsItsProposerTakesThem(t *testing.
 			for own.IsWarned(careful, at.Add(time.Second)) {
 				at = at.Add(time.Second)
 			}
-			if !other.IsWary(at) {
+			if !other.IsWary(everyone, at) {
 				t.Error("gossip has stopped hurrying")
 			}
 			height := other.decided + 1

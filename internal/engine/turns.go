@@ -376,6 +376,26 @@ func (e *Engine) Opens(validator int, height uint64) bool {
 	return e.schedule.proposer(e.awaited(position{height: int64(height)})) == validator
 }
 
+// Upcoming lists the proposers that will be waited for next: those of the open height so far, who may have the next
+// height's turns too, and then up to so many more.
+func (e *Engine) Upcoming(more int) (proposers []int) {
+	at := e.schedule.position()
+	for round := int32(0); more > 0; round++ {
+		proposer := e.schedule.proposer(position{at.height, round})
+		if proposer < 0 {
+			break
+		}
+		if e.Skips(proposer) {
+			continue
+		}
+		proposers = append(proposers, proposer)
+		if round > at.round {
+			more--
+		}
+	}
+	return proposers
+}
+
 // Skips reports whether a turn of that validator's would be skipped just now, whoever has voted in it.
 func (e *Engine) Skips(validator int) bool {
 	nobody := func(int) bool { return false }

@@ -340,3 +340,16 @@ func TestTimeoutsGrowOnlyWithRoundsThatWereWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUpcomingProposersLeaveOutThoseWhoArePassedOver(t *testing.T) {
+	w := newNetwork(t, 7)
+	order := w.rotation()
+	self := order[6]
+	w.configs[self].Monitor = prejudiced{against: map[int]bool{order[2]: true}}
+	w.configs[self].Absent = func(int) bool { return false }
+	w.start(self) // Alone, it stays at the first height.
+	want := []int{order[0], order[1], order[3], order[4]}
+	if got := w.engines[self].Upcoming(3); !slices.Equal(got, want) {
+		t.Errorf("the upcoming proposers are %v, and not %v", got, want)
+	}
+}

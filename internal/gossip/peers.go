@@ -94,7 +94,11 @@ func (g *Gossip) advertise(tick int) {
 	g.mu.Unlock()
 
 	msg, n := a.Append(nil), len(g.peers)
-	for offset := 1 + tick%advertTicks; offset < n; offset += advertTicks {
+	period := advertTicks
+	if g.IsStarved() {
+		period *= 2
+	}
+	for offset := 1 + tick%period; offset < n; offset += period {
 		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
 	}
 	if g.cfg.Wary != nil && g.cfg.Wary() {

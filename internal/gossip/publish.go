@@ -41,6 +41,7 @@ func (g *Gossip) Report(prices []unit.Ticks) {
 		g.capacity.vouched += lane.Work(g.vouchedWork.Swap(0))
 		if g.cfg.CPU != nil {
 			g.capacity.noteCPU(cpu, g.queue.Overloaded(), now)
+			g.isStarved.Store(g.starvation.note(cpu, g.now()))
 		}
 		g.load = g.queue.Load(now)
 		g.load.Capacity = g.capacity.Measure(now)

@@ -33,7 +33,7 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 		power += validators[origin].Power
 	}
 	ownGossipIsLate := power >= validators.OneHonest()
-	if took < slowPull || ownGossipIsLate {
+	if took < slowPull || ownGossipIsLate || g.IsStarved() {
 		return
 	}
 	for _, origin := range pulled {
@@ -42,7 +42,11 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 }
 
 // holdBack lowers the credits of the lanes that have spoiled a cut, to what enough witnesses have.
+// On a starved host any lane may have come late, and a cut that left out its last batches would seldom be level.
 func (g *Gossip) holdBack(from block.Cut, credits lane.Credits) lane.Credits {
+	if g.IsStarved() {
+		return credits
+	}
 	return g.limitToSpread(from, credits, func(p *peer) bool { return g.now() < p.withholdsUntil })
 }
 

@@ -24,7 +24,7 @@ func (s *Store) Branch(origin unit.Validator) (committed, tip block.Tip) {
 // Lacks reports whether tip lies beyond the committed cut, and its batch is not held or comes after a gap.
 func (s *Store) Lacks(origin unit.Validator, tip block.Tip) bool {
 	l := s.lanes[origin]
-	if !l.committed.Before(tip) {
+	if !l.committed.Before(tip) || l.hasJustLinked(tip) {
 		return false
 	}
 	e := l.byTip[tip]

@@ -12,6 +12,9 @@ import (
 // it are strays. An honest lane gets so long only in a stall of a minute, and its origin keeps them all.
 const maxChainLength = 2048
 
+// keptLinks is how many batches a lane's lastLinked has.
+const keptLinks = 16
+
 // An entry is a batch that a Store holds.
 type entry struct {
 	Checked
@@ -42,6 +45,9 @@ type lane struct {
 	head        block.Tip // the end of the gapless chain from committed
 	chainWork   Work      // of that chain
 	chainLength int
+	// lastLinked is the batches that have joined that chain last, by number, for as long as they are held. Every advert
+	// asks after a tip of every lane, and nearly all of those are among these.
+	lastLinked [keptLinks]block.Tip
 
 	// front is the end of the part of that chain on which a witness may insist:
 	// about a quota of it, within one incarnation.
@@ -123,6 +129,9 @@ func (l *lane) remove(e *entry) {
 func (l *lane) unindex(e *entry) {
 	e.removed = true
 	delete(l.byTip, e.Tip())
+	if l.hasJustLinked(e.Tip()) {
+		l.lastLinked[e.Number%keptLinks] = block.Tip{}
+	}
 	if l.byParent[e.Parent()] == e {
 		delete(l.byParent, e.Parent())
 	}
@@ -139,6 +148,7 @@ func (l *lane) advanceHead(height unit.Height, now unit.Time) {
 			break
 		}
 		l.head = e.Tip()
+		l.lastLinked[e.Number%keptLinks] = l.head
 		l.chainLength++
 		l.chainWork += e.Work()
 		e.touched = height
@@ -153,6 +163,8 @@ func (l *lane) advanceHead(height unit.Height, now unit.Time) {
 		l.frontWork += next.Work()
 	}
 }
+
+func (l *lane) hasJustLinked(tip block.Tip) bool { return l.lastLinked[tip.Number%keptLinks] == tip }
 
 // relink finds the chain afresh, from the committed tip.
 func (l *lane) relink(height unit.Height, now unit.Time) {

@@ -435,3 +435,26 @@ func TestAnOriginCannotSpoilCutsFromAnIncarnationThatNobodyAdvertises(t *testing
 		t.Fatalf("with two: %v", err)
 	}
 }
+
+func TestABatchIsLackedUntilItIsLinkedAndOnceItHasGone(t *testing.T) {
+	w := newWorld(t, 4)
+	rival := w.origins[0]
+	first, second, other := w.origins[0].Next(0), w.origins[0].Next(0), rival.Next(1)
+	w.add(0, second)
+	if !w.store.Lacks(0, second.Tip()) {
+		t.Error("a batch after a gap is not lacked")
+	}
+	w.add(0, first)
+	if w.store.Lacks(0, first.Tip()) || w.store.Lacks(0, second.Tip()) || !w.store.Lacks(0, other.Tip()) {
+		t.Error("the chain's batches are not told from another of the same number")
+	}
+	for w.store.Holds(second) {
+		w.commit(block.Cut{other.Tip(), {}, {}, {}}, 0)
+		if w.height > 1000 {
+			t.Fatal("the branch that lost is never dropped")
+		}
+	}
+	if !w.store.Lacks(0, second.Tip()) {
+		t.Error("a batch that has been dropped is not lacked")
+	}
+}

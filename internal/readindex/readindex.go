@@ -34,6 +34,7 @@ const (
 	// the next. So polls cost a validator at most a thousand answers a second, however large the network is.
 	gapPerValidator = time.Millisecond
 	// A question that has no read index after askAgainAfter has the validators asked again, since messages can be lost.
+	// Each further wait is twice as long, since the answers may only be slow, and more polls would make them slower.
 	askAgainAfter = 250 * time.Millisecond
 
 	// unknown stands for the height of a validator that has not answered, and for a read index that is still to come.
@@ -91,7 +92,8 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 	mine := p.request()
 	deadline := time.NewTimer(Patience)
 	defer deadline.Stop()
-	again := time.NewTicker(askAgainAfter)
+	wait := askAgainAfter
+	again := time.NewTimer(wait)
 	defer again.Stop()
 	for {
 		index, lowered := mine.index.Watch()
@@ -106,13 +108,31 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 			if !p.hearsQuorum() {
 				return 0, ErrUnconfirmed
 			}
-			p.request()
+			if !p.isFinal(mine) {
+				p.request()
+			}
+			wait *= 2
+			again.Reset(wait)
 		case <-deadline.C:
 			return 0, ErrUnconfirmed
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
 	}
+}
+
+// isFinal reports whether a poll has an index that no further answer could lower. Its questions then wait only for
+// the block, and there is no use in asking again.
+func (p *Poller) isFinal(asked *poll) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	atBest := slices.Clone(asked.heights)
+	for v, height := range atBest {
+		if height == unknown {
+			atBest[v] = 0
+		}
+	}
+	return indexOf(atBest, p.cfg.Validators) == asked.index.Load()
 }
 
 // hearsQuorum reports whether it is worth waiting. A validator that is up is heard from more than once a second.

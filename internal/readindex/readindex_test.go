@@ -122,3 +122,39 @@ func TestQuestionsSharePolls(t *testing.T) {
 		}
 	})
 }
+
+// Polls that cannot help are work for every validator, just when blocks are slow for want of processors.
+func TestAQuestionThatWaitsOnlyForItsBlockAsksNoMore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 10, 10, silent)
+		time.AfterFunc(Patience-roundTrip, func() { r.head.Store(voter.Head{Height: 10}) })
+		if index, err := r.Confirm(t.Context()); err != nil || index != 10 {
+			t.Errorf("the read index is %d, %v", index, err)
+		}
+		if polls := r.polls.Load(); polls != 1 {
+			t.Errorf("it took %d polls", polls)
+		}
+	})
+}
+
+func TestALostAnswerIsAskedForAgainThoughALiarHasGivenAnIndex(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 9, 1<<60, silent)
+		time.AfterFunc(roundTrip, func() { r.peers[2].Store(9) })
+		if index, err := r.Confirm(t.Context()); err != nil || index != 9 {
+			t.Errorf("the read index is %d, %v", index, err)
+		}
+	})
+}
+
+func TestUnansweredPollsAreRepeatedLessAndLessOften(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 9, silent, silent)
+		if _, err := r.Confirm(t.Context()); !errors.Is(err, ErrUnconfirmed) {
+			t.Errorf("with half of the validators silent, the question gets %v", err)
+		}
+		if polls := r.polls.Load(); polls != 4 {
+			t.Errorf("it took %d polls", polls)
+		}
+	})
+}

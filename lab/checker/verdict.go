@@ -121,6 +121,17 @@ func (v *Verdict) Violations() (n int) {
 	return n
 }
 
+// Broken has a line for each broken promise, with its first evidence. It is for the end of a long output.
+func (v *Verdict) Broken() string {
+	var lines []string
+	for p, f := range v.Findings {
+		if len(f.Evidence) > 0 {
+			lines = append(lines, fmt.Sprintf("  %s: %s", Promise(p), f.Evidence[0]))
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
 // String is the verdict for a person: a line for each promise, with its evidence.
 func (v *Verdict) String() string {
 	var b strings.Builder

@@ -1,0 +1,54 @@
+# Bug 223: on hosts that are short of processors, the defences against liars kept a network slow
+
+**Status: fixed.**
+
+It was caused by the fixes of bugs [44](bug-44-turns-in-a-row.md) and [114](bug-114-relay-hides-a-cancel.md).
+
+## How it showed
+
+CI found it: `make faults` broke one promise on eb65996, which had passed the same test an hour before. The links were late by a median of 174 ms where they are usually late by 3, so the machine was short of processors.
+Only the end of that output was kept, and it does not name the promise.
+
+A developer then ran the same workload and seed on 16 cores, which is two thirds of what it asks for. All three runs broke `recovers` (P47): 10 s after the last lie, 0.1 to 0.3 blocks a second could trade,
+against 1.1 to 1.6 before the faults. One also had no block for 16 s (P39). On the same cores, 8a411e6 passed three runs of three. So the fault was in the code since, though nothing proves that it is the one that CI met.
+
+## Cause
+
+A starved network loses turns with no liar's help. Each lost turn then set off defences that lost the next.
+
+- **Gossip hurried for two minutes after any lost turn.** Adverts became nearly half of all messages, and each had 60 tips to be looked up.
+- **Careful cuts kept a row going.** In a row, proposers read only what has spread. On slow hosts such a cut is over a second old, which does not end the row. A row also shortens the deadline, and passes over whoever made the last block.
+- **Honest lanes were held back** for having come late once. A cut that leaves out 750 ms of such a lane has 250 ms to spare, so witnesses refused it as not level.
+- **The deadline stayed at 450 ms** through ten overdue turns in a row. Each of those proposers was then passed over, which costs a round of votes at every height.
+- **A question about the present polled all validators every 250 ms** while it waited, also when it waited only for a slow block. That was up to half of the messages in a stall.
+
+## Fix
+
+A validator now knows when its host is *starved*: it has waited for a core twice as long as it ran (`gossip/starved.go`). It then does not put lost turns down to liars.
+It knows no row, takes no careful cuts, holds back and chases no lane, does not hurry, sends half of its adverts, and allows a proposer at least 900 ms. The rules by which it witnesses and votes are unchanged.
+
+Three changes hold on every host, and leave it further from starving:
+
+- Outside a row, gossip hurries only in the eight turns before a careful proposer's.
+- A poll is not repeated if no answer could lower its index, and each wait before a repeat is twice the last.
+- A lane remembers its last 16 linked batches side by side, so an advert's tips are nearly all found without a lookup.
+
+The lab now ends its output with the promises that broke.
+
+## What was tried
+
+Those three changes alone did not help on 16 cores. Nor did turning off the hurry alone, since careful cuts are then older still. The last two causes were found in runs with the first two removed.
+
+## Cost
+
+A starved validator is as open to liars as it was before bug 44's fix: they can spoil its turns, and have it passed over. If most validators are starved, each liar in a row gets 900 ms or more in place of 450,
+so the 15 s of bug 44 do not hold there. Its adverts are 600 ms apart, so a proposer may learn later of a batch that only it holds. No safety rule rests on any of this.
+
+A question whose poll was lost twice waits up to a second for the next, where it waited 250 ms. Each lane holds 768 more bytes. No format changed.
+
+## Tests
+
+- `make faults` on 16 cores (`taskset -c 0-15 make faults`) is the case that showed it. It is not in CI in that form.
+- `TestAStarvedValidatorDoesNotPutLostTurnsDownToLiars` and `TestGossipHurriesOnlyBeforeACarefulProposersTurn` in `internal/conduct`, and those of `internal/gossip/starved_test.go`.
+- `TestAQuestionThatWaitsOnlyForItsBlockAsksNoMore`, `TestUnansweredPollsAreRepeatedLessAndLessOften` and `TestALostAnswerIsAskedForAgainThoughALiarHasGivenAnIndex`.
+- `TestTheUpcomingProposersLeaveOutThoseWhoArePassedOver` and `TestABatchIsLackedUntilItIsLinkedAndOnceItHasGone` check the two new lookups.
