@@ -104,3 +104,41 @@ func TestACancelOutlastsTheObserversJump(t *testing.T) {
 		}
 	})
 }
+
+func TestACancelIsKeptForAnUpstreamThatIsDownJustThen(t *testing.T) {
+	for name, holderTrouble := range map[string]error{"the holder drops it": nil, "the holder goes down": errBehind} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				f, _ := trackedCancel(t, 2, nil)
+				f.ups.all[1].setTrouble(errBehind)
+				passCuts(f, 40)
+				f.ups.all[0].setTrouble(holderTrouble)
+				f.ups.all[1].setTrouble(nil)
+				passCuts(f, 1)
+				if asked := answerQueued(f, nil); !slices.Equal(asked, []int{1}) {
+					t.Errorf("the second upstream is back after 10 s, and the cancel is sent to %v", asked)
+				}
+			})
+		})
+	}
+}
+
+func TestACancelIsNotKeptForEverForAnUpstreamThatStaysDown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, _ := trackedCancel(t, 2, nil)
+		f.ups.all[1].setTrouble(errBehind)
+		passCuts(f, cancelCuts+1)
+		if len(f.tracker.tracked) > 0 {
+			t.Error("the cancel is still tracked")
+		}
+	})
+}
+
+// passCuts lets so many cuts go by, four to the second, which take nothing.
+func passCuts(f *Forwarder, cuts int) {
+	for range cuts {
+		time.Sleep(250 * time.Millisecond)
+		f.route(f.tracker.sweep(time.Now()))
+		f.Took(unit.TimeOf(time.Now()), nil)
+	}
+}
