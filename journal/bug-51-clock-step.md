@@ -30,7 +30,7 @@ correction again whenever the browser's clock steps (`web/test/clock-leap.spec.t
 ## Cost
 
 A step back of over 10 s may reorder a lane within one block. After a leap, outcomes may take twice their usual room. A validator that *starts* with
-its clock far ahead still prunes its outcomes early, since it has seen no leap.
+its clock far ahead has seen no leap, and pruned its outcomes early: that is [bug 218](bug-218-start-with-clock-ahead-drops-outcomes.md).
 
 ## Tests
 

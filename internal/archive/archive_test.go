@@ -30,6 +30,8 @@ type chain struct {
 	state   *ledger.State
 	height  unit.Height
 	results map[unit.Height]*match.Result
+
+	followsClock bool // blocks are dated by the clock, and not a second apart from genesis on
 }
 
 func newChain(t *testing.T, options Options) *chain {
@@ -65,6 +67,9 @@ func (c *chain) reopen(options Options) {
 func (c *chain) publish() *match.Result {
 	c.height++
 	now := c.state.Time() + unit.Second
+	if c.followsClock {
+		now = unit.TimeOf(time.Now())
+	}
 	order := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2 + unit.Lots(c.height), Expiry: c.height}
 	sell := testkit.Sign(testkit.Key("ana"), unit.ID(now), testkit.Place(order),
 		envelope.Action{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: unit.USD, Destination: "bank"}})
@@ -275,6 +280,7 @@ func TestOnlyOldOutcomesAreDropped(t *testing.T) {
 
 	// The writer prunes by itself, and never the blocks.
 	options.KeepOutcomes = time.Microsecond
+	c.followsClock = true
 	c.reopen(options)
 	c.trade(1, true)
 	c.reopen(options)

@@ -164,7 +164,7 @@ func (a *Archive) writeBooks() {
 		leaps.observe(unit.TimeOf(now), now.Sub(started))
 		pruningIsDue := now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes)
 		if err == nil && pruningIsDue && a.mayPrune() {
-			cutoff := unit.TimeOf(now.Add(-a.keepOutcomes))
+			cutoff := a.outcomesCutoff(now)
 			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings()), now
 		}
 		if err != nil {
@@ -178,6 +178,16 @@ func (a *Archive) writeBooks() {
 			}
 		}
 	}
+}
+
+// outcomesCutoff is the time before which outcomes are old, both by the clock and by the newest block.
+// The clock alone will not do: if it has been ahead since the start, no leap was seen.
+func (a *Archive) outcomesCutoff(now time.Time) unit.Time {
+	newest, err := a.Block(a.Height())
+	if err != nil {
+		return 0 // With no block to go by, nothing is known to be old.
+	}
+	return min(unit.TimeOf(now), newest.Time) - unit.Time(a.keepOutcomes.Microseconds())
 }
 
 // put returns scratch, for the next to use.

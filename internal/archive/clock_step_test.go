@@ -16,6 +16,7 @@ func TestOldOutcomesAreDroppedOnceTheClockIsRightAgain(t *testing.T) {
 			const keep = 50 * time.Millisecond
 			options := Options{FS: vfs.NewMem(), KeepOutcomes: keep}
 			c := newChain(t, options)
+			c.followsClock = true
 
 			// The outcomes of block 1 are written while the clock is off by so much.
 			r := c.publish()
@@ -64,4 +65,33 @@ func TestALeapOfTheClockIsRememberedForAsLongAsOutcomesAreKept(t *testing.T) {
 			t.Errorf("after %v, that the clock has lately leapt is %v", reading.uptime, got)
 		}
 	}
+}
+
+// The test's blocks are dated from its genesis, so the clock is far ahead of the chain from the start.
+func TestAStartWithTheClockAheadOfTheChainDropsNoOutcomes(t *testing.T) {
+	const keep = time.Hour
+	options := Options{FS: vfs.NewMem(), KeepOutcomes: keep}
+	c := newChain(t, options)
+
+	// The outcomes of block 1 are written while the clock agrees with the chain.
+	r := c.publish()
+	c.save(r.State)
+	if ahead := (unit.TimeOf(time.Now()) - r.Header.Time).Duration(); ahead < 2*keep {
+		t.Fatalf("the clock is only %v ahead of the test's chain", ahead)
+	}
+	book := &Book{Outcomes: Outcomes{Height: 1, Statements: r.Statements}, Terms: r.Terms, Depth: r.Depth}
+	if err := c.bookStore.write(func(b *batch) { unwritten{book: book}.put(b, r.Header.Time, nil) }); err != nil {
+		t.Fatal(err)
+	}
+
+	c.reopen(options)
+	c.trade(1, true)
+	c.reopen(options)
+	c.checkBook(1)
+
+	// They go once the chain too says that they are old.
+	c.followsClock = true
+	c.trade(1, true)
+	c.reopen(options)
+	c.checkNotKept(1, 2)
 }
