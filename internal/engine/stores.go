@@ -38,6 +38,16 @@ func openStores(dir string, onDamage func(error)) (*stores, error) {
 	return s, nil
 }
 
+// HoldsNoBlock reports whether the stores in dir are known to have no block. No engine may be running on them.
+func HoldsNoBlock(dir string) bool {
+	s, err := openStores(dir, func(error) {})
+	if err != nil {
+		return false
+	}
+	defer s.close()
+	return s.blocks.Height() == 0
+}
+
 // agree checks the stores against one another, and against the height of the app. Each is synced
 // before the next is written, so only a disk that lost synced writes fails.
 func (s *stores) agree(state sm.State, app int64) error {

@@ -110,7 +110,11 @@ func (d dataFolder) keptAside() int {
 	return len(d.asides()) + len(indexes)
 }
 
+// holdsNoBlock asks both stores, since putBack replaces both, and an operator may have moved only the archive away.
 func (d dataFolder) holdsNoBlock() bool {
+	if d.has(engineDir) && !engine.HoldsNoBlock(d.path(engineDir)) {
+		return false
+	}
 	a, err := archive.Open(d.path(archiveDir), archive.Options{})
 	if err != nil {
 		return false

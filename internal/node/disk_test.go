@@ -9,6 +9,10 @@ import (
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
+	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
+	"github.com/cometbft/cometbft/store"
+
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 )
@@ -90,5 +94,37 @@ func TestAKillWhileTheEmptyStoresAreRemovedStillBringsTheOldOnesBack(t *testing.
 	}
 	if err := errors.Join(err, os.Rename(aside, d.path(returningDir)), d.reconsider()); err != nil || grow(t, d, 0) != 5 {
 		t.Errorf("the old data did not come back: %v", err)
+	}
+}
+
+// giveEngine makes the folder an engine's store, which says that it has the blocks up to a height.
+func giveEngine(t *testing.T, d dataFolder, height int64) {
+	t.Helper()
+	db, err := dbm.NewGoLevelDB("chain", d.path(engineDir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.SaveBlockStoreState(&cmtstore.BlockStoreState{Base: min(1, height), Height: height}, dbm.NewPrefixDB(db, []byte("b/")))
+	if err := db.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// An operator has moved the archive away, long after the validator recovered from damage.
+func TestWhatIsSetAsideDoesNotDisplaceAnEngineThatHoldsBlocks(t *testing.T) {
+	for engineHeight, comesBack := range map[int64]bool{0: true, 9: false} {
+		d := dataFolder(t.TempDir())
+		grow(t, d, 5)
+		giveEngine(t, d, 5)
+		if _, err := d.setAside(time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		giveEngine(t, d, engineHeight)
+		if err := d.reconsider(); err != nil {
+			t.Fatal(err)
+		}
+		if cameBack := len(d.asides()) == 0; cameBack != comesBack {
+			t.Errorf("with an engine at height %d, whether the old data came back is %v", engineHeight, cameBack)
+		}
 	}
 }
