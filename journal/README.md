@@ -240,3 +240,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 213 | [A modification that a noop had voided cancelled its old order later](bug-213-voided-modification-cancels-later.md) | fixed |
 | 214 | [A revocation that was refused beyond the message rate acted when it was replayed](bug-214-refused-revocation-acts.md) | fixed |
 | 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |
+| 217 | [An observer forgot a received cancel if its other upstream was down just then](bug-217-observer-forgets-a-cancel.md) | fixed |
+| 218 | [A node that started with its clock ahead dropped all its outcomes](bug-218-start-with-clock-ahead-drops-outcomes.md) | fixed |
+| 219 | [An old `data/damaged-*` folder made a start delete `data/engine`](bug-219-old-damaged-folder-deletes-the-engine.md) | fixed |
