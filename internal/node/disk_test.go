@@ -104,8 +104,9 @@ func giveEngine(t *testing.T, d dataFolder, height int64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	store.SaveBlockStoreState(&cmtstore.BlockStoreState{Base: min(1, height), Height: height}, dbm.NewPrefixDB(db, []byte("b/")))
-	if err := db.Close(); err != nil {
+	batch := dbm.NewPrefixDB(db, []byte("b/")).NewBatch()
+	store.SaveBlockStoreStateBatch(&cmtstore.BlockStoreState{Base: min(1, height), Height: height}, batch)
+	if err := errors.Join(batch.Write(), batch.Close(), db.Close()); err != nil {
 		t.Fatal(err)
 	}
 }
