@@ -243,3 +243,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 217 | [An observer forgot a received cancel if its other upstream was down just then](bug-217-observer-forgets-a-cancel.md) | fixed |
 | 218 | [A node that started with its clock ahead dropped all its outcomes](bug-218-start-with-clock-ahead-drops-outcomes.md) | fixed |
 | 219 | [An old `data/damaged-*` folder made a start delete `data/engine`](bug-219-old-damaged-folder-deletes-the-engine.md) | fixed |
+| 227 | [The thief's referee asked more for a stop than its account's share](bug-227-referee-asks-more-than-a-share.md) | fixed |

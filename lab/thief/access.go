@@ -93,6 +93,7 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			r.breach(StopsFire, "the stop of %v was cut short in a block of only %d fills", s.account, len(result.Fills))
 		}
 		if !told && r.usedItsOwnShare(s.account, result) {
+			r.report.Seen["stop that waits after its account's share"]++
 			continue
 		}
 		if !told || outcome.Reason == refusal.BlockFull || outcome.Reason == refusal.MatchLimit {
@@ -101,29 +102,86 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 	}
 }
 
-// usedItsOwnShare reports whether the block is full, and an account's other stops have had the trades that its equity is sure of.
-// Only accounts with triggers share that room, and only a trigger's trades use it.
+// usedItsOwnShare reports whether the block is full, and an account's other stops have left too little of its reserve for one more.
+// Half of the triggers' room is reserved by equity, and rounded down. Only accounts with triggers share it.
 func (r *referee) usedItsOwnShare(account unit.Address, result *match.Result) bool {
-	taken := map[unit.Address]int{}
-	first := len(result.Fills) // of the triggers' trades
-	for i, m := range result.Body.Matches {
-		if m.Kind != block.Trade {
-			continue
-		}
-		if taker := &result.Body.Orders[m.Taker]; taker.Action.Order.HasTriggerPrice() {
-			taken[taker.Account]++
-			first = min(first, i)
-		}
-	}
-	if len(result.Fills) < fillsThatSurelyFit || taken[account] == 0 {
+	const stepsOfAFill = 2 // one to fire, and one to meet an order
+	used, first := roomUsedByTriggers(result)
+	if len(result.Fills) < fillsThatSurelyFit || used[account] == 0 {
 		return false
 	}
-	stakeOf := func(taker unit.Address) float64 { return float64(r.equityBefore(first, taker, result)) }
-	var stakes float64
-	for taker := range taken {
+	stakeOf := func(taker unit.Address) int { return int(max(r.equityBefore(first, taker, result), 0) / unit.USD) }
+	stakes := 0
+	for taker := range used {
 		stakes += stakeOf(taker)
 	}
-	return float64(taken[account]) >= fillsThatSurelyFit/2*stakeOf(account)/stakes
+	reserve := r.roomForTriggers(first, result) / 2 * stakeOf(account) / max(stakes, 1)
+	return reserve-used[account] < stepsOfAFill
+}
+
+// roomUsedByTriggers is what each account paid for the triggers that traded in a block, and the place of the first such trade among its fills.
+// A trigger pays a step to fire. A trade costs a step, and the room of the requests behind it.
+func roomUsedByTriggers(result *match.Result) (used map[unit.Address]int, first int) {
+	used, first = map[unit.Address]int{}, len(result.Fills)
+	hasFired := map[uint32]bool{}
+	for i, m := range result.Body.Matches {
+		if m.Kind != block.Trade || !result.Body.Orders[m.Taker].Action.Order.HasTriggerPrice() {
+			continue
+		}
+		maker, taker := &result.Body.Orders[m.Maker], &result.Body.Orders[m.Taker]
+		if !hasFired[m.Taker] {
+			hasFired[m.Taker] = true
+			used[taker.Account]++
+		}
+		used[taker.Account] += 1 + ledger.RequestCost(maker.Request) + ledger.RequestCost(taker.Request)
+		first = min(first, i)
+	}
+	return used, first
+}
+
+// roomForTriggers is the least of the steps, the trades and the requests that a block had left before one of its fills.
+// The limits are those of docs/trading.md.
+func (r *referee) roomForTriggers(fill int, result *match.Result) int {
+	const (
+		mostSteps    = 16_384
+		mostTrades   = 49_152
+		mostBytes    = 9 << 20
+		mostRequests = 6_144
+		requestUnit  = 512 // bytes
+	)
+	earlierOrders := 0 // the body lists orders by their first use
+	for _, m := range result.Body.Matches[:fill] {
+		if m.Kind == block.Trade {
+			earlierOrders = max(earlierOrders, int(m.Maker)+1, int(m.Taker)+1)
+		}
+	}
+	var scratch [block.MaxOrderBytes]byte
+	var orderBytes, requestBytes int
+	requests := map[string]bool{}
+	for _, x := range result.Body.Orders[:earlierOrders] {
+		orderBytes += block.OrderBytes(&x, &scratch)
+		if x.Request != nil && !requests[x.Request.Encoding()] {
+			requests[x.Request.Encoding()] = true
+			requestBytes += len(x.Request.Encoding())
+		}
+	}
+	tradesLeft := min(mostTrades-fill, (mostBytes-orderBytes)/(2*block.MaxOrderBytes))
+	requestsLeft := mostRequests - max(len(requests), (requestBytes+requestUnit-1)/requestUnit)
+	room := min(tradesLeft, requestsLeft)
+	if r.mayHaveHadASlice(result) {
+		room -= room / 4
+	}
+	return min(room, mostSteps)
+}
+
+// mayHaveHadASlice reports whether any TWAP was running in a block. It is then still open, or has an outcome there.
+func (r *referee) mayHaveHadASlice(result *match.Result) bool {
+	for account := range result.State.Addresses() {
+		if slices.ContainsFunc(r.matcher.OpenOrders(account), func(o match.OpenOrder) bool { return o.Order.IsTWAP() }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(result.Terms, func(t match.Terms) bool { return t.Trigger == envelope.Clock })
 }
 
 // equityBefore is what an account had before one of a block's fills, at that block's prices.
