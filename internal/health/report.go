@@ -69,7 +69,8 @@ type Book struct {
 type Backfill struct {
 	Unfinished bool   `json:"unfinished"`
 	Fetching   []Lack `json:"fetching"`
-	Gone       []Lack `json:"gone"` // every peer has said that it lacks these too
+	Gone       []Lack `json:"gone"`      // every peer has said that it lacks these too
+	Unvouched  uint64 `json:"unvouched"` // the newest block whose finished orders too few peers have, or 0
 }
 
 // A Lack is the newest item of one part of the past that the node does not have.
@@ -288,6 +289,8 @@ func (r *Report) warnings() (all []string) {
 	for _, lack := range r.Backfill.Gone {
 		warn(true, "no peer has some of the %s that this node would keep; the newest is number %d", lack.Part, lack.Number)
 	}
+	warn(r.Backfill.Unvouched > 0, "too few peers vouch for some finished orders, so this node goes without them; "+
+		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -169,4 +170,45 @@ func TestABlockThatIsLostHidesNoTradeOfAnOlderRecord(t *testing.T) {
 	trades, gaps := all(t, v.Trades, 1, Page{})
 	honest(t, "trades", trades, gaps, c.trades(1))
 	same(t, "trades", trades, slices.DeleteFunc(c.trades(1), func(trade Trade) bool { return trade.Height == lost }))
+}
+
+// jumpOverHours gives a validator the chain's first blocks, has it jump over eight hours, and gives it their endings.
+// The last of those blocks is two hours old by then.
+func jumpOverHours(t *testing.T, options Options) *validator {
+	c := newChain(t, 9, minute)
+	donor, v := c.validator(forever).run(), c.validator(options)
+	v.apply(c.grow(3), true)
+	for range 6 {
+		c.notBefore = c.state.Time() + hour
+		c.grow(6)
+	}
+	v.check(v.archive.Jump(c.state, c.height()))
+	v.boot(options)
+	c.notBefore = c.state.Time() + 2*hour
+	c.grow(10)
+	v.run().follow().backfill(donor.follow(), archive.Endings)
+	v.growUntilMended()
+	return v
+}
+
+func (v *validator) hasEveryOrderThatFilled() {
+	t := v.chain.t
+	t.Helper()
+	orders, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	truth := v.chain.orders(ana, block.Status.Ends)
+	honest(t, "orders", orders, gaps, truth)
+	unfilled := func(o Order) bool { return o.Filled == 0 }
+	same(t, "orders that filled", slices.DeleteFunc(orders, unfilled), slices.DeleteFunc(truth, unfilled))
+}
+
+// Bug 220. A new disk applies the chain's first blocks before it jumps.
+func TestOrdersThatFilledComeBackAfterAJumpOverHours(t *testing.T) {
+	jumpOverHours(t, Options{Keep: forever.Keep, KeepUnfilled: time.Hour}).hasEveryOrderThatFilled()
+}
+
+func TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger(t *testing.T) {
+	if knownbug.Open(t, 221, "orders that filled: item") {
+		return
+	}
+	jumpOverHours(t, forever).hasEveryOrderThatFilled()
 }

@@ -128,6 +128,11 @@ func (s *stream) advance() error {
 	if err := s.mend(); err != nil || s != s.index.fills {
 		return err
 	}
+	if s.inHole() {
+		// The stream's time is from before the blocks that it skipped. The next block sets the clock, as after a restart.
+		s.index.pruningClock = pruningClock{}
+		return nil
+	}
 	return s.index.pruneAfter(s.time)
 }
 

@@ -54,7 +54,9 @@ func (n *node) describeBackfill() health.Backfill {
 	}
 	status := n.backfill.Status()
 	isUnfinished := status.IsUnfinished(n.replica.AdoptedAt())
-	return health.Backfill{Unfinished: isUnfinished, Fetching: describe(status.Fetching), Gone: describe(status.Gone)}
+	return health.Backfill{
+		Unfinished: isUnfinished, Fetching: describe(status.Fetching), Gone: describe(status.Gone), Unvouched: uint64(status.Unvouched),
+	}
 }
 
 // report is all that the operator is told.

@@ -55,6 +55,9 @@ type BackfillStatus struct {
 	LookedTo unit.Height // Every part has been sought up to this.
 	Fetching []Lack      // Some peer may have these.
 	Gone     []Lack      // Every peer has said that it lacks these.
+	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
+	// too few peers have them. It is 0 if there has been none since the start.
+	Unvouched unit.Height
 }
 
 // IsUnfinished reports whether a node may still have something to fetch, if its book began at that height.
@@ -77,6 +80,7 @@ type search struct {
 	top      uint64 // of the pass in hand
 	next     uint64 // The pass has come down to this.
 	toNote   uint64 // An earlier soughtTo. It is noted on the disk late, so that the items are surely there first.
+	givenUp  uint64 // the greatest height whose item was needed and could not be had
 
 	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
 	answers   map[uint64]map[unit.Validator]unit.Hash
@@ -188,6 +192,9 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		case s.next > s.soughtTo:
 			status.Fetching = append(status.Fetching, Lack{s.part, s.next})
 		}
+		if s.part == archive.Endings && unit.Height(s.givenUp) >= b.archive.KeptFrom() {
+			status.Unvouched = unit.Height(s.givenUp)
+		}
 		if ready {
 			due = append(due, s)
 		}
@@ -298,6 +305,9 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 			s.next = s.soughtTo
 		case need == lacksItem && !b.hopeless(s, s.next):
 			return true, nil
+		case need == lacksItem:
+			s.givenUp = max(s.givenUp, s.next)
+			s.next--
 		default:
 			s.next--
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -279,6 +280,41 @@ func TestOrdersThatFilledAreFetchedAfterTheirOutcomesHaveGrownOld(t *testing.T) 
 	}
 	p.awaitEnd(p.fill())
 	p.mustHave(2, archive.Endings)
+}
+
+// withOneKeeper has one peer give all of the past, and two say that they have none of it.
+func (p *past) withOneKeeper() BackfillStatus {
+	p.serve(0, p.Archive, p.Txs)
+	p.deny(1)
+	p.deny(2)
+	return p.awaitAllSought(p.fill())
+}
+
+func TestFinishedOrdersThatOnePeerKeepsAreFetched(t *testing.T) {
+	if knownbug.Open(t, 222, "of the .*, it lacks") {
+		return
+	}
+	p := newPast(t, archive.Options{})
+	p.withOneKeeper()
+	p.mustHave(2, archive.Endings)
+}
+
+// Bug 222. The operator must learn of it before that peer's disk is replaced too.
+func TestFinishedOrdersThatTooFewVouchForAreReported(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	if got, want := p.withOneKeeper().Unvouched, unit.Height(pastBlocks+1); got != want {
+		t.Errorf("the newest block whose finished orders it has given up is %d, want %d", got, want)
+	}
+}
+
+func TestNoFinishedOrdersAreReportedIfEnoughVouchForThem(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	p.deny(0)
+	p.serve(1, p.Archive, p.Txs)
+	p.serve(2, p.Archive, p.Txs)
+	if height := p.awaitAllSought(p.fill()).Unvouched; height != 0 {
+		t.Errorf("it says that it has given up the finished orders of block %d", height)
+	}
 }
 
 func TestWhatNoPeerHasIsSaidToBeGone(t *testing.T) {
