@@ -109,8 +109,8 @@ func TestOnlyAnOrderThatWasDroppedOnArrivalIsRejected(t *testing.T) {
 	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, unbacked.Nonce)).has("order.status", "rejected", "order.reason", "insufficient_margin")
 }
 
-// Bug 206.
-func TestAReduceOnlyOrderThatWasCutKeepsItsOriginalSize(t *testing.T) {
+// Bugs 206 and 225. Clients take origSz less sz for what has filled.
+func TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ben, sell(10, 1000))
 	v.rest(ana, buy(10, 1000))
@@ -118,8 +118,12 @@ func TestAReduceOnlyOrderThatWasCutKeepsItsOriginalSize(t *testing.T) {
 	v.rest(ben, buy(7, 1000))
 	v.rest(ana, sell(7, 1000))
 	v.rest(ben, buy(1, 1005))
-	v.about(ana, "openOrders").has("#", 1, "0.sz", 2, "0.origSz", 10)
-	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, exit.Nonce)).has("order.order.sz", 2, "order.order.origSz", 10)
+	v.about(ana, "openOrders").has("#", 1, "0.sz", 2, "0.origSz", 3, "0.signedSz", 10)
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, exit.Nonce)).
+		has("order.order.sz", 2, "order.order.origSz", 3, "order.order.signedSz", 10)
+
+	v.rest(ana, cancel(exit.Nonce))
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, exit.Nonce)).has("order.order.sz", 9, "order.order.origSz", 10)
 }
 
 func TestAnOrderThatItsCancelOvertookIsCanceled(t *testing.T) {

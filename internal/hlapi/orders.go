@@ -23,8 +23,9 @@ type order struct {
 	Coin       string  `json:"coin"`
 	Side       string  `json:"side"`
 	LimitPx    string  `json:"limitPx"`
-	Sz         string  `json:"sz"` // what is left
-	OrigSz     string  `json:"origSz"`
+	Sz         string  `json:"sz"`                 // what is left
+	OrigSz     string  `json:"origSz"`             // what is left and what has filled
+	SignedSz   string  `json:"signedSz,omitempty"` // Halyard's own: of an open order that has been cut
 	Oid        unit.ID `json:"oid"`
 	Cloid      *string `json:"cloid"`
 	Timestamp  int64   `json:"timestamp"` // when it was signed
@@ -93,9 +94,13 @@ func (s *Server) describeOrder(o *history.Order) order {
 	if o.Trigger != envelope.NoTrigger && !o.TimeInForce.Rests() {
 		kind = "Market"
 	}
+	signedSz := ""
+	if o.Cut > 0 {
+		signedSz = sz(m, o.ShownSize()+o.Cut)
+	}
 	return order{
 		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: px(m, o.Price),
-		Sz: sz(m, max(o.ShownSize()-o.Filled, 0)), OrigSz: sz(m, o.ShownSize()+o.Cut),
+		Sz: sz(m, max(o.ShownSize()-o.Filled, 0)), OrigSz: sz(m, o.ShownSize()), SignedSz: signedSz,
 		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
 		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: px(m, o.TriggerPrice),
 		TriggerCondition: triggerCondition(m, o), IsPositionTpsl: o.Link == envelope.PositionExit, Children: []order{},

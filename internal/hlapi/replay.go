@@ -106,7 +106,7 @@ func (s *Server) findFirstCopy(ctx context.Context, e *envelope.Envelope, code r
 		used, isWhole := s.search(ctx, e)
 		state, _ := s.Node.Ledger()
 		// The cancel in a modification can take effect alone, and the history does not say whose cancel ended an order.
-		return used.by, isWhole && !e.HasCancel() && !state.MayHaveBeenForAnother(&e.Seal)
+		return used.by, isWhole && !e.Request.Type.Modifies() && !state.MayHaveBeenForAnother(&e.Seal)
 	}
 	if state, _ := s.Node.Ledger(); e.Nonce.Time() < state.Time() {
 		by = s.searchWithinRate(ctx, e).by

@@ -108,6 +108,19 @@ func TestARepeatOfAModificationWhoseCancelRanAloneIsNotRefused(t *testing.T) {
 	v.post("/exchange", modify.json).is(http.StatusGatewayTimeout).says("response", "Invalid nonce")
 }
 
+// Bug 224. Such a modification is never carried in part, but its cancel still runs if the new order was cancelled on its way.
+func TestARepeatOfAModificationOfAnExitIsNotRefused(t *testing.T) {
+	v := newChain(t).serve()
+	old := v.rest(ana, buy(1, 990))
+	exit := buy(1, 991, func(o *envelope.Order) { o.Replaces, o.ReduceOnly = old.Nonce, true })
+	modify := v.signAt(unit.TimeOf(time.Now())-2*hour, ana, exit)
+	v.rest(ana, cancel(modify.ID(0)))
+	v.commit(modify.Envelope)
+	v.commit()
+	v.about(ana, "openOrders").has("#", 0)
+	v.post("/exchange", modify.json).is(http.StatusGatewayTimeout).says("response", "Invalid nonce")
+}
+
 // Bug 203.
 func TestAModifyUnderAUsedIDIsNotSaidToHaveChangedNothing(t *testing.T) {
 	t.Run("used while it waits", func(t *testing.T) {
