@@ -232,14 +232,13 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 207 | [A wallet's revocation that worked was reported as refused](bug-207-wallet-revocation-called-refused.md) | fixed |
 | 208 | [Two wallet actions in one millisecond could share an ID, and one ticket never ended](bug-208-wallet-actions-share-an-id.md) | fixed |
 | 209 | [`halyard faucet` exited with 1, and the money arrived](bug-209-faucet-status-one.md) | fixed |
+| 210 | [Clocks that were ahead for a moment put every observer out of service](bug-210-postdated-votes.md) | fixed |
 | 211 | [A disk that was full for a moment left a validator that never voted again](bug-211-mute-after-a-full-disk.md) | fixed |
 | 212 | [The TypeScript client passed over a liquidation in a block that it did not mark lost](bug-212-forced-fill-passed-over.md) | fixed |
-| 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |
-| 216 | [The screen's dialog could send a payment again while its outcome was unknown](bug-216-dialog-repeats-a-lost-payment.md) | fixed |
-| 210 | [Clocks that were ahead for a moment put every observer out of service](bug-210-postdated-votes.md) | fixed |
 | 213 | [A modification that a noop had voided cancelled its old order later](bug-213-voided-modification-cancels-later.md) | fixed |
 | 214 | [A revocation that was refused beyond the message rate acted when it was replayed](bug-214-refused-revocation-acts.md) | fixed |
-| 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |
+| 215 | [The record that `enrol` makes was believed for any key](bug-215-record-believed-for-another-key.md) | fixed |
+| 216 | [The screen's dialog could send a payment again while its outcome was unknown](bug-216-dialog-repeats-a-lost-payment.md) | fixed |
 | 217 | [An observer forgot a received cancel if its other upstream was down just then](bug-217-observer-forgets-a-cancel.md) | fixed |
 | 218 | [A node that started with its clock ahead dropped all its outcomes](bug-218-start-with-clock-ahead-drops-outcomes.md) | fixed |
 | 219 | [An old `data/damaged-*` folder made a start delete `data/engine`](bug-219-old-damaged-folder-deletes-the-engine.md) | fixed |
@@ -247,3 +246,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 220 | [On a chain over three hours old, a new disk did not list old finished orders](bug-220-new-disk-withholds-finished-orders.md) | fixed |
 | 221 | [Fetched finished orders wait until unfilled ones of their age are pruned](bug-221-finished-orders-wait-for-pruning.md) | **open** |
 | 222 | [Finished orders that few validators keep are lost when those replace their disks](bug-222-finished-orders-need-a-third.md) | **open** |
+| 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |
+| 224 | [A repeat of a modification of a stop got a plain refusal, though its cancel had run](bug-224-repeat-of-a-modified-exit.md) | fixed |
+| 225 | [Ccxt showed the cut of a reduce-only order as a fill](bug-225-cut-shown-as-a-fill.md) | fixed |
+| 226 | [An observer lost the orders of an upstream that was cut off before it went down](bug-226-order-stranded-at-an-upstream.md) | **partly fixed** |

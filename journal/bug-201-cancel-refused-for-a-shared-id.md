@@ -29,3 +29,9 @@ The loser of an ID now waits for a block, and is not refused at once. If its ID 
 `TestTwoCancelsThatShareIDsBothCancel` and `TestARevocationIsNotStoppedByARequestThatWaitsOnItsID` in `internal/hlapi` fail without the fix.
 `TestARequestIsNotToldTheOutcomeOfAnotherWithItsID` had required the refusal, of the very request that then won the ID. It now requires that the winner is told `resting`.
 The tester's script was run again on four validators, and no quote stayed open.
+
+## Attempts to break the fix
+
+Another tester ran the first script again, and no quote stayed open. Then 72 pairs of requests with shared IDs went to four real validators: orders, modifications, payments, revocations,
+both kinds of cancel and `scheduleCancel`, together or 150 ms apart, at one node or two. Each answer was compared with the account afterwards. Every cancel and revocation worked, and no answer was found wrong.
+Three answers of `ok` to a `scheduleCancel` could not be checked, since the account does not show its switch. The tests fail with the fix undone.

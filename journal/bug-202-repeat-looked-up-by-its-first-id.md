@@ -24,3 +24,8 @@ The first copy of a modification that is refused for its age, its key, its accou
 
 `TestARepeatIsReplayedThoughItsFirstOrderWasCancelledOnItsWay` and `TestARepeatOfAModificationWhoseCancelRanAloneIsNotRefused` in `internal/hlapi` fail without the fix.
 The tester's script was run again on four validators, and no repeat got a plain refusal.
+
+## Attempts to break the fix
+
+Another tester ran the first script again, and it passed. But a modification whose new order has a trigger or is reduce-only still got a plain refusal: [bug 224](bug-224-repeat-of-a-modified-exit.md).
+A random check of four validators and two observers under faults, for 120 s, found one such refusal and nothing else. The tests fail with the fix undone.

@@ -25,3 +25,7 @@ A single `modify` that a block shows to have lost its ID, also to a `noop`, now 
 
 `TestAModifyUnderAUsedIDIsNotSaidToHaveChangedNothing` and `TestABatchThatLostOnlyItsFirstIDIsNotSaidToHaveChangedNothing` in `internal/hlapi` fail without the fix.
 The tester's script was run again on four validators, and the answer spoke of the old order.
+
+## Attempts to break the fix
+
+Another tester ran the first script again, and the 72 pairs of [bug 201](bug-201-cancel-refused-for-a-shared-id.md#attempts-to-break-the-fix), on real validators. No modification that lost its ID hid its cancel. The tests fail with the fix undone.

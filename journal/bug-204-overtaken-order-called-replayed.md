@@ -22,3 +22,8 @@ Such a batch costs a search of the history. Beyond 50 searches a second, or if i
 ## Tests
 
 `TestAnOrderThatACancelOvertookIsNotCalledReplayedInABatch` in `internal/hlapi` fails without the fix. The tester's script was run again on four validators, and the order was `unknown_outcome`.
+
+## Attempts to break the fix
+
+Another tester ran the first script again on real validators, and a random check under faults for 120 s. No request that was sent once was called `replayed`.
+In the 72 pairs of [bug 201](bug-201-cancel-refused-for-a-shared-id.md#attempts-to-break-the-fix), no order that was called `replayed` had been placed. The tests fail with the fix undone.

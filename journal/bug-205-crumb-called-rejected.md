@@ -21,3 +21,8 @@ An order that is dropped on arrival, as for its margin, is now always `rejected`
 ## Tests
 
 `TestOnlyAnOrderThatWasDroppedOnArrivalIsRejected` in `internal/hlapi` fails without the fix. The tester's script was run again on four validators, and the crumb was `canceled`.
+
+## Attempts to break the fix
+
+Another tester ran the first script again on real validators, and the crumb was `canceled`. In a random check under faults, none of 2,707 answers of `orderStatus` called an order `rejected` that had rested or been armed.
+The test fails with the fix undone.

@@ -25,3 +25,8 @@ The TypeScript ticket of a `remove_key` now has the action `revoke_key`, of the 
 
 `TestAWalletsRevocationIsDoneThoughTheKeyTookItsID` in `client`, and the first test in `client/typescript/test/wallet.test.ts`, fail without the fix.
 The tester's script was run again, and gave `done` twice.
+
+## Attempts to break the fix
+
+Another tester ran the first script again on real validators, and got `done` in three tries of three, two of them with a rival. By reading, neither client signs such a revocation again with its own key.
+The Go client was tried only in its test. Both tests fail with the fix undone.

@@ -25,3 +25,8 @@ Each wallet action can put the client's IDs up to 2 ms further ahead of its cloc
 
 The second test in `client/typescript/test/wallet.test.ts` fails without the fix, and the third checks the reservation.
 The tester's case was run again 20 times. Each pair had two IDs, and both of its tickets said `done`.
+
+## Attempts to break the fix
+
+Another tester sent four equal payments at once on real validators, and all four tickets said `done`. By reading, `signWithWallet`, which now takes milliseconds, has no other caller.
+The test of the nonces fails with the fix undone.

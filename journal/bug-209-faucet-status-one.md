@@ -24,3 +24,8 @@ A faucet that is overloaded, or reaches no validator, answers 503. The command t
 
 `TestTheFaucetCommandExitsWithOneOnlyIfNothingWasDeposited` in `internal/cli`, and `web/test/faucet.spec.ts`, fail without the fix.
 The tester's script was run again, and gave 3 three times.
+
+## Attempts to break the fix
+
+Another tester ran the first script again on a real devnet, and got status 3 each time that the money came late. By reading, the faucet cannot answer 400 for an unknown outcome, since the client's error then hides any refusal.
+The command's test fails with the fix undone. The screen's change was only read.

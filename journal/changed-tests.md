@@ -593,3 +593,13 @@ A tester who did not write it read it.
 | Change | Finding |
 |---|---|
 | The matcher's model passes over an exit whose sibling it has tried for the impact price | As strict. No comparison, limit, workload or seed changed. But it does not guard the new rule: `TestAgreesWithModel` also passed, in one run, with the fix undone. And it shares [the fix's hole](bug-199-funding-counts-both-exits.md#attempts-to-break-the-fix), since it does not note an exit that is too small or too new |
+
+## The changes for bugs 201 to 206
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| `TestARequestIsNotToldTheOutcomeOfAnotherWithItsID` requires that the winner of an ID is told `resting` | As strict. The old line required bug 201. The loser's check is unchanged, and the test fails with the fix undone |
+| `holdsNothing` also checks the claims on IDs | Stricter |
+| The matcher's model gives the size of each cut | Stricter. No limit, workload or seed changed |
