@@ -242,7 +242,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 217 | [An observer forgot a received cancel if its other upstream was down just then](bug-217-observer-forgets-a-cancel.md) | fixed |
 | 218 | [A node that started with its clock ahead dropped all its outcomes](bug-218-start-with-clock-ahead-drops-outcomes.md) | fixed |
 | 219 | [An old `data/damaged-*` folder made a start delete `data/engine`](bug-219-old-damaged-folder-deletes-the-engine.md) | fixed |
-| 227 | [The thief's referee asked more for a stop than its account's share](bug-227-referee-asks-more-than-a-share.md) | fixed |
 | 220 | [On a chain over three hours old, a new disk did not list old finished orders](bug-220-new-disk-withholds-finished-orders.md) | fixed |
 | 221 | [Fetched finished orders wait until unfilled ones of their age are pruned](bug-221-finished-orders-wait-for-pruning.md) | **open** |
 | 222 | [Finished orders that few validators keep are lost when those replace their disks](bug-222-finished-orders-need-a-third.md) | **open** |
@@ -250,3 +249,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 224 | [A repeat of a modification of a stop got a plain refusal, though its cancel had run](bug-224-repeat-of-a-modified-exit.md) | fixed |
 | 225 | [Ccxt showed the cut of a reduce-only order as a fill](bug-225-cut-shown-as-a-fill.md) | fixed |
 | 226 | [An observer lost the orders of an upstream that was cut off before it went down](bug-226-order-stranded-at-an-upstream.md) | **partly fixed** |
+| 227 | [The thief's referee asked more for a stop than its account's share](bug-227-referee-asks-more-than-a-share.md) | fixed |
+| 230 | [A node refused so late in a halt that a new client could not connect](bug-230-late-refusal-in-a-halt.md) | fixed |

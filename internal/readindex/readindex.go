@@ -92,6 +92,8 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 	mine := p.request()
 	deadline := time.NewTimer(Patience)
 	defer deadline.Stop()
+	look := time.NewTicker(askAgainAfter)
+	defer look.Stop()
 	wait := askAgainAfter
 	again := time.NewTimer(wait)
 	defer again.Stop()
@@ -104,10 +106,11 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 		select {
 		case <-lowered:
 		case <-advanced:
-		case <-again.C:
+		case <-look.C: // A client that is refused soon still has the patience to do without a read index.
 			if !p.hearsQuorum() {
 				return 0, ErrUnconfirmed
 			}
+		case <-again.C:
 			if !p.isFinal(mine) {
 				p.request()
 			}

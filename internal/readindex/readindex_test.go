@@ -29,6 +29,8 @@ type rig struct {
 	onAnswer func(from int, msg []byte)
 	peers    []atomic.Uint64
 	polls    atomic.Int32
+	// lastHeard is when the peers fell silent, or zero if they have not.
+	lastHeard time.Time
 }
 
 func newRig(t *testing.T, peers ...uint64) *rig {
@@ -50,7 +52,12 @@ func (r *rig) Handle(kind mesh.Kind, handler func(from int, msg []byte)) {
 	}
 }
 
-func (r *rig) LastHeard(int) time.Time { return time.Now() }
+func (r *rig) LastHeard(int) time.Time {
+	if r.lastHeard.IsZero() {
+		return time.Now()
+	}
+	return r.lastHeard
+}
 
 func (r *rig) Broadcast(_ mesh.Kind, question []byte) {
 	r.polls.Add(1)
@@ -155,6 +162,18 @@ func TestUnansweredPollsAreRepeatedLessAndLessOften(t *testing.T) {
 		}
 		if polls := r.polls.Load(); polls != 4 {
 			t.Errorf("it took %d polls", polls)
+		}
+	})
+}
+
+// Bug 230. A client that is refused still needs time to ask for the node's own newest block.
+func TestAQuestionIsRefusedSoonAfterTheQuorumIsGivenUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, silent, silent, silent)
+		r.lastHeard = time.Now().Add(-time.Second)
+		_, err := r.Confirm(t.Context())
+		if silence := time.Since(r.lastHeard); !errors.Is(err, ErrUnconfirmed) || silence > Patience+askAgainAfter {
+			t.Errorf("after %v of silence the answer is %v", silence, err)
 		}
 	})
 }
