@@ -32,3 +32,14 @@ Validators poll their peers about once a second. `Block.time` of an empty block 
 
 `TestAnObserverGoesByTheNewestCutIfTheVotesArePostdated`, `TestAValidatorStaysCurrentThoughTheVotesInheritAFutureDate` and `TestAnEmptyBlockThatIsPostdatedDoesNotDateTheAnswers` fail without the fix.
 With it, the tester's script has the observer answer every question once the clocks are right, on real processes.
+
+## Attempts to break the fix
+
+A tester who did not write the fix found no hole. On seven real validators and an observer, four clocks were 45 s ahead for 6 s.
+Before the false date came, the observer was paused, two validators were killed, the chain was halted, and both upstreams were paused. Afterwards the observer lost its disk.
+A balance that kept growing was asked of the observer on both APIs, and of a validator. No answer was older than one that another validator had already given, and none of Hyperliquid's was dated in the future.
+The observer answered again after each fault. A build with the fix undone refused every question until the date had come.
+
+Empty blocks with a false date were not brought about on purpose. By reading, neither client's tickets expire by an empty block's time.
+
+All three tests fail with the fix undone. The engine's runs in real time. Under the race detector, on three cores that were shared with 24 busy loops, it passed 48 times of 48, in at most 12 s of its 90.

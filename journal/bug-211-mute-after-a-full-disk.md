@@ -27,3 +27,14 @@ A single failed `fsync` of the log now stops the validator, though the next migh
 `TestAValidatorThatCannotWriteItsLogStops` in `internal/engine` fails without the fix. `TestEachFailureOfTheWriteAheadLogIsReportedInTheLog`
 in `internal/engine/comet` makes CometBFT log each of the three lines.
 The tester's script was run again for 20 tries, and trading resumed within 5 s of each.
+
+## Attempts to break the fix
+
+A tester who did not write the fix found no hole. On four real validators under load:
+
+- All four disks were full together for 3 s, eight times. Trading resumed within 3 s of each.
+- With one validator down, another had no file descriptors for 3 s, six times, and could not lengthen its log, six times. It exited each time, nine times by the new rule.
+  Trading resumed within 2 s of each, and no block, outcome, receipt or resting order that had been shown was lost.
+- Six orderly stops all exited with 0.
+
+The engine's test fails with the fix undone. Under the race detector, on three cores that were shared with 24 busy loops, it passed 48 times of 48, and the test of the log's lines 90 of 90.

@@ -23,3 +23,8 @@ After such an absence, a ticket may end with `no_outcome` because of a block tha
 ## Tests
 
 `client/typescript/test/lost-fills.test.ts` fails without the fix. The tester's script was run again, and the liquidation's block was marked lost.
+
+## Attempts to break the fix
+
+A tester who did not write the fix ran the first script again on four real validators, and the liquidation's block was marked lost. The test fails with the fix undone, and waits for nothing.
+The rest was by reading, and showed no hole. A session passes over blocks in only two ways, and both now mark one with fills. The Go client has no listener for a session's fills.

@@ -26,3 +26,16 @@ An unused record that an older binary made names no key, and is believed as befo
 
 `TestANewRecordVouchesOnlyForTheKeyThatItWasMadeFor` in `internal/engine` and `TestTheRecordOfANewKeyNamesThatKey` in `internal/config` each fail without their half of the fix.
 The tester's script was run again: the three waited, and nothing was withdrawn twice.
+
+## Attempts to break the fix
+
+A tester who did not write the fix found no hole. On four real validators, with one down and three restored from their keys alone:
+
+- The first script passed again. So did a run with 15 kills and restarts of the three, and one with remote signers whose folders were also enrolled anew.
+  The three waited each time, and all went on from the true chain once the fourth was back.
+- A new network still began with three of four, and no go-ahead.
+- Where the new keys had first signed on another network of the same name, `join` refused the folder. By reading, such a used record names no key,
+  and would be believed in a folder that is put together by hand. That was not run.
+
+Both tests fail with the fix undone. But no test of the fix covered the remote signer's part, and a build without that part paid the $900 twice.
+`TestTheSignerTakesANewRecordOfAnotherKeyForLost` in `internal/remotesigner` was added, and fails without it.

@@ -24,3 +24,11 @@ To send anything more, the trader must close the dialog and open it again.
 ## Tests
 
 `web/test/lost-outcome.spec.ts` fails without the fix. The tester's script was run again, and the button stayed disabled.
+
+## Attempts to break the fix
+
+A tester who did not write the fix ran the first script again in a real browser, on four real validators. The transfer was paid once, and the button stayed disabled.
+The test fails with the fix undone. It passed three times of three, twice on three cores that were shared with 24 busy loops, in at most 44 s.
+
+The rest was by reading, and showed no hole. The other dialogs that sign an action use the same form, with a wallet too. Enter is held back by the same condition as the button.
+A failed poll keeps its last data, and so does not reset a position's dialog.

@@ -603,3 +603,11 @@ A tester who wrote none of them read them.
 | `TestARequestIsNotToldTheOutcomeOfAnotherWithItsID` requires that the winner of an ID is told `resting` | As strict. The old line required bug 201. The loser's check is unchanged, and the test fails with the fix undone |
 | `holdsNothing` also checks the claims on IDs | Stricter |
 | The matcher's model gives the size of each cut | Stricter. No limit, workload or seed changed |
+
+## The changes for bugs 210 to 212, 215 and 216
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| The engine's test app has a hook at each commit, and the harness of `internal/engine/comet` notes the log's failures | As strict. Only the new tests use them. No assertion, limit, timing, workload or seed changed |

@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -118,6 +119,26 @@ func TestTheSignerRemembersAcrossRestarts(t *testing.T) {
 		t.Error("it signed a malformed vote")
 	}
 	p.await("the signer to outlive a malformed vote", func() bool { return link.SignVote(prevote(6, 'a')) == nil })
+}
+
+// A validator believes the record that its signer shows, so an empty one would let it begin again at block 1.
+func TestTheSignerTakesANewRecordOfAnotherKeyForLost(t *testing.T) {
+	p := newPair(t)
+	if err := signrecord.CreateFor(p.server.Record, stranger.Public().(ed25519.PublicKey)); err != nil {
+		t.Fatal(err)
+	}
+	link := p.listen()
+	p.serve()
+	p.await("the signer", link.Connected)
+	var shown signrecord.Record
+	p.await("the signer's record", func() bool {
+		var err error
+		shown, err = link.Record()
+		return err == nil
+	})
+	if shown.ForgotTo != signrecord.Unknown {
+		t.Errorf("the signer vouches for the record %+v", shown)
+	}
 }
 
 func TestNoSignatureLeavesUnrecorded(t *testing.T) {
