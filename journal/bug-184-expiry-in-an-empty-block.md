@@ -75,3 +75,10 @@ A whole fix would have to let a node without a book learn an empty block's chang
 
 In `internal/replica`, `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` and `TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder` fail without the fix.
 `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth` is an expected failure.
+
+## Attempts to break the fix
+
+A tester who did not write it ran four real validators for a minute, with random brackets whose exits rest, cancels, takers, and expiries a few blocks ahead.
+Validators were killed four times, once with the loss of a book and once among empty blocks, and the `orders` ports were cut three times.
+No list had an order at or past its expiry height, and the depth agreed with the lists in 2,350 comparisons. 730 rounds of questions were refused for an expiry. Copies from `StreamDepth` equalled `GetDepth` at the heights at which that was answered.
+The Hyperliquid answers were only read: each passes the refusal on. The two tests fail with the fix undone. No new hole was found, and the stream is late as described above.

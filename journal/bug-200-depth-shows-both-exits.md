@@ -39,3 +39,13 @@ These tests in `internal/match` fail without the fix:
 The model and the audit's checker have the new rule. The thief was given no excuse. The game above now passes, and 800 new games showed no false depth.
 
 Four real validators showed only the first of two resting exits, also after one of them was killed and restarted. They showed the second once the first was cancelled, and it then filled.
+
+## Attempts to break the fix
+
+A tester who did not write it ran four real validators for a minute, with random brackets whose exits rest, cancels, takers, and expiries a few blocks ahead.
+Validators were killed four times, once with the loss of a book and once among empty blocks, and the `orders` ports were cut three times.
+In 2,350 comparisons the depth was the open orders less the second exits. Validators agreed at each height, and copies from `StreamDepth` equalled `GetDepth` in 500 comparisons. The build before the fix failed the same check.
+No exit of a whole position was in that run. Undo, checkpoints and the digest were also read. The three tests fail with the fix undone. No hole was found.
+
+Older checkpoints can be read, but older blocks cannot always be replayed. Four validators were stopped on the build before the fix, just after two exits had rested, and started on the new one. **The book was reset**, as the operator's guide warns.
+By reading, two exits that already rest in an older checkpoint are both shown until one of them changes.

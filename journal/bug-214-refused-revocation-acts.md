@@ -25,3 +25,8 @@ Its sender waits, and a copy may act until the nonce window has passed.
 
 `TestARevocationBeyondTheRateIsNotRefusedAndThenCarriedOut` in `internal/match` fails without the fix, and the model has the rule. With the fix, the tester's script finds one outcome.
 `TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate` looked for the refusal. It now checks that exactly as many actions are answered as the rate allows.
+
+## Attempts to break the fix
+
+A tester who did not write it ran the first script again on four real validators. The revocation had one outcome, `done`, when its copy came. Both tests fail with the fix undone.
+By reading, a revocation is answered only where it is remembered, and a copy from beyond the nonce window is stopped by the ledger. No hole was found.

@@ -611,3 +611,17 @@ A tester who wrote none of them read them.
 | Change | Finding |
 |---|---|
 | The engine's test app has a hook at each commit, and the harness of `internal/engine/comet` notes the log's failures | As strict. Only the new tests use them. No assertion, limit, timing, workload or seed changed |
+
+## The changes for bugs 184, 200, 213 and 214
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| The matcher's model and the audit's `compareDepth` leave out a second exit | As strict. Both still require equality, so an exit that is hidden wrongly fails too. The model's test fails with the fix undone |
+| `TestTheDepthShowsNoMoreOfABracketThanCouldFill` must now pass | Stricter. It requires that what was shown and what filled are equal |
+| The matcher's traffic can make exits rest | As strict. That is off in the older tests, which draw the same numbers |
+| `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` must now pass | Stricter. It requires the refusal, and the answers before and after it. A new expected failure shows the stream |
+| `TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate` counts outcomes, where it looked for `rate_limited` | As strict. The count is exact, and it fails with the fix undone |
+| The model's `revoke` has the rule of bug 214 | As strict. No comparison changed |
+| The model's `voided` has the rule of bug 213 | No comparison changed, but it shared the fix's hole, [bug 228](bug-228-another-noop-voids-a-late-modification.md) |

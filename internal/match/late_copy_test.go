@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -42,6 +43,70 @@ func TestAModificationThatANoopVoidedCancelsNothingHoweverLateItComes(t *testing
 				t.Errorf("%s (shed: %v): that the old order stays is %v", name, shed, stays)
 			}
 		}
+	}
+}
+
+// staysAfterNoops reports whether an order outlives its modification, which comes 40 s late. Before that there come
+// a noop of its nonce if it is voided, and a number of noops of later nonces.
+func staysAfterNoops(t *testing.T, isVoided bool, laterNoops int) bool {
+	v := newWalletVenue(t)
+	resting := v.request("eve", bid)
+	v.commit(resting)
+	modification := bid
+	modification.Order.Replaces = resting.Nonce
+	modify := v.request("eve", modification)
+	if isVoided {
+		v.want("its noop", v.request("eve", noop), "done")
+	}
+	for range laterNoops {
+		v.want("a later noop", v.requestAt(v.time+unit.Millisecond, "eve", "eve", noop), "done")
+	}
+	v.time += 40 * unit.Second
+	v.commitPastTheGate(modify)
+	return slices.Contains(v.evesOrders(), resting.Nonce)
+}
+
+// Promise P8: a replacement that has committed ends its old order.
+func TestNoopsOfOtherNoncesDoNotVoidALateModification(t *testing.T) {
+	for _, noops := range []int{1, 64} {
+		if staysAfterNoops(t, false, noops) {
+			t.Errorf("after %d noops of other nonces, the old order stays", noops)
+		}
+	}
+}
+
+func TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn(t *testing.T) {
+	for _, noops := range []int{63, 64, 65, 200} {
+		if !staysAfterNoops(t, true, noops) {
+			t.Errorf("after %d more noops, the old order is cancelled", noops)
+		}
+	}
+}
+
+func TestManyNoopsOfOtherNoncesDoNotVoidALateModification(t *testing.T) {
+	if knownbug.Open(t, 228, "the old order stays") {
+		return
+	}
+	if staysAfterNoops(t, false, 65) {
+		t.Error("after 65 noops of other nonces, the old order stays")
+	}
+}
+
+func TestAModificationByAWalletThatABlockCannotNoteIsNotDroppedAndThenCarriedOut(t *testing.T) {
+	v, crowd := newCrowdOfWallets(t)
+	resting := v.request("eve", bid)
+	v.commit(resting)
+	modification := bid
+	modification.Order.Replaces = resting.Nonce
+	modify := v.request("bot", modification)
+
+	first := v.outcome(v.commitUnsigned(append(crowd, modify)...), modify)
+	if !slices.Contains(v.evesOrders(), resting.Nonce) {
+		t.Error("the old order must stay until the new one can be placed")
+	}
+	second := v.outcome(v.commitPastTheGate(modify), modify)
+	if first != "none" || second != "resting" {
+		t.Errorf("the modification's outcome is %q in the full block and %q in the next, which leaves the orders %v", first, second, v.evesOrders())
 	}
 }
 

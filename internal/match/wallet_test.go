@@ -226,9 +226,8 @@ func (v walletVenue) unsigned(signer, account unit.Address, serial int, action e
 	return e
 }
 
-// A block notes only so many wallets' first requests. The thief uses up that room in the block in which
-// the victim's wallet places a stop, and then pays the wallet, which ends an approval that is not yet noted.
-func TestACrowdOfNewWalletsCannotLetAPaymentEndAStop(t *testing.T) {
+// newCrowdOfWallets returns a venue where eve has approved bot, and as many other wallets' first requests as a block notes.
+func newCrowdOfWallets(t *testing.T) (walletVenue, []*envelope.Envelope) {
 	const mules = block.MaxWallets / ledger.MaxKeys
 	mule := func(i int) unit.Address { return unit.Address{1, byte(i), byte(i >> 8)} }
 	g := testkit.Genesis(4, 1)
@@ -255,6 +254,13 @@ func TestACrowdOfNewWalletsCannotLetAPaymentEndAStop(t *testing.T) {
 			crowd = append(crowd, v.unsigned(mule(i).Subaccount(uint16(key)), mule(i), key, noop))
 		}
 	}
+	return v, crowd
+}
+
+// A block notes only so many wallets' first requests. The thief uses up that room in the block in which
+// the victim's wallet places a stop, and then pays the wallet, which ends an approval that is not yet noted.
+func TestACrowdOfNewWalletsCannotLetAPaymentEndAStop(t *testing.T) {
+	v, crowd := newCrowdOfWallets(t)
 	stop := v.request("bot", testkit.Place(envelope.Order{
 		Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 10,
 		Trigger: envelope.Stop, TriggerPrice: 95_000,

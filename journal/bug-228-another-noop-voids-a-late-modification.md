@@ -1,0 +1,32 @@
+# Bug 228: a noop of another nonce kept a late modification from cancelling
+
+**Status: partly fixed.** It now takes more than 64 such noops.
+
+## How it showed
+
+A tester of the fix of [bug 213](bug-213-voided-modification-cancels-later.md) showed it on four real validators, twice in two runs. A bot sent a `modify` to one that had just been cut off, and a `noop` of a later nonce to another.
+The cut healed after 33 s, and the modification committed. The old order stayed, and a taker filled it 6 s later. That breaks P8. With no `noop`, or before that fix, the order was cancelled.
+
+## Cause
+
+Beyond the nonce window the book knew only the account's last `noop`, and took every modification with a lower nonce for voided.
+
+## What is fixed
+
+The book remembers an account's newest 64 noops one by one, each with its signer (`book.PastNoop`). Only the older ones share a mark (`book.OlderNoops`).
+With that, the tester's case cancels the order, and the case of bug 213 still leaves it.
+
+## What is still open
+
+If more than 64 noops of later nonces commit before a modification that is over 30 s late, its old order stays. Four real validators showed that with 70.
+A cancel is never too old, and a noop voids for good, so a book that is always right must keep every noop for as long as an order can live. Nothing but the message rate would bound that memory.
+To refuse the 65th noop would end the doubt, but would allow an account about one a day. To forget the older ones would bring back bug 213. Neither was built.
+
+## Cost
+
+The rules of the book changed, so all validators must change together. An account that uses `noop` has up to 65 marks in the book, for 60 days by default, where it had one. Each noop walks over them, which was not timed.
+
+## Tests
+
+In `internal/match`, `TestNoopsOfOtherNoncesDoNotVoidALateModification` fails without the fix, and the model has the rule. `TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn` guards the fix of bug 213.
+`TestManyNoopsOfOtherNoncesDoNotVoidALateModification` is an expected failure.

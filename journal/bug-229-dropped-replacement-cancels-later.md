@@ -1,0 +1,26 @@
+# Bug 229: a new wallet's replacement was dropped with `block_full`, and cancelled its old order later
+
+**Status: fixed.**
+
+## How it showed
+
+One tester suspected it by reading, and another showed it on four real validators, in one run. A block read the first requests of 33,600 API wallets, and then a new wallet's `modify`, which it dropped with `block_full`.
+The old order stayed. A fourth validator, which had been cut off, had taken the same bytes. When its lane committed 34 blocks later, the old order was cancelled with nothing in its place. This broke P21.
+In a run in which no copy came in a later block, the order stayed.
+
+## Cause
+
+`refuseOrders` used the replacement's ID and answered it, but did not run its cancel. A replacement's cancel runs even under a used ID, so the next copy ran it.
+
+## Fix
+
+If such an envelope has a replacement, its orders use no ID and get no outcome, much as in [bug 214](bug-214-refused-revocation-acts.md). A later copy is then carried out whole.
+That holds for all of its orders, so that no entry is placed without its exits. With the fix, the tester's case ends with the old order replaced by the new.
+
+## Cost
+
+The rules of the book changed, so all validators must change together. In a block that has noted 32,768 new wallets, another new wallet's replacement is not answered, and its sender waits.
+
+## Tests
+
+`TestAModificationByAWalletThatABlockCannotNoteIsNotDroppedAndThenCarriedOut` in `internal/match` fails without the fix.
