@@ -18,6 +18,9 @@ import (
 // maxShardConnections keeps one relay process well under one core.
 const maxShardConnections = 2500
 
+// relayNiceness gives a relay about 28 times the weight of a validator's thread.
+const relayNiceness = -15
+
 // A Fleet is the relay processes of one network. Any goroutine may call it.
 type Fleet struct {
 	mu     sync.Mutex
@@ -56,6 +59,7 @@ func Start(argv []string, routes []Route, seed int64) (*Fleet, error) {
 			f.Close()
 			return nil, err
 		}
+		s.favour()
 	}
 	return f, nil
 }
@@ -144,6 +148,12 @@ func (s *shard) start(argv []string) error {
 	}
 	s.stdin, s.encoder, s.decoder = stdin, gob.NewEncoder(stdin), gob.NewDecoder(stdout)
 	return s.cmd.Start()
+}
+
+// favour has a relay's threads run ahead of the validators', if this user may ask for that. A session of its own does
+// the same, but not in a container or another control group. There, on a full machine, every link would be late.
+func (s *shard) favour() {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, s.cmd.Process.Pid, relayNiceness) // Stats show the lateness if it is refused.
 }
 
 func (s *shard) call(message any) (*Stats, error) {
