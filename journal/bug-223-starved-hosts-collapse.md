@@ -33,7 +33,26 @@ Three changes hold on every host, and leave it further from starving:
 - A poll is not repeated if no answer could lower its index, and each wait before a repeat is twice the last.
 - A lane remembers its last 16 linked batches side by side, so an advert's tips are nearly all found without a lookup.
 
-The lab now ends its output with the promises that broke.
+**The lab had a fault too.** Its relays ran ahead of the validators only where Linux shares the processors among sessions, which it does not in a control group. With that taken away on a full machine,
+the links were late by a median of 234 ms, and the other figures were close to CI's too. Each relay now asks for a higher priority (`favour` in `lab/link/fleet.go`), which needs root. No limit, workload or seed changed.
+The lab also ends its output with the promises that broke.
+
+## What the runs showed
+
+Each is one run of `make faults`, beside other work on the machine. Where a share of the cores was taken, a real-time program took it from each core, every 6 ms.
+
+| Machine | Code | Blocks a second: before the faults, after the lies | Links late by, median | Promises |
+|---|---|---|---|---|
+| 16 cores | 8a411e6, three runs | 1.7 to 2.0, 1.1 to 1.7 | 2 ms | kept |
+| 16 cores | eb65996, three runs | 1.1 to 1.6, 0.1 to 0.3 | 3 ms | broken in each |
+| 16 cores | with the fix | 1.4, 1.5 | 2 ms | kept |
+| 14 cores | with the fix | 1.4, 0.7 | 2 ms | kept, with nothing to spare |
+| 32 cores less 45% | eb65996 | 1.6, 0.0 | 6 ms | three broken |
+| 32 cores less 45% | with the fix | 1.6, 1.5 | 5 ms | kept |
+| 32 cores less 30%, relays with no priority | with the fix | 0.2, 0.4 | 234 ms | kept, by the luck of a slow start |
+| 32 cores less 40%, relays with only the new priority | with the fix | 1.6, 1.6 | 6 ms | kept |
+
+So the test needs about 14 cores' worth of processor time. With less it will still fail.
 
 ## What was tried
 
