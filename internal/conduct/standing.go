@@ -43,6 +43,7 @@ type Standing struct {
 	lastMaker unit.Validator
 
 	row                 row
+	wasInARow           bool  // when the last block was decided, by when the next cut may have been taken
 	wastedInARow        int   // turns, since the last block with a cut
 	wastedPower         int64 // of their proposers
 	doublings           int   // of the deadline

@@ -265,6 +265,7 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 	if !d.Empty {
 		s.noteTrading(now)
 	}
+	s.wasInARow = s.row.turns > 0
 	if stale || d.isPostdated(now) {
 		s.extendRow(d.Maker)
 	} else if !d.Empty {
@@ -289,7 +290,7 @@ func (s *Standing) staleness(d Decision, now time.Time) time.Duration {
 // may still be too stale to end a row, or a liar could begin the count afresh with one that reads nothing.
 func (s *Standing) isBlamedForStaleness(d Decision, now time.Time) bool {
 	allowed := staleAfter
-	if s.row.turns > 0 || s.records[d.Maker].mayBeCareful(now) {
+	if s.row.turns > 0 || s.wasInARow || s.records[d.Maker].mayBeCareful(now) {
 		allowed += staleAfter
 	}
 	return s.staleness(d, now) > allowed && !d.Renews

@@ -189,3 +189,20 @@ func TestAProposerWhoseBlockNeedsAnotherRoundKnowsOfItsWarning(t *testing.T) {
 		t.Errorf("it is warned by the others: %v, and by itself: %v", other.IsWarned(7, now), own.IsWarned(7, now))
 	}
 }
+
+// A proposer takes its cut while the block before it is still being voted on. That block may then end the row.
+func TestACarefulCutFromTheEndOfARowIsNotBlamed(t *testing.T) {
+	s := newStanding()
+	loseTurns(s, now, 1)
+	for i, isBlamed := range []bool{false, true} {
+		maker := unit.Validator(7 + i)
+		height := s.decided + 1
+		s.Awaiting(maker, height, 0, now)
+		s.Decided(Decision{Height: height, Maker: maker, LeftWaiting: 1100 * time.Millisecond}, now)
+		if s.isSuspect(maker, now) != isBlamed {
+			t.Errorf("for an old cut %d fresh blocks after a row, being blamed is %v", 1+i, !isBlamed)
+		}
+		loseTurns(s, now) // This block ends the row that the old cut began.
+		loseTurns(s, now)
+	}
+}
