@@ -62,6 +62,8 @@ type parcel struct {
 	done    *sync.WaitGroup // nil if it is being sent again, as its trader has had a verdict
 	resent  bool
 
+	isRemainder bool // it is sent again for its placements, and its cancels are tracked apart
+
 	// These are set only if later parcels must keep behind it.
 	inLineAt *upstream     // nil once a call to that one has failed
 	answered chan struct{} // closed once it has a verdict

@@ -59,18 +59,61 @@ func TestLostOrdersMakeRoomForNewOnes(t *testing.T) {
 	})
 }
 
+func replacement() *parcel {
+	order := placement.Order
+	order.Replaces = 1
+	return parcelOf(2, testkit.Place(order))
+}
+
+func isWhole(p *parcel) bool { return !p.CancelsOnly }
+
 func TestTheNewOrderOfAReplacementOutlastsItsUpstream(t *testing.T) {
-	if knownbug.Open(t, 226, "the new order is lost") {
+	for _, span := range []time.Duration{1500 * time.Millisecond, 25 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			whole := replacement()
+			f := strand(t, whole, span)
+			f.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{whole.WithoutPlacements()})
+			f.ups.all[0].setTrouble(errBehind)
+			again := f.tracker.sweep(time.Now())
+			if !slices.ContainsFunc(again, isWhole) {
+				t.Fatal("only its cancel went to another upstream, so the new order is lost")
+			}
+
+			// The second upstream receives it, and goes down in its turn.
+			f.route(again)
+			answerQueued(f, nil)
+			f.ups.all[0].setTrouble(nil)
+			f.ups.all[1].setTrouble(errBehind)
+			if !slices.ContainsFunc(f.tracker.sweep(time.Now()), isWhole) {
+				t.Error("the new order is lost with the second upstream")
+			}
+		})
+	}
+}
+
+func TestAReplacementThatABlockHasTakenWholeIsForgotten(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		whole := replacement()
+		f := strand(t, whole, 1500*time.Millisecond)
+		f.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{whole.Envelope})
+		if len(f.tracker.tracked) > 0 || f.tracker.loads != [2]load{} {
+			t.Errorf("the tracker still has %+v", f.tracker.loads)
+		}
+	})
+}
+
+func TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting(t *testing.T) {
+	if knownbug.Open(t, 226, "orders are lost") {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		order := placement.Order
-		order.Replaces = 1
-		f := strand(t, parcelOf(2, testkit.Place(order)), 1500*time.Millisecond)
+		f := strand(t, parcelOf(2, placement), 0)
+		crowd(f, parcelOf(2, placement), maxTracked/2)
+		time.Sleep(2 * lostAfter.Duration())
+		f.Took(unit.TimeOf(time.Now()), nil)
 		f.ups.all[0].setTrouble(errBehind)
-		isWhole := func(p *parcel) bool { return !p.CancelsOnly }
-		if !slices.ContainsFunc(f.tracker.sweep(time.Now()), isWhole) {
-			t.Error("only its cancel went to another upstream, so the new order is lost")
+		if again := f.tracker.sweep(time.Now()); len(again) <= maxTracked/2 {
+			t.Errorf("orders are lost: only %d are sent again", len(again))
 		}
 	})
 }
