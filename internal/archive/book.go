@@ -103,7 +103,7 @@ func (r *Record) needsNoBook() bool {
 
 // A book's keys lie side by side, so that the store only ever appends.
 const (
-	stampPart      = iota // when it was written
+	stampPart      = iota // when it was written, by the clock or the newest block, whichever is later
 	statementsPart        // apart, so that a peer can be sent them as they are
 	restPart              // terms and depth; not in fetchedSpace
 )
@@ -148,9 +148,11 @@ func (a *Archive) writeBooks() {
 			return
 		}
 		now := time.Now()
+		// A stamp from a clock that is behind the chain would look old once that clock is put right.
+		stamp := max(unit.TimeOf(now), a.newestTime())
 		err := a.bookStore.write(func(b *batch) {
 			for _, u := range queued {
-				scratch = u.put(b, unit.TimeOf(now), scratch)
+				scratch = u.put(b, stamp, scratch)
 			}
 		})
 		for _, u := range queued {
@@ -183,11 +185,16 @@ func (a *Archive) writeBooks() {
 // outcomesCutoff is the time before which outcomes are old, both by the clock and by the newest block.
 // The clock alone will not do: if it has been ahead since the start, no leap was seen.
 func (a *Archive) outcomesCutoff(now time.Time) unit.Time {
+	return min(unit.TimeOf(now), a.newestTime()) - unit.Time(a.keepOutcomes.Microseconds())
+}
+
+// newestTime is that of the newest block. With no block to go by it is 0, so that nothing is taken to be old.
+func (a *Archive) newestTime() unit.Time {
 	newest, err := a.Block(a.Height())
 	if err != nil {
-		return 0 // With no block to go by, nothing is known to be old.
+		return 0
 	}
-	return min(unit.TimeOf(now), newest.Time) - unit.Time(a.keepOutcomes.Microseconds())
+	return newest.Time
 }
 
 // put returns scratch, for the next to use.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -94,4 +95,25 @@ func TestAStartWithTheClockAheadOfTheChainDropsNoOutcomes(t *testing.T) {
 	c.trade(1, true)
 	c.reopen(options)
 	c.checkNotKept(1, 2)
+}
+
+// Bug 232. A bubble's clock starts in the year 2000, long before the test's chain.
+func TestOutcomesThatWereWrittenWithTheClockBehindTheChainAreKept(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const keep = time.Hour
+		options := Options{FS: vfs.NewMem(), KeepOutcomes: keep}
+		c := newChain(t, options)
+		c.trade(2, true)
+		if err := c.Close(); err != nil {
+			t.Fatal(err)
+		}
+
+		// It is started again with the right time.
+		time.Sleep((c.state.Time() - unit.TimeOf(time.Now())).Duration() + keep/2)
+		c.followsClock = true
+		c.open(options)
+		c.trade(1, true)
+		c.reopen(options)
+		c.checkBook(1)
+	})
 }
