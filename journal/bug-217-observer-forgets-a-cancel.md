@@ -28,3 +28,8 @@ These figures are calculated, not measured.
 
 `TestACancelIsKeptForAnUpstreamThatIsDownJustThen` fails without the fix. `TestACancelIsNotKeptForEverForAnUpstreamThatStaysDown` checks the bound.
 The tester's script, which did not fail every time before, was run three times, and the order was cancelled in each.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again, and the order was cancelled. In the five runs of [bug 226](bug-226-order-stranded-at-an-upstream.md#attempts-to-break-the-fix), none of 2,944 received cancels left its order open.
+The test fails with the fix undone. Reading found no hole. A flood of cancels while an upstream is down was not tried.

@@ -23,3 +23,8 @@ While the node's newest block is behind the clock, outcomes are kept longer by a
 
 `TestAStartWithTheClockAheadOfTheChainDropsNoOutcomes` fails without the fix. Two older tests of pruning now date their blocks by the clock; their assertions are the same.
 The tester's script was run again, and the validator served its outcomes.
+
+## Attempts to break the fix
+
+A tester of fixes restarted a real validator with its clock 2 h ahead, and it kept its outcomes. The test fails with the fix undone.
+A clock that is behind still lost them, which is [bug 232](bug-232-clock-behind-drops-outcomes.md).

@@ -24,3 +24,8 @@ A start with such a folder opens the engine's store once more.
 
 `TestWhatIsSetAsideDoesNotDisplaceAnEngineThatHoldsBlocks` fails without the fix. `TestTheOperatingGuide` runs the new steps.
 The tester's script, which has the old steps, was run again, and `data/engine` stayed.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on real validators, and `data/engine` stayed. The test fails with the fix undone. Reading found no hole in the check of the stores.
+But the guide's new steps restored nothing on a disk that had no archive, which is [bug 231](bug-231-restore-on-a-new-disk.md).

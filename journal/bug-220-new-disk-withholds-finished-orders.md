@@ -24,3 +24,8 @@ The wait that remains in other cases is [bug 221](bug-221-finished-orders-wait-f
 ## Tests
 
 `TestOrdersThatFilledComeBackAfterAJumpOverHours` in `internal/history` failed before. With the tester's script, the validator now lists all 731 such orders after 75 s, with no restart. After 10 s it listed 301, which by reading is bug 221's minute.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on real validators, and the new disk listed every finished order that had a fill after 75 s. The test fails with the fix undone.
+Reading found nothing beyond the cost above. No other fault was tried.

@@ -23,3 +23,8 @@ That of bug 202, now for every modification.
 ## Tests
 
 `TestARepeatOfAModificationOfAnExitIsNotRefused` in `internal/hlapi` fails without the fix. The tester's script was run again, and gave `unknown_outcome` in all four of its cases.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on real validators. All four repeats got `unknown_outcome`. The test fails with the fix undone.
+By reading, the fix also covers `batchModify`, and a modification by client ID. No hole was found.

@@ -23,3 +23,8 @@ A client that does not know `signedSz` sees the order's amount go down while it 
 ## Tests
 
 `TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft` in `internal/hlapi` fails without the fix. The tester's script was run again, and ccxt gave the true `filled` and `remaining`.
+
+## Attempts to break the fix
+
+A tester of fixes ran both scripts again on real validators. ccxt gave the true `filled` and `remaining`. For a plain reduce-only order, a take-profit that had fired, and an exit of the whole position,
+`origSz` less `sz` was what had filled: after a cut, a fill, a restart, and the order's end. The take-profit was also read from a new disk. The test fails with the fix undone. No hole was found.
