@@ -253,4 +253,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 228 | [A noop of another nonce kept a late modification from cancelling](bug-228-another-noop-voids-a-late-modification.md) | **partly fixed** |
 | 229 | [A new wallet's replacement was dropped with `block_full`, and cancelled its old order later](bug-229-dropped-replacement-cancels-later.md) | fixed |
 | 230 | [A node refused so late in a halt that a new client could not connect](bug-230-late-refusal-in-a-halt.md) | fixed |
+| 231 | [The guide's steps restored no archive on a disk that had none](bug-231-restore-on-a-new-disk.md) | fixed |
+| 232 | [Outcomes that were written while the clock was behind were dropped early](bug-232-clock-behind-drops-outcomes.md) | fixed |
 | 234 | [An honest proposer was passed over for a careful cut that it took as a row ended](bug-234-careful-cut-after-a-row.md) | fixed |

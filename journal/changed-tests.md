@@ -625,3 +625,19 @@ A tester who wrote none of them read them.
 | `TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate` counts outcomes, where it looked for `rate_limited` | As strict. The count is exact, and it fails with the fix undone |
 | The model's `revoke` has the rule of bug 214 | As strict. No comparison changed |
 | The model's `voided` has the rule of bug 213 | No comparison changed, but it shared the fix's hole, [bug 228](bug-228-another-noop-voids-a-late-modification.md) |
+
+## The changes for bugs 218, 223, 225, 227, 228 and 230
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| Two tests of pruning outcomes date their blocks by the clock | As strict. No assertion or limit changed. With blocks of 2025 the new rule would rightly drop nothing |
+| The tests of warnings give `IsWary` every validator as upcoming | As strict for what they ask. They say nothing of a proposer whose turn is far off, for which the rule has changed |
+| The read index's rig can say that its peers are silent | As strict. That is off in the older tests |
+| The test of a reduce-only order that was cut wants `origSz` 3 and `signedSz` 10 | Stricter. The old line required bug 225. It still requires the signed size, and now also after the order's end. It fails with the fix undone |
+| The thief's `usedItsOwnShare` works out an account's reserve | It follows the documented rule, and the old bound accused a sound matcher. **It is looser than the rule, and than the old bound, in one case:** while a TWAP runs with no slice due, it asks for a share of about 2,304 steps, where the rule gives about 3,072 and it had asked for 2,800 trades. A matcher that always keeps that quarter back was planted, and `TestSmallBidsFromLargeRequestsDelayAStopButDoNotEndIt` fails it. In 77 games the excuse was used twice |
+| The model's `voided` has the rule of bug 228 | As strict. No comparison changed. It shares the matcher's limit of 64 noops, so only the expected failure shows what is left |
+| The crowd of new wallets is set up by a function of its own | As strict. No line of the test changed |
+
+The second fix of bug 226 made its expected failure a test that must pass, with more cases. What is left of that bug has a new one. Its author says so, and nobody else has read it.
