@@ -1,6 +1,6 @@
 # Bug 222: finished orders that few validators keep are lost when those replace their disks
 
-**Status: open.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -10,13 +10,31 @@ Every trade survived, but of 73 old finished orders that had a fill, no node lis
 ## Cause
 
 No header commits to an order's terms. So a block's finished orders are believed only once over a third of the power has given the same hash, and are given up if too few have them.
+A validator that pruned them forgot their hash too, and so could not vouch for the copy that another still had.
 
-## What was tried
+## Fix
 
-- **A warning** was added, which is not a fix. `status` says that too few peers vouch for some finished orders, until the next start. The guide now says how many must keep them, and that a copy of `data/` saves the rest.
-- **Taking them on fewer peers' word** was not built. One liar could then have a validator list false orders, which is worse than a named gap.
-- **Having each header commit to them** would let one peer do. It changes the protocol and the work of every block, and was not built.
+A validator keeps the hash of each block's finished orders for ever (`EndingsHash` in `archive/endings.go`), and gives it after it has pruned them.
+A new disk still needs the same hash from over a third of the power, but one peer with the orders themselves is now enough. No message has changed.
+
+## What is still open
+
+A disk knows only the hashes of the finished orders that it has held since this fix. So if validators with two thirds of the power, counting the one that asks, have pruned a block's
+finished orders and have also replaced their disks since, too few can vouch. `status` then warns until the next start, and a copy of `data/` saves them.
+
+- **Taking them on one peer's word** was built and undone. The expected failure then passed, but in one of three runs of `TestANewcomerGetsEveryPartOfThePastBesideALiar` the newcomer believed the liar.
+  No rule can do better with what is stored. If one peer offers finished orders and the rest know nothing, the newcomer sees the same whether that peer is honest, or has changed
+  how an order ended or left one out. The outcomes that the header commits to have been pruned, and so have the batches from which the book could be run again.
+- **Having every new disk fetch all hashes** was not built. It would make the case rarer. But at 256 hashes to a page, ten pages a second and 21 peers for each,
+  a year's blocks would take about twelve days, even for a validator that keeps one day's.
+- **Having each header commit to them** would close it. That changes the protocol and the work of every block, and was not built.
+
+## Cost
+
+Every node keeps 41 more bytes for each block that its book has followed, and never prunes them. That is about 14 MB a day at the default interval.
+A new disk now waits for a peer that is down if enough others vouch for finished orders that only it may have, as it already did for blocks.
 
 ## Tests
 
-`TestFinishedOrdersThatOnePeerKeepsAreFetched` in `internal/recovery` is an expected failure. `TestFinishedOrdersThatTooFewVouchForAreReported` tests the warning's source. With the tester's script, both replaced validators now warn.
+`TestFinishedOrdersThatPruningPeersVouchForAreFetched` in `internal/recovery` fails without the fix. With the tester's script, 74 of 74 finished orders were listed after both disks had been replaced.
+`TestFinishedOrdersThatOnePeerKeepsAreFetched` is the expected failure, and `TestFinishedOrdersThatTooFewVouchForAreReported` tests the warning's source.

@@ -173,6 +173,7 @@ const (
 	bookSpace      = 'o' // + height + part
 	fetchedSpace   = 'f' // likewise, for statements from peers
 	endingsSpace   = 'e' // + height
+	vouchSpace     = 'v' // + height: the hash of its endings; never pruned
 	witnessedSpace = 'd' // + height + the header's hash
 )
 

@@ -213,7 +213,7 @@ func (u unwritten) put(b *batch, now unit.Time, scratch []byte) []byte {
 	b.put(partKey(bookSpace, h, statementsPart), scratch)
 	scratch = u.book.appendRest(scratch[:0])
 	b.put(partKey(bookSpace, h, restPart), scratch)
-	b.put(numbered(endingsSpace, h), u.book.encodeEndings())
+	putEndings(b, h, u.book.encodeEndings())
 	return scratch
 }
 

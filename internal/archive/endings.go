@@ -53,6 +53,19 @@ func (b *Book) encodeEndings() []byte {
 	return wire.AppendList(nil, endings)
 }
 
+// putEndings adds a block's encoded endings to a batch, with their hash.
+func putEndings(b *batch, h unit.Height, encoded []byte) {
+	hash := unit.Sum(encoded)
+	b.put(numbered(endingsSpace, h), encoded)
+	b.put(numbered(vouchSpace, h), hash[:])
+}
+
+// EndingsHash is the hash of a block's encoded endings, or nil if this disk has never had them. It outlasts them,
+// so that a validator that prunes can still vouch for the copy of one that does not.
+func (a *Archive) EndingsHash(h unit.Height) ([]byte, error) {
+	return a.bookStore.get(numbered(vouchSpace, h))
+}
+
 // Endings lists those of the block of record r, or returns a *NotKeptError.
 func (a *Archive) Endings(r *Record) ([]Ending, error) {
 	if r.Header.Statements.Count == 0 {

@@ -27,7 +27,7 @@ func (a *Archive) dropOutcomesOfAnother(r *Record) error {
 	}
 	a.logger.Warn("dropping the outcomes of blocks that were given up", "from", r.Height)
 	return a.bookStore.write(func(b *batch) {
-		for _, space := range []byte{bookSpace, fetchedSpace, endingsSpace} {
+		for _, space := range []byte{bookSpace, fetchedSpace, endingsSpace, vouchSpace} {
 			b.deleteRange(numbered(space, r.Height), []byte{space + 1})
 		}
 	})

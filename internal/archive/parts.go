@@ -159,7 +159,7 @@ func (a *Archive) fillBook(r *Record, book *Book) error {
 func (a *Archive) FillEndings(items map[unit.Height][]byte) error {
 	return a.bookStore.write(func(b *batch) {
 		for h, item := range items {
-			b.put(numbered(endingsSpace, h), item)
+			putEndings(b, h, item)
 		}
 	})
 }

@@ -83,7 +83,9 @@ type search struct {
 	givenUp  uint64 // the greatest height whose item was needed and could not be had
 
 	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
-	answers   map[uint64]map[unit.Validator]unit.Hash
+	answers map[uint64]map[unit.Validator]unit.Hash
+	// lackers has, for endings, the peers that have said that they lack an item. They may still know its hash.
+	lackers   map[uint64]map[unit.Validator]bool
 	goneSince time.Time               // zero unless no peer has the next item, and it is one that is never given up
 	asked     map[unit.Validator]bool // about the next item, whether or not they have answered
 	sweep     *sweep                  // nil unless every peer has been asked about that item in vain
@@ -104,6 +106,7 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 		b.searches = append(b.searches, &search{
 			part: part, turn: rand.IntN(peers),
 			answers: map[uint64]map[unit.Validator]unit.Hash{}, asked: map[unit.Validator]bool{},
+			lackers: map[uint64]map[unit.Validator]bool{},
 		})
 	}
 	return b
@@ -183,6 +186,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 			return nil, err
 		}
 		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
+		maps.DeleteFunc(s.lackers, func(number uint64, _ map[unit.Validator]bool) bool { return number > s.next })
 		switch {
 		case s.part == archive.Records && !s.goneSince.IsZero(): // Their blocks are listed as gone.
 		case s.isSweeping():
@@ -401,8 +405,12 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 		return nil // The peer cannot tell yet, and is asked again in its turn.
 	}
 	for i, item := range items {
-		if len(item) == 0 || g.Hashes {
-			s.hear(peer, g.To-uint64(i), item)
+		number := g.To - uint64(i)
+		switch {
+		case g.Hashes:
+			s.hear(peer, number, item)
+		case len(item) == 0:
+			s.hearOfLack(peer, number)
 		}
 	}
 	if g.Hashes {
@@ -451,6 +459,30 @@ func (s *search) hear(peer unit.Validator, number uint64, answer []byte) {
 	s.answers[number][peer] = hash
 }
 
+// hearOfLack notes that a peer lacks an item. One that has pruned a block's endings still vouches for their hash.
+func (s *search) hearOfLack(peer unit.Validator, number uint64) {
+	if s.part != archive.Endings {
+		s.hear(peer, number, nil)
+		return
+	}
+	if s.lackers[number] == nil {
+		s.lackers[number] = map[unit.Validator]bool{}
+	}
+	s.lackers[number][peer] = true
+}
+
+// mayAnyGive reports whether some peer may have the item with that hash.
+func (b *Backfill) mayAnyGive(s *search, number uint64, hash unit.Hash) bool {
+	for peer := range unit.Validator(b.peers) {
+		answer, heard := s.answers[number][peer]
+		lacksIt := s.lackers[number][peer] || heard && answer != hash
+		if peer != b.Self && !lacksIt {
+			return true
+		}
+	}
+	return false
+}
+
 // vouchedHash is the hash of an item that an honest validator is known to have given.
 func (b *Backfill) vouchedHash(s *search, number uint64) (unit.Hash, bool) {
 	if !needsVouching(s.part) {
@@ -477,6 +509,9 @@ func (b *Backfill) likeliest(answers map[unit.Validator]unit.Hash) (best unit.Ha
 
 // hopeless reports whether an item cannot be had, whatever the peers that have not answered would say.
 func (b *Backfill) hopeless(s *search, number uint64) bool {
+	if hash, vouched := b.vouchedHash(s, number); vouched {
+		return !b.mayAnyGive(s, number, hash)
+	}
 	answers := s.answers[number]
 	var unheard []unit.Validator
 	for peer := range unit.Validator(b.peers) {

@@ -290,6 +290,65 @@ func (p *past) withOneKeeper() BackfillStatus {
 	return p.awaitAllSought(p.fill())
 }
 
+// servePruned has a validator give from an archive that had the past's finished orders, and has pruned them.
+func (p *past) servePruned(v int) {
+	a := p.jumped(archive.Options{KeepBlocks: 1, KeepOutcomes: time.Millisecond})
+	endings := map[unit.Height][]byte{}
+	for h := unit.Height(1); h <= pastBlocks+1; h++ {
+		endings[h], _ = p.Archive.Export(archive.Endings, uint64(h), nil)
+	}
+	if err := a.FillEndings(endings); err != nil {
+		p.t.Fatal(err)
+	}
+	a.PublishBook(pastBlocks+2, nil, nil, nil)
+	meshtest.Eventually(p.t, "the finished orders to be pruned", func() bool {
+		err := a.SyncBooks() // The archive prunes as it writes.
+		item, _ := a.Export(archive.Endings, pastBlocks, nil)
+		return err == nil && item == nil
+	})
+	p.serve(v, a, p.Txs)
+}
+
+// Bug 222. The search begins with any peer, and one that is asked for the orders themselves must not lose its say.
+func TestFinishedOrdersThatPruningPeersVouchForAreFetched(t *testing.T) {
+	for first := range 3 {
+		t.Run("", func(t *testing.T) {
+			p := newPast(t, archive.Options{KeepOutcomes: time.Millisecond})
+			p.serve(0, p.Archive, p.Txs)
+			p.servePruned(1)
+			p.deny(2)
+			m := p.net.Listen(3)
+			b := NewBackfill(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
+			for _, s := range b.searches {
+				s.turn = first
+			}
+			p.run(b, m)
+			p.awaitAllSought(b)
+			p.mustHave(2, archive.Endings)
+		})
+	}
+}
+
+func TestFinishedOrdersThatAllVouchForAndNoneHasAreGivenUp(t *testing.T) {
+	p := newPast(t, archive.Options{KeepOutcomes: time.Millisecond})
+	m := p.net.Listen(0)
+	m.Handle(mesh.KindGetPage, mesh.Decoded(func(from unit.Validator, g *getPage) {
+		items := pageOf(p.Archive, p.Txs, g)
+		if g.Part == archive.Endings && !g.Hashes {
+			clear(items)
+		}
+		m.Send(int(from), mesh.KindPage, (&piece{getPage: *g, Bytes: items.Append(nil)}).Append(nil))
+	}))
+	m.Start()
+	p.peers[0] = m
+	p.servePruned(1)
+	p.servePruned(2)
+	if p.awaitAllSought(p.fill()).Unvouched == 0 {
+		t.Error("it does not say that it has given them up")
+	}
+}
+
+// The part of bug 222 that is open: the other peers have new disks too, and so know no hashes.
 func TestFinishedOrdersThatOnePeerKeepsAreFetched(t *testing.T) {
 	if knownbug.Open(t, 222, "of the .*, it lacks") {
 		return

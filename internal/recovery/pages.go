@@ -100,6 +100,12 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		height := unit.Height(number)
 		mayYetCome := comesFromTheBook(g.Part) && (height > a.BookHeight() || a.HasWitnessed(height))
 		item, _ := a.Export(g.Part, number, txs) // What cannot be read is not here. The archive reports its own damage.
+		if item == nil && g.Hashes && g.Part == archive.Endings {
+			if hash, _ := a.EndingsHash(height); hash != nil {
+				items = append(items, hash)
+				continue
+			}
+		}
 		if item == nil && mayYetCome {
 			break // To say that it is lacking could make the asker give it up for good.
 		}
