@@ -24,7 +24,7 @@ type Reading struct {
 	Waited time.Duration
 }
 
-// Read takes a Reading.
+// Read takes a Reading. In a flood that can take seconds, so Used is read last, and agrees with a clock that is read next.
 func Read() Reading {
-	return Reading{Used: Used(), Spare: spare(), Waited: waited()}
+	return Reading{Waited: waited(), Spare: spare(), Used: Used()}
 }

@@ -37,11 +37,12 @@ func (g *Gossip) Report(prices []unit.Ticks) {
 	if g.cfg.CPU != nil {
 		cpu = g.cfg.CPU()
 	}
+	readAt := g.now()
 	g.write(func(now unit.Time) {
 		g.capacity.vouched += lane.Work(g.vouchedWork.Swap(0))
 		if g.cfg.CPU != nil {
 			g.capacity.noteCPU(cpu, g.queue.Overloaded(), now)
-			g.isStarved.Store(g.starvation.note(cpu, g.now()))
+			g.isStarved.Store(g.starvation.note(cpu, readAt))
 		}
 		g.load = g.queue.Load(now)
 		g.load.Capacity = g.capacity.Measure(now)

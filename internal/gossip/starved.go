@@ -5,9 +5,10 @@ package gossip
 // which on such a host lose the next turn too. So a starved validator does without them, and sends half of its adverts.
 // See journal/bug-223-starved-hosts-collapse.md.
 //
-// Nobody who can only send it messages can bring that about: a validator runs no more threads at once than it has cores.
+// A flood of requests can have the validator's own threads wait for each other, in the kernel. That does not count.
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/cputime"
@@ -34,14 +35,22 @@ type starvation struct {
 // note takes a reading, and reports whether the host counts as starved.
 func (s *starvation) note(cpu cputime.Reading, now unit.Time) (isStarved bool) {
 	if s.readAt == 0 || now-s.readAt >= starvationWindow {
-		waited := cpu.Waited - s.first.Waited
-		if s.readAt != 0 && waited >= max(starvedRatio*(cpu.Used-s.first.Used), leastStarvedWait) {
+		if s.readAt != 0 && s.waitedForOthers(cpu, now) {
 			s.until = now + starvedFor
 		}
 		s.first = cpu
 		s.readAt = now
 	}
 	return now < s.until
+}
+
+// waitedForOthers reports whether the validator has waited long in this window, while other programs had more of its cores than it did.
+func (s *starvation) waitedForOthers(cpu cputime.Reading, now unit.Time) bool {
+	used := cpu.Used - s.first.Used
+	waited := cpu.Waited - s.first.Waited
+	all := (now - s.readAt).Duration() * time.Duration(runtime.NumCPU())
+	usedByOthers := all - used - (cpu.Spare - s.first.Spare)
+	return waited >= max(starvedRatio*used, leastStarvedWait) && usedByOthers > used
 }
 
 // IsStarved reports whether this validator's host has lately been starved.

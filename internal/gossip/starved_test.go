@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +38,25 @@ func TestAHostIsStarvedOnlyIfTheValidatorLongWaitsForItsCores(t *testing.T) {
 		}
 		if s.note(cpu, 5*unit.Second+1) != c.isStarved {
 			t.Errorf("%s: that changes between two windows", name)
+		}
+	}
+}
+
+// Threads in system calls are not bounded by the number of cores, so a flood of downloads can have them queue.
+func TestAValidatorThatWaitsOnlyForItsOwnThreadsIsNotStarved(t *testing.T) {
+	all := time.Duration(runtime.NumCPU()) * time.Second
+	for name, c := range map[string]struct {
+		cpu       cputime.Reading
+		isStarved bool
+	}{
+		"a steady flood":               {cputime.Reading{Used: all, Waited: 3 * all}, false},
+		"a burst":                      {cputime.Reading{Used: all / 4, Spare: all * 3 / 4, Waited: all}, false},
+		"other programs have the rest": {cputime.Reading{Used: all / 4, Waited: all}, true},
+	} {
+		var s starvation
+		s.note(cputime.Reading{}, unit.Second)
+		if got := s.note(c.cpu, 2*unit.Second); got != c.isStarved {
+			t.Errorf("%s: being starved is %v", name, got)
 		}
 	}
 }
