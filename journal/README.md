@@ -248,7 +248,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |
 | 224 | [A repeat of a modification of a stop got a plain refusal, though its cancel had run](bug-224-repeat-of-a-modified-exit.md) | fixed |
 | 225 | [Ccxt showed the cut of a reduce-only order as a fill](bug-225-cut-shown-as-a-fill.md) | fixed |
-| 226 | [An observer lost the orders of an upstream that was cut off before it went down](bug-226-order-stranded-at-an-upstream.md) | **partly fixed** |
+| 226 | [An observer lost the orders of an upstream that was cut off before it went down](bug-226-order-stranded-at-an-upstream.md) | fixed |
 | 227 | [The thief's referee asked more for a stop than its account's share](bug-227-referee-asks-more-than-a-share.md) | fixed |
 | 228 | [A noop of another nonce kept a late modification from cancelling](bug-228-another-noop-voids-a-late-modification.md) | **partly fixed** |
 | 229 | [A new wallet's replacement was dropped with `block_full`, and cancelled its old order later](bug-229-dropped-replacement-cancels-later.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 226: an observer lost the orders of an upstream that was cut off before it went down
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -19,21 +19,33 @@ An order that an upstream has received is kept for 35 s, which is longer than a 
 It still counts against that upstream after 2 s.
 
 That first fix left out envelopes that have both a cancel and a placement. Once the cancel was 750 ms late it went to another upstream alone, and the observer kept only that.
-Now the whole envelope is also kept, as a remainder, just as a plain order is (`split` in the same file). It is forgotten when a block takes it whole.
+Now the whole envelope is also kept, as a remainder, just as a plain order is (`keep` in the same file). It is forgotten when a block takes it whole.
 
-## What is still open
+Those two fixes still gave late orders up after 2 s while over 32,768 were waiting, to make room for new ones. The third fix turns that round.
+An order that has been called received is never given up for room. One that finds no room is still passed on, but is answered `unknown_outcome`.
 
-Late orders are given up after 2 s, as before, while over half of the observer's room for them is in use. That takes over 32,768 of them, or 16 MiB.
-To keep them would leave no room for new orders, which would then have to be refused. That has not been tried.
+- **The room is shared out** (`follow/room.go`). It is twice what it was. An upstream may hold no more than is still free, so one that drops orders fills half of it at most. An account fills a sixth at most.
+  All the orders that their upstreams call `replayed` count as one account's, since anyone can send those. A sample is tracked even with no room, so an upstream that has filled its share is still shunned.
+- **Other ways to forget such an order are closed.** It was sent again only once, and was lost if the next upstream's queue was full or that upstream refused it. It is now offered until one receives it.
+  It also outlasts a skip of the observer's book, and a jump of its ledger. A remainder is made with the receipt, and not later when there may be no room.
 
 ## Cost
 
-An observer can hold up to 32,768 lost orders, or 16 MiB of them, for longer. Remainders share that room. An order can be placed up to 30 s late, as it could be when such a cut healed.
+An observer can hold 131,072 envelopes with orders, or 64 MiB of them, for 35 s. An order can be placed up to 30 s late, as it could be when such a cut healed.
+Once a share is full of orders that no block takes, new ones of that share get `unknown_outcome` for up to 35 s, and the shipped clients send those again. They trade as they would have.
+Many funded accounts can together fill an upstream's share. By reading, so can replays of many accounts' recent orders that the upstream calls received because it has not seen them. That too costs only receipts.
+
+The lab ran 2,000 native clients at 12,000 messages a second through one observer, once before the third fix and once after. The observer took 0.98 and 0.99 cores, and 542 and 556 MiB. The p99 to a fill was 538 and 542 ms, and nothing was answered `unknown_outcome`.
+The documented 42,000 a second was not run again. The lab and both nodes had four cores between them, and at 24,000 a second the lab itself was 5 s late, so that load was not sustained. That run had 26 such answers.
+A test shows that there is room for a second's worth of the documented load beside a flooding account, and for three quarters of that beside an upstream that has filled its share.
 
 ## Tests
 
 `TestAnOrderIsSentAgainIfItsUpstreamGoesDownLongAfterItWasCutOff` in `internal/follow` fails without the fix. The script was run again, and lost none of 9,202 received orders under five kinds of fault.
-`TestTheNewOrderOfAReplacementOutlastsItsUpstream` fails without the second fix. `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` is the expected failure.
+`TestTheNewOrderOfAReplacementOutlastsItsUpstream` fails without the second fix. `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` fails without the third, and `room_test.go` has its other cases.
+
+The first case was run again on four validators and an observer, with 300 envelopes a second, a third of which had a cancel too. To crowd the observer, it was built with 1/256 of its room.
+Before the third fix it lost 404 of 7,243 that it had called received, and after it none of 6,872. With its usual room it lost none of 7,299.
 
 ## Attempts to break the fix
 
@@ -48,4 +60,4 @@ A tester of fixes sent plain orders, replacements, cancels, and batches of an or
 | Healed after 6 s | Second fix | 2,439 | None |
 
 No plain order that was received was lost, none rested twice, and none stayed open after a cancel that was received. The loss of batches had not been known.
-That tester wrote the second fix, and nobody else has yet tried to break it.
+That tester wrote the second fix, and nobody else has yet tried to break it, or the third.

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"net/http/httptest"
 	"testing"
@@ -14,13 +15,19 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// crowd has the first upstream receive so many envelopes like one, each under a nonce of its own.
+// crowd has the first upstream receive so many envelopes like one, each of an account of its own.
 func crowd(f *Forwarder, like *parcel, count int) {
 	for i := range count {
-		e := *like.Envelope
-		e.Nonce += unit.ID(1 + i)
-		f.tracker.sent(f.ups.all[0], []*parcel{{Envelope: &e}}, verdicts{nil}, time.Now())
+		f.tracker.sent(f.ups.all[0], []*parcel{copyOf(like, i, i)}, verdicts{nil}, time.Now())
 	}
+}
+
+// copyOf gives an envelope the account and the nonce with those numbers.
+func copyOf(like *parcel, account, nonce int) *parcel {
+	e := *like.Envelope
+	binary.BigEndian.PutUint32(e.Account[:], uint32(account))
+	e.Nonce += unit.ID(1 + nonce)
+	return &parcel{Envelope: &e}
 }
 
 // isSentAgain lets a cut go by without a cancel, and reports whether that then waits for the second upstream.

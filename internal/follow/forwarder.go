@@ -69,7 +69,7 @@ type parcel struct {
 	answered chan struct{} // closed once it has a verdict
 
 	mayHaveLeft bool // an upstream may have been given it
-	untracked   bool // the observer has no room to keep its cancels, so only the trader can send them again
+	untracked   bool // the observer has no room to keep it, so only the trader can send it again
 }
 
 // settle gives the trader a verdict. A refusal tells a trader that it is safe to sign the same again,
@@ -111,7 +111,7 @@ func NewForwarder(ups *Upstreams) *Forwarder {
 	return f
 }
 
-// Inherit takes over the cancels that an earlier Forwarder was keeping. That one must have stopped.
+// Inherit takes over the envelopes that an earlier Forwarder was keeping. That one must have stopped.
 // They are sent again, since neither knows what the blocks in between have taken.
 func (f *Forwarder) Inherit(earlier *Forwarder) {
 	f.tracker.inherit(earlier.tracker)
@@ -367,7 +367,7 @@ func (q *queue) put(p *parcel) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := &q.others
-	if p.HasCancel() {
+	if p.HasCancel() && !p.isRemainder {
 		l = &q.cancels
 	}
 	switch {

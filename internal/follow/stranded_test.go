@@ -7,7 +7,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -51,12 +50,19 @@ func TestLostOrdersMakeRoomForNewOnes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := strand(t, parcelOf(2, placement), 0)
 		crowd(f, parcelOf(2, placement), maxTracked)
-		time.Sleep(2 * lostAfter.Duration())
-		f.Took(unit.TimeOf(time.Now()), nil)
-		if l := f.tracker.loads[withoutCancel]; l.isCrowded() {
-			t.Errorf("%d lost orders are kept", l.envelopes)
-		}
+		time.Sleep(heldFor.Duration() + sweepEvery)
+		f.tracker.sweep(time.Now())
+		requireNothingTracked(t, f)
 	})
+}
+
+func requireNothingTracked(t *testing.T, f *Forwarder) {
+	t.Helper()
+	room := &f.tracker.orders
+	hasEntries := len(f.tracker.tracked)+len(room.byUpstream)+len(room.byAccount) > 0
+	if hasEntries || f.tracker.cancels != (load{}) || room.used != (load{}) {
+		t.Errorf("the tracker still has %+v of cancels and %+v of orders", f.tracker.cancels, room.used)
+	}
 }
 
 func replacement() *parcel {
@@ -96,16 +102,11 @@ func TestAReplacementThatABlockHasTakenWholeIsForgotten(t *testing.T) {
 		whole := replacement()
 		f := strand(t, whole, 1500*time.Millisecond)
 		f.Took(unit.TimeOf(time.Now()), []*envelope.Envelope{whole.Envelope})
-		if len(f.tracker.tracked) > 0 || f.tracker.loads != [2]load{} {
-			t.Errorf("the tracker still has %+v", f.tracker.loads)
-		}
+		requireNothingTracked(t, f)
 	})
 }
 
 func TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting(t *testing.T) {
-	if knownbug.Open(t, 226, "orders are lost") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		f := strand(t, parcelOf(2, placement), 0)
 		crowd(f, parcelOf(2, placement), maxTracked/2)
