@@ -243,7 +243,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 218 | [A node that started with its clock ahead dropped all its outcomes](bug-218-start-with-clock-ahead-drops-outcomes.md) | fixed |
 | 219 | [An old `data/damaged-*` folder made a start delete `data/engine`](bug-219-old-damaged-folder-deletes-the-engine.md) | fixed |
 | 220 | [On a chain over three hours old, a new disk did not list old finished orders](bug-220-new-disk-withholds-finished-orders.md) | fixed |
-| 221 | [Fetched finished orders wait until unfilled ones of their age are pruned](bug-221-finished-orders-wait-for-pruning.md) | **open** |
+| 221 | [Fetched finished orders wait until unfilled ones of their age are pruned](bug-221-finished-orders-wait-for-pruning.md) | fixed |
 | 222 | [Finished orders that few validators keep are lost when those replace their disks](bug-222-finished-orders-need-a-third.md) | **partly fixed** |
 | 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |
 | 224 | [A repeat of a modification of a stop got a plain refusal, though its cancel had run](bug-224-repeat-of-a-modified-exit.md) | fixed |

@@ -1,27 +1,34 @@
 # Bug 221: fetched finished orders wait until unfilled ones of their age are pruned
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
 A tester of the operator's tools replaced a disk with `keep_outcomes` at 10 s and `history.keep_unfilled` at a minute. The validator said `Whole past: yes`, and at first listed none of the older finished orders. It listed all of them later, by itself.
 Its answers named the gap as `missed` meanwhile, so none was false.
 
-The wait is the difference between the two settings, which are equal by default, and about a minute more, since pruning goes by whole minutes. After a halt of over two hours it can also last while the clock for pruning catches up, which a restart cuts short.
+The wait was the difference between the two settings, which are equal by default, and about a minute more, since pruning goes by whole minutes. After a halt of over two hours it could also last while the clock for pruning caught up, which a restart cut short.
 The tester saw that when `data/history` was built again across such halts.
 
 ## Cause
 
-Outcomes are fetched only for `keep_outcomes`. Of an older block, a validator gets only the orders that had a fill, and TWAPs. The index cannot record that it lacks just the unfilled orders of some span.
-So it takes such a block only once its unfilled orders would have been pruned, and the blocks below wait behind it.
+Outcomes are fetched only for `keep_outcomes`. Of an older block, a validator gets only the orders that had a fill, and TWAPs. The index could not record that it lacks just the unfilled orders of some span.
+So it took such a block only once its unfilled orders would have been pruned, and the blocks below waited behind it.
 
-## What was tried
+## Fix
 
-[Bug 220](bug-220-new-disk-withholds-finished-orders.md) removed the case that default settings met. Two fixes for the rest were considered, and neither was built:
+The index now keeps a list of the spans in which it lacks only the unfilled orders (`unfilledGaps` in `history/progress.go`). It takes a missed block's other finished orders as soon as they have come,
+if the block is older than `keep_outcomes`. A younger block still waits for its outcomes, so that its unfilled orders are not given up.
+An answer that could have had an unfilled order of such a span names it as `missed`, until those would have been pruned. A list of TWAPs does not.
 
-- **Pruning the unfilled orders up to that block at once** would delete older ones that the validator has, and was asked to keep.
-- **A gap for the unfilled orders alone** is the right fix. It changes the index's format on disk, and how gaps are mended and rewound.
+## Cost
+
+The list is stored after the stream's progress, and only if it is not empty. So an older index is read as it is. But by reading, an older version takes an index that has such a list for damaged, sets it aside and builds a new one from the archive.
+The gap is never mended, even if `keep_outcomes` is raised later. It is noted for up to 64 blocks at a time, so it can name a few that lack nothing. Hyperliquid's lists of past orders are refused across it, as they were during the wait.
 
 ## Tests
 
-`TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger` in `internal/history` is an expected failure.
+`TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger` in `internal/history` fails without the fix. The three tests after it cover a restart and a rebuild, outcomes that come after the endings, and the bound on the list.
+
+On four real validators with `keep_outcomes` at 10 s and `history.keep_unfilled` at an hour, one disk was replaced. Before the fix that validator listed 46 of 80 finished orders that had a fill, and no more 25 s after it was ready.
+With the fix it listed all 80 after 5 s, and after a restart, and named the gap. Nobody else has yet tried to break the fix.

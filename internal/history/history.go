@@ -124,7 +124,7 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 
 func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
 
-// formatVersion rises with any change to what is stored. An index of another version is set aside.
+// formatVersion rises with any change after which an older index would be misread. An index of another version is set aside.
 const formatVersion = 2
 
 func (x *Index) open() (err error) {

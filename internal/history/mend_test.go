@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -206,9 +206,65 @@ func TestOrdersThatFilledComeBackAfterAJumpOverHours(t *testing.T) {
 	jumpOverHours(t, Options{Keep: forever.Keep, KeepUnfilled: time.Hour}).hasEveryOrderThatFilled()
 }
 
+// Bug 221.
 func TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger(t *testing.T) {
-	if knownbug.Open(t, 221, "orders that filled: item") {
-		return
-	}
 	jumpOverHours(t, forever).hasEveryOrderThatFilled()
+}
+
+func TestTheGapInUnfilledOrdersOutlastsARestartAndARebuild(t *testing.T) {
+	v := jumpOverHours(t, forever)
+	v.stopAll()
+	v.rebuild()
+	v.boot(forever)
+	v.run().follow().hasEveryOrderThatFilled()
+
+	listed, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	if len(gaps) != 1 || gaps[0].Cause != Missed {
+		t.Fatalf("the gaps are %v", gaps)
+	}
+	isListed := func(o Order) bool { return slices.Contains(listed, o) }
+	missing := slices.DeleteFunc(v.chain.orders(ana, block.Status.Ends), isListed)
+	if _, _, err := v.Order(t.Context(), ana, missing[0].ID); refusal.CodeOf(err) != refusal.NotKept {
+		t.Errorf("asked about an unfilled order in the gap, it says %v", err)
+	}
+}
+
+// Endings can come before the outcomes of their block. To take them at once would lose its unfilled orders.
+func TestEndingsWaitForOutcomesThatMayStillCome(t *testing.T) {
+	c := newChain(t, 9, minute)
+	donor, v := c.validator(forever).run(), c.validator(forever)
+	top := c.grow(40)
+	v.check(v.archive.Jump(c.state, top))
+	v.boot(forever)
+	c.grow(10)
+	v.run().follow().backfill(donor.follow(), archive.Endings)
+	c.grow(10)
+	v.follow()
+	for h := top; h >= 1; h-- {
+		if record := must(v.archive.Block(h)); record.Header.Statements.Count > 0 {
+			v.check(v.archive.PublishFetched(record, must(donor.archive.Export(archive.Statements, uint64(h), nil))))
+			v.check(v.archive.FillTerms(record, must(donor.archive.Export(archive.Terms, uint64(h), nil))))
+		}
+	}
+	v.growUntilMended()
+
+	orders, _ := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	same(t, "orders", orders, c.orders(ana, block.Status.Ends))
+}
+
+func TestGapsInUnfilledOrdersAreBoundedAndCoverAllThatIsKept(t *testing.T) {
+	const floor, count = 100, 2 * maxHoles
+	var p progress
+	for i := range unit.Time(count) {
+		p.noteUnfilledGap(Gap{10 * i, 10*i + 5, Missed}, floor)
+	}
+	if len(p.unfilledGaps) != maxHoles || p.unfilledGaps[0].From != floor {
+		t.Fatalf("there are %d gaps, from %v", len(p.unfilledGaps), p.unfilledGaps[0])
+	}
+	for at := unit.Time(floor); at < 10*count; at += 10 {
+		covers := func(h hole) bool { return h.From <= at && at+5 <= h.To }
+		if !slices.ContainsFunc(p.unfilledGaps, covers) {
+			t.Fatalf("the gap at %d is forgotten", at)
+		}
+	}
 }

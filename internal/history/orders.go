@@ -213,6 +213,15 @@ func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {
 	}, err
 }
 
+// readEndings is the source for a missed block whose outcomes will not come. It lacks the unfilled orders.
+func (x *Index) readEndings(r *archive.Record) (func(*segment), error) {
+	endings, err := x.archive.Endings(r)
+	return func(g *segment) {
+		g.addEndings(r, endings)
+		g.lacksUnfilled = true
+	}, err
+}
+
 func (g *segment) addEndings(r *archive.Record, endings []archive.Ending) {
 	for i := range endings {
 		e := &endings[i]

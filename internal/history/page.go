@@ -187,6 +187,14 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 			gaps = append(gaps, h.Gap)
 		}
 	}
+	if slices.ContainsFunc(wanted, func(s series) bool { return s.kind == unfilledOrders }) {
+		for _, h := range v.unfilledGaps {
+			if h.To >= v.floors.fleeting {
+				gaps = append(gaps, h.Gap)
+			}
+		}
+		slices.SortStableFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.From, b.From) })
+	}
 	if v.trailing || v.time < w.end {
 		gaps = append(gaps, Gap{v.time + 1, endOfTime, Trailing})
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -47,6 +48,9 @@ type progress struct {
 	first, time unit.Time // of the oldest and newest blocks read that are not empty, or 0
 	root        unit.Hash // the ledger's at height, or zero if that is not known
 	holes       []hole    // oldest first; queries share it, so it is replaced and never changed
+	// unfilledGaps are the spans of which the stream of orders has all but the orders that ended with nothing filled.
+	// They are never mended. Like holes, they are oldest first, and the list is replaced and never changed.
+	unfilledGaps []hole
 }
 
 // inHole reports whether no block that tells the time has come since the last hole began.
@@ -88,10 +92,32 @@ func (p *progress) note(h hole) {
 	}
 }
 
-// Append encodes p.
+// noteUnfilledGap adds to unfilledGaps, and joins those that touch. It drops those that end before the floor of pruning.
+func (p *progress) noteUnfilledGap(gap Gap, floor unit.Time) {
+	all := append(slices.Clone(p.unfilledGaps), hole{Gap: gap})
+	all = slices.DeleteFunc(all, func(h hole) bool { return h.To < floor })
+	slices.SortFunc(all, func(a, b hole) int { return cmp.Compare(a.From, b.From) })
+	p.unfilledGaps = nil
+	for i, h := range all {
+		last := len(p.unfilledGaps) - 1
+		touchesLast := i > 0 && h.From <= p.unfilledGaps[last].To+1
+		mustMakeRoom := i == 1 && len(all) > maxHoles
+		if touchesLast || mustMakeRoom {
+			p.unfilledGaps[last].To = max(p.unfilledGaps[last].To, h.To)
+		} else {
+			p.unfilledGaps = append(p.unfilledGaps, h)
+		}
+	}
+}
+
+// Append encodes p. It leaves out unfilledGaps if there are none, as did the versions that never had any.
 func (p *progress) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, p.height), p.first), p.time)
-	return wire.AppendList(append(b, p.root[:]...), p.holes)
+	b = wire.AppendList(append(b, p.root[:]...), p.holes)
+	if len(p.unfilledGaps) == 0 {
+		return b
+	}
+	return wire.AppendList(b, p.unfilledGaps)
 }
 
 // Read decodes p.
@@ -99,6 +125,9 @@ func (p *progress) Read(r *wire.Reader) {
 	p.height, p.first, p.time = wire.Uint[unit.Height](r), wire.Int[unit.Time](r), wire.Int[unit.Time](r)
 	r.Fill(p.root[:])
 	p.holes = wire.List[hole](r, maxHoles)
+	if len(r.Rest()) > 0 {
+		p.unfilledGaps = wire.List[hole](r, maxHoles)
+	}
 }
 
 // Append encodes h.

@@ -166,6 +166,12 @@ func (p progress) before(last *archive.Record, cut unit.Time) progress {
 			earlier.holes = append(earlier.holes, h)
 		}
 	}
+	for _, h := range p.unfilledGaps {
+		if h.From < cut {
+			h.To = min(h.To, cut-1)
+			earlier.unfilledGaps = append(earlier.unfilledGaps, h)
+		}
+	}
 	return earlier
 }
 

@@ -39,6 +39,8 @@ type segment struct {
 	chunks  map[series]*chunk
 	candles map[unit.Market]*Candle
 	scratch []byte // for whoever encodes an entry
+
+	lacksUnfilled bool // some block has been added without its orders that ended with nothing filled
 }
 
 func newSegment() *segment {

@@ -143,6 +143,17 @@ func (s *stream) fetch(h unit.Height) (record *archive.Record, add func(*segment
 	return record, add, err
 }
 
+// fetchMissed is fetch for a block in a hole. Outcomes are fetched from peers only for as long as
+// the archive keeps them. So the stream of orders does not wait for older ones, and takes the block's endings alone.
+func (s *stream) fetchMissed(h unit.Height) (record *archive.Record, add func(*segment), err error) {
+	record, add, err = s.fetch(h)
+	lacksOutcomes := s == s.index.orders && record != nil && notKept(err)
+	if lacksOutcomes && (s.time-record.Time).Duration() > s.index.archive.KeepOutcomes() {
+		add, err = s.index.readEndings(record)
+	}
+	return record, add, err
+}
+
 func (s *stream) skipTo(h unit.Height) error {
 	if s.tail.start != 0 { // no segment spans a hole, so that one can be put in it
 		if err := s.seal(); err != nil {
@@ -233,6 +244,9 @@ func (s *stream) mend() error {
 	for _, later := range slices.Concat(resets, s.holes[i+1:]) {
 		p.note(later)
 	}
+	if g.lacksUnfilled {
+		p.noteUnfilledGap(Gap{g.start, s.holes[i].To, Missed}, s.index.floors.Load().fleeting)
+	}
 	p.first = min(p.first, cmp.Or(g.start, p.first))
 	if err := s.seal(); err != nil {
 		return err
@@ -251,7 +265,7 @@ func (s *stream) splitHole(i int) error {
 	if err != nil || height == 0 {
 		return err
 	}
-	r, _, err := s.fetch(height)
+	r, _, err := s.fetchMissed(height)
 	if notKept(err) || errors.Is(err, archive.ErrNotYet) {
 		return nil
 	} else if err != nil || r.Time >= whole.To {
@@ -294,7 +308,7 @@ func (s *stream) refetch(h *hole) (g *segment, resets []hole, err error) {
 	g = newSegment()
 	var adds []func(*segment)
 	for n := 0; n < mendBlocks && h.high >= h.low; n++ {
-		r, add, err := s.fetch(h.high)
+		r, add, err := s.fetchMissed(h.high)
 		if notKept(err) || errors.Is(err, archive.ErrNotYet) { // the latter if the archive has started again
 			break
 		} else if err != nil {
