@@ -71,3 +71,18 @@ A question whose poll was lost twice waits up to a second for the next, where it
 - `TestAStarvedValidatorDoesNotPutLostTurnsDownToLiars` and `TestGossipHurriesOnlyBeforeACarefulProposersTurn` in `internal/conduct`, and those of `internal/gossip/starved_test.go`.
 - `TestAQuestionThatWaitsOnlyForItsBlockAsksNoMore`, `TestUnansweredPollsAreRepeatedLessAndLessOften` and `TestALostAnswerIsAskedForAgainThoughALiarHasGivenAnIndex`.
 - `TestTheUpcomingProposersLeaveOutThoseWhoArePassedOver` and `TestABatchIsLackedUntilItIsLinkedAndOnceItHasGone` check the two new lookups.
+
+## Attempts to break the fix
+
+A tester who did not write it read it, and ran the following.
+
+- **A stranger can make a validator count as starved.** That is [bug 233](bug-233-flood-looks-like-starvation.md#attempts-to-break-the-fix), whose first fix did not stop it, and a part of which is open.
+- The workload of `make faults` ran with 19 validators on five cores, which is the share of 60 on 16: once with a part of the second fix of bug 233, and once with all of it.
+  Every promise was kept, with 3.1 and 3.0 blocks a second before the faults, and 2.8 and 2.9 after the lies.
+  The links were late by a median of 2 ms. Four honest validators were watched for 70 s of each, and were starved throughout.
+- One of four real validators had 40 spinning programs on its two cores. It counted as starved within a second, and the chain kept its pace.
+- The slower polls gave no old answer, in the runs of [bug 230](bug-230-late-refusal-in-a-halt.md#attempts-to-break-the-fix).
+- Five parts were undone in turn, and a test failed for each: being starved in `gossip`, the same in `conduct`, hurrying only before a careful turn, not repeating a poll that is final, and the doubled wait.
+
+The lab's change is [as strict](changed-tests.md#the-labs-change-for-bug-223). The first case, 60 validators on 16 cores, was not rerun for want of cores, and the small runs were not repeated with the fix undone.
+Nor were the two new lookups undone, or liars in a row set against starved validators.

@@ -23,3 +23,14 @@ None.
 ## Tests
 
 `TestAQuestionIsRefusedSoonAfterTheQuorumIsGivenUp` in `internal/readindex` fails without the fix. `TestAClientsCancelsGetThrough` is unchanged, and passes again.
+
+## Attempts to break the fix
+
+A tester who did not write it found no hole, on 4b0581d1.
+
+- Two of four real validators were paused, three times. A third was asked for the depth at nine moments from 0 to 3 s into each halt.
+  Every question of the first 1.5 s got `catching_up` 2.0 s into the halt, and each later one within 255 ms.
+- A validator was paused for 0.5 to 2.6 s, eight times, and woke to five questions. Of the 40, one failed, and none was answered from before a height that another validator had already given.
+- `TestAClientsCancelsGetThrough` passed in three runs of three. The new test fails with the fix undone.
+
+Observers, lost messages and larger networks were not tried.

@@ -22,3 +22,15 @@ A liar whose turn follows a row can commit one cut of up to 2 s without a penalt
 ## Tests
 
 `TestACarefulCutFromTheEndOfARowIsNotBlamed` fails without the fix.
+
+## Attempts to break the fix
+
+A tester who did not write it found no hole, and reran the first case, `make adversary SEED=4 ARGS='-row=60 -spoil'`, once each way.
+
+| Code | Result |
+|---|---|
+| 4b0581d1 | It passed, with 54 blocks in 33 simulated seconds. The longest stall was 12.9 s, where 15 s are allowed |
+| The same, with only the new allowance taken out | It failed at 26.5 s: the honest v35 was suspected by 59 |
+
+So the seed still reaches the bug, and the fix is what lets it pass. `TestACarefulCutFromTheEndOfARowIsNotBlamed` also fails with the fix undone.
+By the code, the allowance lasts for one block, and a liar who uses it begins a new row. The other nine seeds were not rerun, and the case was not tried on real processes.

@@ -641,3 +641,19 @@ A tester who wrote none of them read them.
 | The crowd of new wallets is set up by a function of its own | As strict. No line of the test changed |
 
 The second fix of bug 226 made its expected failure a test that must pass, with more cases. What is left of that bug has a new one. Its author says so, and nobody else has read it.
+
+## The lab's change for bug 223
+
+A tester who did not write it read it, and ran the fault test twice with 19 validators on five cores.
+
+| Change | Finding |
+|---|---|
+| The lab's relays ask for a niceness of -15 (931fb66e) | As strict. No limit, workload, seed or check changed, and every delay and fault that the workload asks for is still applied. In the run that was looked at, only the relay had the priority: the validators, the liars and the clients did not. On a full machine in a container, two checks become tighter. `no_stale_fill` allows for the links' worst lateness, which shrinks, and `recovers` compares with the pace before the faults, which late links had lowered |
+| A failed run ends with the promises that broke | As strict. Only the error's text changed |
+
+The priority does make the test easier to pass in such a container, since links are no longer late by accident. The workload never asked for that lateness, but nothing now tests links so late on starved hosts.
+The tester did not compare runs with and without the priority, or run in a container. Where it is refused, the test is as it was.
+
+The fix itself narrows what the test covers on a full machine. The four validators that were watched were starved throughout, so they did not use the defences of bug 44.
+
+The fixes of bugs 233 and 234 changed no existing test.

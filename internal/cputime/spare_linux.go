@@ -8,29 +8,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// spare is the processor time so far that this process could have had and did not want: the time for
-// which the cores that it may run on were idle, or ran only programs that give way to it.
-// It is 0 if the system does not say.
-func spare() time.Duration {
+// coreTimes sums two counters over the cores that this process may run on. Spare is the time that it could have had and
+// did not want: they were idle, or ran only programs that give way to it. Interrupts is the time that they spent on interrupts.
+// Both are 0 if the system does not say.
+func coreTimes() (spare, interrupts time.Duration) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return 0
+		return 0, 0
 	}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	stat, err := proc.Stat()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	var seconds float64
+	var spareSeconds, interruptSeconds float64
 	for number, core := range stat.CPU {
 		if allowed.IsSet(int(number)) {
-			seconds += core.Idle + core.Iowait + core.Nice
+			spareSeconds += core.Idle + core.Iowait + core.Nice
+			interruptSeconds += core.IRQ + core.SoftIRQ
 		}
 	}
-	return time.Duration(seconds * float64(time.Second))
+	return time.Duration(spareSeconds * float64(time.Second)), time.Duration(interruptSeconds * float64(time.Second))
 }
 
 // waited is the time so far that this process's threads have spent in the kernel's queues for a core.

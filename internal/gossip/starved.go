@@ -5,7 +5,8 @@ package gossip
 // which on such a host lose the next turn too. So a starved validator does without them, and sends half of its adverts.
 // See journal/bug-223-starved-hosts-collapse.md.
 //
-// A flood of requests can have the validator's own threads wait for each other, in the kernel. That does not count.
+// A flood of requests can have the validator's own threads wait for each other, and for the kernel's work on the flood's
+// packets. Neither counts.
 
 import (
 	"runtime"
@@ -48,8 +49,12 @@ func (s *starvation) note(cpu cputime.Reading, now unit.Time) (isStarved bool) {
 func (s *starvation) waitedForOthers(cpu cputime.Reading, now unit.Time) bool {
 	used := cpu.Used - s.first.Used
 	waited := cpu.Waited - s.first.Waited
-	all := (now - s.readAt).Duration() * time.Duration(runtime.NumCPU())
-	usedByOthers := all - used - (cpu.Spare - s.first.Spare)
+	// What the cores did during the reading's lag is not known, so other programs are not taken to have had them.
+	known := (now - s.readAt).Duration() - cpu.Lag
+	all := known * time.Duration(runtime.NumCPU())
+	spare := cpu.Spare - s.first.Spare
+	interrupts := cpu.Interrupts - s.first.Interrupts
+	usedByOthers := all - used - spare - interrupts
 	return waited >= max(starvedRatio*used, leastStarvedWait) && usedByOthers > used
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -58,6 +59,38 @@ func TestAValidatorThatWaitsOnlyForItsOwnThreadsIsNotStarved(t *testing.T) {
 		if got := s.note(c.cpu, 2*unit.Second); got != c.isStarved {
 			t.Errorf("%s: being starved is %v", name, got)
 		}
+	}
+}
+
+// The kernel hands a flood's packets to threads of its own, whose time is not the validator's and not another program's.
+func TestTheKernelsWorkOnPacketsDoesNotStarveAValidator(t *testing.T) {
+	all := time.Duration(runtime.NumCPU()) * time.Second
+	for name, c := range map[string]struct {
+		interrupts time.Duration
+		isStarved  bool
+	}{
+		"packets have the rest":          {all * 3 / 4, false},
+		"other programs have most of it": {all / 8, true},
+	} {
+		var s starvation
+		s.note(cputime.Reading{Interrupts: time.Hour}, unit.Second)
+		cpu := cputime.Reading{Used: all / 4, Interrupts: time.Hour + c.interrupts, Waited: all}
+		if got := s.note(cpu, 2*unit.Second); got != c.isStarved {
+			t.Errorf("%s: being starved is %v", name, got)
+		}
+	}
+}
+
+// In a flood, seconds can pass between the reading of the cores' counters and that of the validator's own.
+func TestASlowReadingDoesNotStarveAValidator(t *testing.T) {
+	const lag = 3 * time.Second
+	all := time.Duration(runtime.NumCPU()) * time.Second
+	var s starvation
+	s.note(cputime.Reading{}, unit.Second)
+	// For four seconds it has had a quarter of its cores, and packets the rest. Only their first second is in the reading.
+	cpu := cputime.Reading{Used: all, Interrupts: all * 3 / 4, Waited: 4 * all, Lag: lag}
+	if s.note(cpu, 5*unit.Second) {
+		t.Error("the time that the reading took is put down to other programs")
 	}
 }
 
@@ -135,4 +168,18 @@ func TestALaneThatWasLateOnAStarvedHostIsNotHeldBackAfterwards(t *testing.T) {
 			t.Error("the lane is blamed for the host's delay")
 		}
 	})
+}
+
+// Bug 233. The validator's threads wait for each other in a burst of downloads, and its cores are idle for most of the second.
+func TestABurstBesideAModestProgramDoesNotStarveAValidator(t *testing.T) {
+	if knownbug.Open(t, 233, "counts as starved") {
+		return
+	}
+	all := time.Duration(runtime.NumCPU()) * time.Second
+	var s starvation
+	s.note(cputime.Reading{}, unit.Second)
+	cpu := cputime.Reading{Used: all * 15 / 100, Spare: all * 60 / 100, Waited: all / 2}
+	if s.note(cpu, 2*unit.Second) {
+		t.Error("the host counts as starved, though other programs had only a quarter of its cores")
+	}
 }
