@@ -29,6 +29,9 @@ An order that has been called received is never given up for room. One that find
 - **Other ways to forget such an order are closed.** It was sent again only once, and was lost if the next upstream's queue was full or that upstream refused it. It is now offered until one receives it.
   It also outlasts a skip of the observer's book, and a jump of its ledger. A remainder is made with the receipt, and not later when there may be no room.
 
+If all upstreams went down, the observer still took the one that had an order to have it when it came back, though it might have been restarted.
+Since the fourth fix, the order goes to the first upstream that comes back, whichever that is (`sweep`).
+
 ## Cost
 
 An observer can hold 131,072 envelopes with orders, or 64 MiB of them, for 35 s. An order can be placed up to 30 s late, as it could be when such a cut healed.
@@ -38,11 +41,13 @@ Many funded accounts can together fill an upstream's share. By reading, so can r
 The lab ran 2,000 native clients at 12,000 messages a second through one observer, once before the third fix and once after. The observer took 0.98 and 0.99 cores, and 542 and 556 MiB. The p99 to a fill was 538 and 542 ms, and nothing was answered `unknown_outcome`.
 The documented 42,000 a second was not run again. The lab and both nodes had four cores between them, and at 24,000 a second the lab itself was 5 s late, so that load was not sustained. That run had 26 such answers.
 A test shows that there is room for a second's worth of the documented load beside a flooding account, and for three quarters of that beside an upstream that has filled its share.
+After all upstreams have been down, every order that still waits is sent again. That load was not measured.
 
 ## Tests
 
 `TestAnOrderIsSentAgainIfItsUpstreamGoesDownLongAfterItWasCutOff` in `internal/follow` fails without the fix. The script was run again, and lost none of 9,202 received orders under five kinds of fault.
 `TestTheNewOrderOfAReplacementOutlastsItsUpstream` fails without the second fix. `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` fails without the third, and `room_test.go` has its other cases.
+`TestAnOrderIsSentAgainIfAllUpstreamsGoDownAndItsOwnComesBackFirst` fails without the fourth.
 
 The first case was run again on four validators and an observer, with 300 envelopes a second, a third of which had a cancel too. To crowd the observer, it was built with 1/256 of its room.
 Before the third fix it lost 404 of 7,243 that it had called received, and after it none of 6,872. With its usual room it lost none of 7,299.
@@ -60,4 +65,19 @@ A tester of fixes sent plain orders, replacements, cancels, and batches of an or
 | Healed after 6 s | Second fix | 2,439 | None |
 
 No plain order that was received was lost, none rested twice, and none stayed open after a cancel that was received. The loss of batches had not been known.
-That tester wrote the second fix, and nobody else has yet tried to break it, or the third.
+That tester wrote the second fix.
+
+Another tester used the same kind of network. Each round had 192 cases: plain orders, replacements, batches, replacements of replacements, replacements that were then cancelled, and in some rounds replacements that were sent twice.
+One upstream was cut off from its peers, and was killed 4 to 6 s later.
+
+| The other upstream | Code | Rounds | Lost |
+|---|---|---|---|
+| In reach | Second fix | 3 | None |
+| Out of the observer's reach until 5 s after the kill | Second fix | 2 | In each, no plain order, but all 128 new orders of replacements and batches |
+| In reach | Third fix | 2 | None |
+| Out of reach until 5 s after the kill | Third fix | 1 | None |
+| Out of reach until the killed one was back | Third fix | 1 | All 160 new orders that had not been cancelled |
+| Each of those three | Fourth fix | 4 | None |
+
+No order stayed open after its cancel or replacement was received. `TestTheNewOrderOfAReplacementWaitsWhileEveryUpstreamIsDown` has the case of the second row, and fails with the second fix.
+That tester did not try the third fix's sharing of room. That tester wrote the fourth fix, and nobody else has yet tried to break it.

@@ -97,6 +97,51 @@ func TestTheNewOrderOfAReplacementOutlastsItsUpstream(t *testing.T) {
 	}
 }
 
+func TestTheNewOrderOfAReplacementIsSentAgainThoughNoBlockHasItsCancel(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := strand(t, replacement(), 1500*time.Millisecond)
+		f.ups.all[0].setTrouble(errBehind)
+		if !slices.ContainsFunc(f.tracker.sweep(time.Now()), isWhole) {
+			t.Error("only its cancel went to another upstream, so the new order is lost")
+		}
+	})
+}
+
+func TestTheNewOrderOfAReplacementWaitsWhileEveryUpstreamIsDown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := strand(t, replacement(), 0)
+		for _, u := range f.ups.all {
+			u.setTrouble(errBehind)
+		}
+		for range 5 {
+			time.Sleep(time.Second)
+			f.tracker.sweep(time.Now()) // What it sends again reaches nobody.
+		}
+		f.ups.all[1].setTrouble(nil)
+		if !slices.ContainsFunc(f.tracker.sweep(time.Now()), isWhole) {
+			t.Error("the upstream that has come back is not sent the new order")
+		}
+	})
+}
+
+// It may have been restarted, and so have lost the order.
+func TestAnOrderIsSentAgainIfAllUpstreamsGoDownAndItsOwnComesBackFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := strand(t, parcelOf(2, placement), time.Second)
+		for _, u := range f.ups.all {
+			u.setTrouble(errBehind)
+		}
+		if again := f.tracker.sweep(time.Now()); len(again) > 0 {
+			t.Error("the order is sent again while no upstream is up")
+		}
+		f.ups.all[0].setTrouble(nil)
+		f.route(f.tracker.sweep(time.Now()))
+		if asked := answerQueued(f, nil); !slices.Equal(asked, []int{0}) {
+			t.Errorf("the order is sent to %v", asked)
+		}
+	})
+}
+
 func TestAReplacementThatABlockHasTakenWholeIsForgotten(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		whole := replacement()
