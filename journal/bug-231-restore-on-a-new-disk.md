@@ -13,7 +13,7 @@ That fix caused it. It unpacks into a folder under `data/`, and moves the copy i
 
 ## Fix
 
-The steps first make `data/archive`, if there is none.
+The steps first make `data/`, if there is none. They make `data/archive` too, but only once the copy has been unpacked.
 
 ## Cost
 
@@ -22,3 +22,12 @@ None.
 ## Tests
 
 `TestTheGuideRestoresAnArchiveWhateverTheDiskHas` in `cmd/halyard` runs the steps on three disks, with a wrong name for the copy and then the right one. It fails without the fix.
+
+## Attempts to break the fix
+
+A tester of fixes ran the steps on four real validators, and found a hole. The first fix made `data/archive` before it unpacked the copy. With a wrong name for the copy, a new disk was left with an empty archive.
+The validator took that for data of the first format, and exited with `other_format`. Nothing was lost.
+
+That tester moved the line, and the test now fails if an empty archive is left. Nobody else has yet tried to break that.
+The validator then started after a wrong name, and fetched the past. Next all four were killed and given one's archive: two on new disks, one with no archive, and one with all its data. All listed the ten old fills and a new one.
+`systemctl` and `chown` were left out, and no observer's copy was tried.

@@ -12,6 +12,8 @@ func TestTheGuideRestoresAnArchiveWhateverTheDiskHas(t *testing.T) {
 
 		m.do(noService + "(COPY=missing.tar\n" + m.steps["restore an archive"] + ")")
 		m.do(`test -d "$DIR/` + disk + `"`)
+		// A validator takes an empty archive for one of the first format, and does not start.
+		m.do(`test ! -e "$DIR/data/archive" || test -d "$DIR/data/archive/old"`)
 
 		m.do(noService + m.steps["restore an archive"])
 		m.do(`test "$(ls "$DIR/data/archive")" = copied`)
