@@ -38,3 +38,12 @@ A new disk now waits for a peer that is down if enough others vouch for finished
 
 `TestFinishedOrdersThatPruningPeersVouchForAreFetched` in `internal/recovery` fails without the fix. With the tester's script, 74 of 74 finished orders were listed after both disks had been replaced.
 `TestFinishedOrdersThatOnePeerKeepsAreFetched` is the expected failure, and `TestFinishedOrdersThatTooFewVouchForAreReported` tests the warning's source.
+
+## Attempts to break the fix
+
+A tester of fixes ran four real validators, with blocks 50 ms apart. Two kept 64 blocks, and were killed and restarted after they had pruned 40 finished orders.
+The other two then lost their disks in turn, and jumped to a recent ledger. Each was killed twice more as it recovered, and the only peer with the orders was paused for 8 s meanwhile.
+Both listed all 40 orders, exactly as before. With the pruned hashes withheld, and no pause, they listed 18 and none, and `status` warned.
+
+Three runs at the default interval, with fewer blocks, listed all 40, but one of them had the fix undone, so they show nothing.
+The new test fails if the hashes are withheld, and also if only the change to the search is undone. No lying peer, power cut or network of more than four was tried.

@@ -30,3 +30,16 @@ The rules of the book changed, so all validators must change together. An accoun
 
 In `internal/match`, `TestNoopsOfOtherNoncesDoNotVoidALateModification` fails without the fix, and the model has the rule. `TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn` guards the fix of bug 213.
 `TestManyNoopsOfOtherNoncesDoNotVoidALateModification` is an expected failure.
+
+## Attempts to break the fix
+
+A tester of fixes held the modifications of eight accounts for 36 s at one of four real validators, which was cut off. After the noops had committed, a second validator was killed and restarted, and a third also lost its saved book.
+All four validators then gave the same answers, in one run.
+
+| A noop of its own nonce | Noops of later nonces | The old order |
+|---|---|---|
+| No | 0, 1 or 64 | Is cancelled |
+| No | 65 | Stays, which is the part that is open |
+| Yes | 0, 63, 64 or 70 | Stays, as it should |
+
+The test fails with the fix undone. Noops of several signers, and the end of the 60 days, were not tried.

@@ -24,3 +24,12 @@ The rules of the book changed, so all validators must change together. In a bloc
 ## Tests
 
 `TestAModificationByAWalletThatABlockCannotNoteIsNotDroppedAndThenCarriedOut` in `internal/match` fails without the fix.
+
+## Attempts to break the fix
+
+A tester of fixes could not get 33,600 first requests into one block of the unchanged program: the validator refused most of them. So four real validators ran a build that notes only 128 wallets in a block, and were sent 400.
+In the one run that filled a block, a new wallet's plain order was dropped with `block_full`. A native replacement had no outcome, and its old order stayed until a copy committed 35 blocks later and replaced it.
+In a batch of an order, a replacement and a cancel, only the cancel acted.
+
+Three validators answered `replayed` when that batch was sent again, and it was not carried out. So its sender must sign it anew, unless another lane already has a copy.
+The test fails with the fix undone. Hyperliquid's `modify` was tried only in that test.

@@ -23,4 +23,13 @@ While a node's clock is behind the chain, it keeps outcomes longer by as much, a
 ## Tests
 
 `TestOutcomesThatWereWrittenWithTheClockBehindTheChainAreKept` in `internal/archive` fails without the fix. The tester's script was run again, and the validator kept what the control kept.
-That tester wrote the fix, and nobody else has yet tried to break it.
+That tester wrote the fix.
+
+## Attempts to break the fix
+
+Another tester ran four real validators that were to keep outcomes for 60 s. Their build had an offset in Go's `time.Now`, since the machine's clock could not be changed.
+One ran for 75 s with its clock 2 h behind. It was then killed and restarted with the right time, with its clock 2 h ahead, and with the right time again.
+At five points it was asked for about 56 heights that it had served in the last 57 s. It had dropped none. With the fix undone it had dropped 38 once its clock was right.
+Outcomes of over 72 s ago were kept while the clock was behind, and had gone once it was right. Each build was run once.
+
+The test fails with the fix undone. A wrong clock together with a halt or a jump was not tried.

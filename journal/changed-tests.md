@@ -640,8 +640,6 @@ A tester who wrote none of them read them.
 | The model's `voided` has the rule of bug 228 | As strict. No comparison changed. It shares the matcher's limit of 64 noops, so only the expected failure shows what is left |
 | The crowd of new wallets is set up by a function of its own | As strict. No line of the test changed |
 
-The second fix of bug 226 made its expected failure a test that must pass, with more cases. What is left of that bug has a new one. Its author says so, and nobody else has read it.
-
 ## The lab's change for bug 223
 
 A tester who did not write it read it, and ran the fault test twice with 19 validators on five cores.
@@ -657,3 +655,15 @@ The tester did not compare runs with and without the priority, or run in a conta
 The fix itself narrows what the test covers on a full machine. The four validators that were watched were starved throughout, so they did not use the defences of bug 44.
 
 The fixes of bugs 233 and 234 changed no existing test.
+
+## The changes for bugs 222, 226, 229, 231 and 232
+
+A tester who wrote none of them read them. The fixes of bugs 222, 231 and 232 only added tests.
+
+| Change | Finding |
+|---|---|
+| `TestTheNewOrderOfAReplacementOutlastsItsUpstream` must now pass | Stricter in that it adds a wait of 25 s and a second upstream's fall. But a block now always takes the cancel first, so the old case had gone. It is back, as `TestTheNewOrderOfAReplacementIsSentAgainThoughNoBlockHasItsCancel`, and passes |
+| `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` became the expected failure of bug 226 | It showed what was then open. The third fix has since made it a test that must pass. That fix's changes to tests are not judged here |
+| The crowd of new wallets is set up by a function of its own | As strict. No assertion changed |
+
+That tester then added one assertion to `TestTheGuideRestoresAnArchiveWhateverTheDiskHas`, and changed no other line of it. Nobody else has read that.
