@@ -122,3 +122,45 @@ func TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 		t.Errorf("the command exited with %d, want %d: %s", status, want, out)
 	}
 }
+
+// The index is 65,000. Each entry rests first, and ends while the command waits for it.
+func TestAStopIsReportedAsTheEndOfItsEntryLeftIt(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	exits := func(status int, stop, says string, endEntry func(id string)) {
+		t.Helper()
+		cmd := u.command("order buy 0.02 BTC --price 64990 --wait --with-stop " + stop)
+		var printed strings.Builder
+		cmd.Stdout = &printed
+		stderr, err := cmd.StderrPipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		said := bufio.NewReader(stderr)
+		line, _ := said.ReadString('\n')
+		resting := regexp.MustCompile(`Order (\d+) is resting`).FindStringSubmatch(line)
+		if resting == nil {
+			t.Fatalf("the entry began with %q", line)
+		}
+		endEntry(resting[1])
+		warnings, _ := io.ReadAll(said)
+		_ = cmd.Wait()
+		out := printed.String() + string(warnings)
+		if got := cmd.ProcessState.ExitCode(); got != status || !regexp.MustCompile(says).MatchString(out) {
+			t.Errorf("with a stop at %s, the command exited with %d, want %d and the words %q: %s", stop, got, status, says, out)
+		}
+	}
+	cancel := func(id string) { u.run("cancel %s", id) }
+	fill := func(string) { u.run("order sell 0.02 BTC --price 64990 --key bob") }
+	fillHalfAndCancel := func(id string) {
+		u.run("order sell 0.01 BTC --price 64990 --key bob")
+		cancel(id)
+	}
+	exits(0, "60000", `Order \d+ is dropped .*entry_unfilled`, cancel)
+	exits(4, "60000", `the stop-loss, order \d+, was dropped`, fillHalfAndCancel)
+	exits(4, "66000", `the stop-loss, order \d+, was dropped`, fill) // It fires at once, and finds no bid.
+	exits(0, "60000", `is its stop-loss, at 60000`, fill)
+}

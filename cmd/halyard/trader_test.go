@@ -140,6 +140,7 @@ func TestMoneyComesAndGoes(t *testing.T) {
 	u.run("keys new carol")
 	u.fails("account carol", "unknown_account")
 	u.fails("transfer 100 "+u.run("keys show carol"), "bad_flag") // it might be a typing mistake
+	u.fails("transfer 100 "+u.run("keys show carol")+"/1", "bad_flag")
 	u.run("transfer 100 carol")
 	u.fails("transfer 100000 carol", "insufficient_funds")
 	u.says("faucet 20.5 carol", `Deposited 20.5 USD`)

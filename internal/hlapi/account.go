@@ -171,10 +171,22 @@ func userRole(p present, user unit.Address) object {
 	} else if ok {
 		return object{"role": "user"}
 	}
-	if account, ok := p.state.AccountOf(user); ok {
+	// A wallet stays bound to its account after it has been removed or has expired, so the binding alone proves nothing.
+	if account, ok := p.state.AccountOf(user); ok && hasKey(p, account, user) {
 		return object{"role": "agent", "data": object{"user": account}}
 	}
 	return object{"role": "missing"}
+}
+
+// hasKey reports whether a key may now trade for the account.
+func hasKey(p present, account, key unit.Address) bool {
+	view, _ := p.state.View(account)
+	for _, granted := range view.Keys {
+		if granted.Address == key {
+			return true
+		}
+	}
+	return false
 }
 
 // userFees gives the highest fees of any market: the clients know one rate for all.

@@ -137,8 +137,21 @@ export class Signer {
     const bytes = w.finish();
     if (bytes.length > MAX_ENVELOPE_BYTES)
       throw new HalyardError("too_large", `an envelope holds at most ${MAX_ENVELOPE_BYTES} bytes`);
-    return { account, nonce, actions, bytes };
+    return { account, nonce, actions: actions.map(withPlainNumbers), bytes };
   }
+}
+
+/**
+ * The action as outcomes will name it. Queries give IDs as bigints, which are encoded like numbers but equal none, and
+ * nothing stops a caller in plain JavaScript from passing them on.
+ */
+function withPlainNumbers(action: Action): Action {
+  if (action.kind === "cancel") return { ...action, order: Number(action.order) };
+  if (action.kind === "cancel_market") return { ...action, market: Number(action.market) };
+  if (action.kind !== "place") return action;
+  const order = { ...action, market: Number(action.market) };
+  if (order.replaces !== undefined) order.replaces = Number(order.replaces);
+  return order;
 }
 
 /** Vouches for a deposit, as the custodian with that index in genesis. The chain is the genesis's `attestedChain`. */

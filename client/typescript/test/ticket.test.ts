@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fingerprintOf } from "../src/block.js";
-import { type Action, type Header, type Order, type Outcome, parseGenesis, type Result } from "../src/index.js";
+import { type Action, type Header, Key, type Order, type Outcome, parseGenesis, type Result, Signer } from "../src/index.js";
 import { ticketOf, Tracker } from "../src/ticket.js";
 import { vectors } from "./support.js";
 
@@ -104,3 +104,15 @@ const scripts: [string, Action[], Step[], string[]][] = [
 for (const [name, actions, steps, expected] of scripts) {
   test(name, async () => assert.deepEqual(await after(actions, ...steps), expected));
 }
+
+test("a cancel or replacement finds its order by the bigint that a query gave", async () => {
+  const fromQuery = BigInt(ID) as unknown as number; // as plain JavaScript allows
+  const actions: Action[] = [
+    { kind: "cancel", order: fromQuery },
+    { ...order, replaces: fromQuery },
+  ];
+  const { actions: signed } = new Signer("test", Key.generate()).sign(actions);
+  const cancelled: Step = { outcomes: [{ id: ID, status: "cancelled", envelope: "" }] };
+  const [, ...results] = await after([order, ...signed], rests, cancelled);
+  assert.deepEqual(results, ["cancelled, cancelled", "dropped order_closed inferred, dropped order_closed inferred"]);
+});

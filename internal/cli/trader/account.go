@@ -29,7 +29,7 @@ func transferCommand() *cobra.Command {
 			return err
 		}
 		// An address has no checksum, and money sent to a mistyped one is gone.
-		if _, unnamed := unit.ParseAddress(args[1]); unnamed == nil && !open {
+		if isTypedAddress(args[1]) && !open {
 			if _, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
 				return fmt.Errorf("%w: there is no account %v yet: check the address, and add --open if it is right", usage.Err, to)
 			} else if err != nil {
@@ -42,6 +42,13 @@ func transferCommand() *cobra.Command {
 	// address is gone. Turn it on for a first payment to an address that you have checked. No journal entry covers it.
 	cmd.Flags().BoolVar(&open, "open", false, "allow an address that has no account yet")
 	return cmd
+}
+
+// isTypedAddress reports whether an account, or its owner, is given by an address and not by a key's name.
+func isTypedAddress(text string) bool {
+	owner, _, _ := strings.Cut(text, "/")
+	_, err := unit.ParseAddress(owner)
+	return err == nil
 }
 
 func subaccountCommand() *cobra.Command {

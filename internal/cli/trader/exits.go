@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -99,7 +100,7 @@ func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []strin
 	if err != nil {
 		return err
 	}
-	views, text, err := s.awaitExits(ctx, tickets)
+	views, text, err := s.awaitExits(ctx, tickets, nil)
 	if len(views) == 0 {
 		if result, unknown := tickets[0].First(ctx); unknown == nil { // One block takes all the exits, and may have fired one.
 			err = errors.Join(err, s.checkSelfTrades(ctx, &tickets[0].Action.Order, result, result))
@@ -109,7 +110,7 @@ func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []strin
 	return doneInPart(errors.Join(err, s.report(map[string]any{"exits": views}, "%s", strings.TrimPrefix(text, "\n"))))
 }
 
-// exitView is an exit as --json prints it. It has fills if it fired in the block that took it.
+// exitView is an exit as --json prints it. It has fills if it has traded.
 type exitView struct {
 	outcomeView
 	Fills []fillView `json:"fills,omitempty"`
@@ -117,7 +118,8 @@ type exitView struct {
 
 // awaitExits waits for the block that takes each exit. It gives an error for each exit that has
 // failed, and describes those that have not failed or have traded, each on a new line.
-func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]exitView, string, error) {
+// If their entry has ended in a later block, entryEnd is that outcome, and they are described as that block left them.
+func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket, entryEnd *client.Result) ([]exitView, string, error) {
 	var views []exitView
 	var text strings.Builder
 	var failures []error
@@ -128,17 +130,22 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]e
 			name = "take-profit"
 		}
 		result, err := awaitFirst(ctx, t)
+		placed := result.Height
+		if err == nil && entryEnd != nil {
+			result, err = s.exitAtEndOfEntry(ctx, t, entryEnd)
+		}
 		if err != nil {
 			failures = append(failures, err)
 			continue
 		}
-		if exitHasFailed(result) {
+		hasNothingToGuard := entryEnd != nil && entryEnd.Filled == 0 && !entryEnd.MayHaveFilledMore
+		if exitHasFailed(result) && !hasNothingToGuard {
 			failures = append(failures, s.failure(&t.Action, result, fmt.Sprintf("the %s, order %d,", name, t.ID)))
 			if result.Filled == 0 {
 				continue
 			}
 		}
-		fills := s.fillsOf(ctx, result.Height, &result)
+		fills := s.fillsOf(ctx, placed, &result)
 		views = append(views, exitView{viewOutcome(result), fills})
 		m := &s.genesis.Markets[o.Market]
 		text.WriteString("\n" + describeFills(result.Account, o.Side, fills))
@@ -149,6 +156,28 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]e
 		}
 	}
 	return views, text.String(), errors.Join(failures...)
+}
+
+// exitAtEndOfEntry is an exit's last outcome if it has ended by the block that ended its entry, and otherwise its first.
+// It reads that block, since the client may tell of the entry before it has come to the exit.
+func (s *session) exitAtEndOfEntry(ctx context.Context, exit *client.Ticket, entryEnd *client.Result) (client.Result, error) {
+	hasEnded := entryEnd.Reason == refusal.BookReset
+	select {
+	case <-exit.Done():
+		hasEnded = true
+	default:
+	}
+	if !hasEnded {
+		outcomes, err := s.wholeOutcomes(ctx, entryEnd.Height, entryEnd.Height, entryEnd.Account)
+		if err != nil {
+			return client.Result{}, fmt.Errorf("its exit, order %d, may have ended: see `halyard orders`. Block %d could not be read: %v", exit.ID, entryEnd.Height, err)
+		}
+		hasEnded = slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.ID == exit.ID && o.Status.Ends() })
+	}
+	if hasEnded {
+		return await(ctx, exit, exit.Wait)
+	}
+	return await(ctx, exit, exit.First)
 }
 
 // exitHasFailed reports whether an exit has ended without doing its work, while that was still needed.

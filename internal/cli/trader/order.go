@@ -108,8 +108,8 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 	if err != nil {
 		return err
 	}
-	exits, aboutExits, exitsErr := s.awaitExits(ctx, tickets[1:])
 	first := result
+	var laterEnd *client.Result
 	if f.wait && !result.Status.Ends() {
 		fmt.Fprintf(s.cmd.ErrOrStderr(), "Order %d is %v. Waiting for it to end; Ctrl-C leaves it open.\n", ticket.ID, result.Status)
 		if !s.cmd.Flags().Changed("timeout") {
@@ -118,7 +118,9 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 		if result, err = await(ctx, ticket, ticket.Wait); err != nil {
 			return err
 		}
+		laterEnd = &result
 	}
+	exits, aboutExits, exitsErr := s.awaitExits(ctx, tickets[1:], laterEnd)
 	fills := s.fillsOf(ctx, first.Height, &result)
 	endedBadly := result.Status == block.Dropped || result.Status == block.Refused || result.Inferred
 	if endedBadly && result.Filled == 0 && !result.MayHaveFilledMore {

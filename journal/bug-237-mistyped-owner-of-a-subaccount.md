@@ -1,0 +1,23 @@
+# Bug 237: a transfer to a subaccount of a mistyped address was not refused
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the clients ran `halyard transfer 100 ADDRESS/1` with an address that had no account. The money went where nobody has a key. Without `/1`, the command refuses that unless it is given `--open`.
+
+## Cause
+
+The command checked only an argument that was an address as a whole, and took any other for the name of a local key.
+
+## Fix
+
+It also checks a subaccount whose owner is given by an address (`isTypedAddress` in `cli/trader/account.go`).
+
+## Cost
+
+A first payment to such a subaccount needs `--open`.
+
+## Tests
+
+`TestMoneyComesAndGoes` in `cmd/halyard` has the case, and fails without the fix. The tester's script was run again, and the transfer was refused.
