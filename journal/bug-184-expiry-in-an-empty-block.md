@@ -1,6 +1,6 @@
 # Bug 184: an order that expires in an empty block is still shown
 
-**Status: partly fixed.** No question is answered with the order any more. The streams still tell of its end late.
+**Status: partly fixed.** No question is answered with the order any more. The stream of depth drops it in time. Its outcome still comes late.
 
 ## How it showed
 
@@ -17,21 +17,44 @@ An empty block changes only the height, and the matcher does not run for it (`fo
 
 In an empty block the matcher notes, beside the book, which orders have reached their expiry (`match/lapse.go`). It does the same when a book is read from the disk or from a peer.
 Until the next block that is not empty, a node refuses with `catching_up` the depth of a market that has such an order, the open orders of an account that has one, and a question about that order.
-That holds for both APIs. Other markets and accounts are answered as before. No block, digest or stream has changed, and no order fills differently.
+That holds for both APIs. Other markets and accounts are answered as before. No block or digest has changed, and no order fills differently.
 
 The tester's case was run again on four real validators. `GetDepth`, `GetOpenOrders` and `GetOrder` showed the bid up to the height before its expiry, were refused from then on, and were right once the ports were open again.
 
 **The cost is availability.** A busy market has orders that expire at every height, so each empty block costs its depth for as long as that block is the newest. If trading has stopped, that lasts until it resumes.
 The Hyperliquid answers that need a best price, such as `allMids`, are refused with it, and its sockets push no such book meanwhile.
 
+## The fix of the stream of depth
+
+The first attempt, which is described below, failed at nodes that have no book. This one lets such a node say so, and makes an empty block's changes safe to miss.
+
+- A book that follows an empty block publishes the levels that its expiries have changed, and `StreamDepth` sends them.
+- A node whose book has not followed the block, within 2 s of its commit, sends a page that says `incomplete`. So the stream runs on through a reset, and states its gap.
+- The next block that is not empty lists every level in which an order had lapsed, even if it has put as much back. So a copy is right from then on, whichever pages it had.
+
+On four real validators, 60 bids expired at one height each while the `orders` ports were cut. Each validator's stream was then read from the start.
+The table counts the heights at which a copy was wrong with no page saying so.
+
+| Then | Before | After |
+|---|---|---|
+| Nothing else | 7 at each validator | None, and no page was incomplete |
+| Three lost their books, and fetched the fourth's | 4 to 8 | None. The three had 7 incomplete pages each, and the fourth none |
+| All four lost their books | 9 at each | None. Every stream ran through the reset |
+
+In the second case some streams ended with `not_kept` at the last block before the empty ones, in two of four runs before the fix and one of five after it. Those validators had been killed just as that block was decided.
+The storm's judge now counts an order as gone at its expiry height, and excuses a copy only from an incomplete page to the next block that is not empty. Two storms passed: `bookless,books` with seed 2, and `within` with seed 1 and an observer.
+
+**The cost** is a new field in `DepthPage`. A client that ignores it is as late as before, at such a node. Every match looks for lapsed orders first, which took 125 ms of 560 when a million had lapsed.
+An empty block that an older version has followed is served as having no changes, for up to `keep_outcomes` after an upgrade. By reading, an exit that was hidden behind a lapsed sibling enters the depth only with the next match.
+
 ## What is still open
 
-`StreamDepth` has no change for an empty block. So a copy of the book keeps the order until the next block that is not empty, which still breaks P100. The order's outcome comes then too, so a list that is kept from a socket's updates has it as long.
-The attempt to cure that is described below.
+The order's outcome comes with the next block that is not empty, so a list that is kept from a socket's updates has the order until then.
+An outcome is proved by its block's header, and an empty block has none. Hyperliquid's socket could tell of the end without an outcome, from the book alone. That has not been tried.
 
 ## What was considered
 
-These were first weighed by reading the code. The second was then built, with changes in the stream to go with it, and failed. The third is the fix above.
+These were first weighed by reading the code. The second was then built, with changes in the stream to go with it, and failed. The third is the fix of the answers.
 
 - **Mark the orders in the empty block.** Marks are hashed into the book's digest, and an empty block has no header to carry a new one. Undoing, saving and replaying the book also pass over empty blocks.
 - **Leave them out of the answers.** The stream of depth has no change for an empty block, and the next block reports only the levels whose sizes it has changed. If that block put as much back at the price,
@@ -69,16 +92,17 @@ Two parts were found by reading, and not built. The Hyperliquid socket makes a s
 And `audit/check` expects no change to the book in an empty block.
 
 The form that refuses gave no wrong answer in these runs. It was left out because it is unfinished, and ends the stream at every node before a reset, which P70 says a copy lives through.
-A whole fix would have to let a node without a book learn an empty block's changes from its peers, and no header proves them.
+A node without a book cannot learn an empty block's changes from its peers, since no header proves them.
 
 ## Tests
 
 In `internal/replica`, `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` and `TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder` fail without the fix.
-`TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth` is an expected failure.
+So do `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth`, and the tests in `lapse_test.go` of `internal/match` and `internal/api`, for the stream.
+`TestAnOrderThatExpiresInAnEmptyBlockHasItsOutcomeThere` is an expected failure.
 
 ## Attempts to break the fix
 
 A tester who did not write it ran four real validators for a minute, with random brackets whose exits rest, cancels, takers, and expiries a few blocks ahead.
 Validators were killed four times, once with the loss of a book and once among empty blocks, and the `orders` ports were cut three times.
 No list had an order at or past its expiry height, and the depth agreed with the lists in 2,350 comparisons. 730 rounds of questions were refused for an expiry. Copies from `StreamDepth` equalled `GetDepth` at the heights at which that was answered.
-The Hyperliquid answers were only read: each passes the refusal on. The two tests fail with the fix undone. No new hole was found, and the stream is late as described above.
+The Hyperliquid answers were only read: each passes the refusal on. The two tests fail with the fix undone. No new hole was found. That was before the fix of the stream, which nobody else has yet tried to break.

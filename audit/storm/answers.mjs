@@ -64,7 +64,7 @@ export function answers(j) {
     if (!depths.has(height)) {
       const levels = new Map();
       for (const o of plain)
-        if (isOpen(o, height))
+        if (isOpen(o, height) && !(o.expiry <= height))
           levels.set(`${o.side}@${o.price}`, (levels.get(`${o.side}@${o.price}`) ?? 0n) + BigInt(o.size) - filledAt(o, height));
       depths.set(height, [...levels].map(([key, size]) => `${key}=${size}`).sort());
     }
@@ -585,6 +585,7 @@ export function answers(j) {
 
   for (const { method, filter, legs } of record.roams) {
     let copy = new Map(),
+      lacksExpiries = false, // a page has said that it is incomplete, and only empty blocks have followed
       last = { height: 1, sequence: 0 };
     for (const leg of legs) {
       if (leg.from.height !== last.height) copy = null;
@@ -595,6 +596,8 @@ export function answers(j) {
           whole = p.next.height > p.height;
         check(66, p.height === last.height, "a height was passed over", who);
         if (block && method === "StreamDepth") {
+          check(70, !(p.incomplete && block.header), "a block that is not empty is called incomplete", who);
+          lacksExpiries = !block.header && (lacksExpiries || p.incomplete);
           if (p.reset && last.sequence === 0) copy = new Map();
           for (const c of copy ? p.items : []) {
             const key = `${c.side === "buy" ? 0 : 1}@${ticks(0, c.price)}`;
@@ -606,6 +609,7 @@ export function answers(j) {
             got &&
             whole &&
             !block.dark &&
+            !lacksExpiries &&
             !check(70, same(got, depthAt(p.height)), "the copy of the book", () => `${who()}: ${differ(got, depthAt(p.height))}`)
           )
             copy = null;

@@ -536,7 +536,8 @@ export class Crowd {
           from = leaves
             ? { height: Number(page.height), sequence: (items.at(-1).sequence ?? 0) + 1 }
             : { height: Number(page.next.height), sequence: page.next.sequence ?? 0 };
-          leg.pages.push({ height: Number(page.height), items, next: from, reset: page.block?.bookReset });
+          const { incomplete, block } = page;
+          leg.pages.push({ height: Number(page.height), items, next: from, reset: block?.bookReset, incomplete });
           if (leaves || !this.listening) throw new Error("left");
         })
         .catch((error) => error.message);

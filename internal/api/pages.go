@@ -68,12 +68,18 @@ func (s subscription) depthPages(at cursor) (iter.Seq[*pb.DepthPage], error) {
 	if err != nil {
 		return nil, err
 	}
+	depth, known := book.Depth, true
+	if record.Empty() {
+		if depth, known, err = s.archive.Lapses(at.height); err != nil {
+			return nil, err
+		}
+	}
 	return func(yield func(*pb.DepthPage) bool) {
 		header := s.render.block(record)
-		for sequences, next := range split(at, s.filter.depth(book.Depth, at.sequence), depthChangesPerPage) {
-			page := &pb.DepthPage{Height: uint64(at.height), Next: next.message(), Block: header}
+		for sequences, next := range split(at, s.filter.depth(depth, at.sequence), depthChangesPerPage) {
+			page := &pb.DepthPage{Height: uint64(at.height), Next: next.message(), Block: header, Incomplete: !known}
 			for _, sequence := range sequences {
-				page.Changes = append(page.Changes, s.render.depthChange(sequence, &book.Depth[sequence]))
+				page.Changes = append(page.Changes, s.render.depthChange(sequence, &depth[sequence]))
 			}
 			if header = nil; !yield(page) {
 				return

@@ -44,7 +44,7 @@ func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.awaitBook, s.depthPages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitDepth, s.depthPages)
 }
 
 // maxBookLag is how long after a commit a subscriber is kept waiting for the book.
@@ -74,6 +74,21 @@ func (x *exchange) awaitBook(ctx context.Context, height unit.Height) error {
 		return errBookBehind
 	}
 	return err
+}
+
+// awaitDepth is awaitBook, but it also gives the book a chance to follow an empty block. It does not refuse if the book
+// fails to, since empty blocks are what commits while no validator has one. The block's page then says that it is incomplete.
+func (x *exchange) awaitDepth(ctx context.Context, height unit.Height) error {
+	if err := x.awaitBook(ctx, height); err != nil {
+		return err
+	}
+	if record, err := x.archive.Block(height); err != nil || !record.Empty() {
+		return err
+	}
+	patience, cancel := context.WithTimeout(ctx, maxBookLag-x.node.BookLag())
+	defer cancel()
+	_ = x.archive.AwaitBookHeight(patience, height) // the page shows whether it came
+	return ctx.Err()
 }
 
 var errNoOutcomes = refusal.Errorf(refusal.CatchingUp, "neither this validator's book nor its peers have given it the outcomes yet; resume at another")

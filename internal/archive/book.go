@@ -83,6 +83,18 @@ func (a *Archive) Book(r *Record) (*Book, error) {
 	return a.books.get(r.Height)
 }
 
+// Lapses returns the changes of depth in an empty block, which Book leaves out. They are those of orders that have
+// reached their expiry, and only a book that has followed the block knows them. It reports false if this one has not.
+func (a *Archive) Lapses(h unit.Height) (depth []block.Level, known bool, err error) {
+	book, err := a.books.get(h)
+	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, ErrNotYet) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return book.Depth, true, nil
+}
+
 // AwaitBook waits until Block and Book would no longer say ErrNotYet.
 func (a *Archive) AwaitBook(ctx context.Context, h unit.Height) error {
 	if err := a.AwaitBlock(ctx, h); err != nil {

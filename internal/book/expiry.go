@@ -46,6 +46,9 @@ func (b *Book) MarkExpired(height, firstDeadline, deadline unit.Height) {
 	b.markedDeadline = deadline
 }
 
+// MarkedBelow is a height such that every order which expires before it is marked as dead.
+func (b *Book) MarkedBelow() unit.Height { return b.markedHeight }
+
 // firstExpiring is the first of the section's orders that Expiring would yield, or zero.
 func (s *section) firstExpiring(first, limit unit.Height) (r ref) {
 	s.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {

@@ -215,6 +215,21 @@ func (b *Book) yieldLevel(l ref, yield func(Handle) bool) bool {
 	return true
 }
 
+// SizeAt is the size that the depth has at one price, with all outstanding changes.
+func (b *Book) SizeAt(market unit.Market, side unit.Side, price unit.Ticks) unit.Lots {
+	b.LinkPostponed()
+	index := ladderIndex(market, LadderOf(side))
+	if index >= len(b.ladders) {
+		return 0
+	}
+	d := b.ladders[index]
+	slot := d.levels.slot(d.rank(price))
+	if slot == nil || *slot == 0 {
+		return 0
+	}
+	return b.levels.at(*slot).size
+}
+
 // Depth returns the best levels on one side of the committed book, at most limit.
 func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Level {
 	index := ladderIndex(market, LadderOf(side))

@@ -2,12 +2,16 @@ package match
 
 // An empty block is not matched, and has no header to carry a new digest, so it must leave the book as it is.
 // But its height can be an order's expiry. Such an order has lapsed: it can never fill, and yet it stays in
-// the book and its depth until the next match ends it.
+// the book and its depth until the next match ends it. Copies of the book are told at once that it has gone.
 
 import (
+	"cmp"
+	"maps"
 	"runtime"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -15,21 +19,63 @@ import (
 type lapses struct {
 	below   unit.Height          // orders whose expiry is below this height have lapsed
 	markets map[unit.Market]bool // those whose depth has such an order
+	lots    lotsByLevel          // how much of the depth such orders make up
 }
 
+// lotsByLevel is keyed by levels that have no size.
+type lotsByLevel map[block.Level]unit.Lots
+
 // PassEmpty takes back every outstanding block, and notes that the chain has reached a height with the book unchanged.
-func (m *Matcher) PassEmpty(height unit.Height) {
+// It returns the changes of depth that orders have made by lapsing since it was last called.
+func (m *Matcher) PassEmpty(height unit.Height) []block.Level {
 	defer runtime.KeepAlive(m)
 	m.Undo()
 	if m.lapses.markets == nil {
 		m.lapses.markets = map[unit.Market]bool{}
+		m.lapses.lots = lotsByLevel{}
 	}
-	for h := range m.book.Expiring(m.lapses.below, height+1) {
-		if o, _ := m.book.Order(h); o.Visibility == book.Shown && !o.Ladder.Waits() {
-			m.lapses.markets[o.Market] = true
+	lapsed := expiringLots(m.book, m.lapses.below, height+1)
+	m.lapses.below = height + 1
+	changes := slices.SortedFunc(maps.Keys(lapsed), compareLevels)
+	for i, l := range changes {
+		m.lapses.markets[l.Market] = true
+		m.lapses.lots[l] += lapsed[l]
+		changes[i].Size = m.book.SizeAt(l.Market, l.Side, l.Price) - m.lapses.lots[l]
+	}
+	return changes
+}
+
+// expiringLots is how much of the depth belongs to orders whose expiry is at least first and below limit.
+func expiringLots(b *book.Book, first, limit unit.Height) lotsByLevel {
+	lots := lotsByLevel{}
+	for h := range b.Expiring(max(first, b.MarkedBelow()), limit) {
+		if o, _ := b.Order(h); o.Visibility == book.Shown && !o.Ladder.Waits() {
+			lots[block.Level{Market: o.Market, Side: unit.Side(o.Ladder), Price: o.Price}] += o.Left
 		}
 	}
-	m.lapses.below = height + 1
+	return lots
+}
+
+// depthChanges lists the levels that a block has changed, and those in which orders had lapsed before it.
+// The block may have put back just as much as had lapsed, and a copy of the book must learn of that too.
+func (r *run) depthChanges() []block.Level {
+	changes := r.book.Changes()
+	var unchanged []block.Level
+	for l := range r.lapsed {
+		if _, isListed := slices.BinarySearchFunc(changes, l, compareLevels); !isListed {
+			l.Size = r.book.SizeAt(l.Market, l.Side, l.Price)
+			unchanged = append(unchanged, l)
+		}
+	}
+	if len(unchanged) > 0 {
+		changes = append(changes, unchanged...)
+		slices.SortFunc(changes, compareLevels)
+	}
+	return changes
+}
+
+func compareLevels(a, b block.Level) int {
+	return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.Side, b.Side), cmp.Compare(a.Price, b.Price))
 }
 
 // DepthHasLapsed reports whether a market's depth has an order that has lapsed.

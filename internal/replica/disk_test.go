@@ -84,6 +84,7 @@ type validator struct {
 	cutsSync, outcomesSync chan struct{} // a sync waits until its channel is closed
 	published              unit.Height
 	lastChange             block.Level // of depth, among those published
+	lastOutcomes           unit.Height // the newest height that was published with any
 }
 
 func newValidator(t *testing.T, h *history, phase float64) *validator {
@@ -122,8 +123,11 @@ func (v *validator) restart(height unit.Height) {
 			disk.Since = append([]archive.Step{{Header: result.Header, Cut: result.Body.Cut}}, disk.Since...)
 		}
 	}
-	publish := func(height unit.Height, _ []block.Statement, _ []match.Terms, depth []block.Level) {
+	publish := func(height unit.Height, statements []block.Statement, _ []match.Terms, depth []block.Level) {
 		v.published = height
+		if len(statements) > 0 {
+			v.lastOutcomes = height
+		}
 		if len(depth) > 0 {
 			v.lastChange = depth[len(depth)-1]
 		}

@@ -149,9 +149,10 @@ func (r *Replica) followEmpty(height unit.Height) {
 		return // a reset came first
 	}
 	height = r.backlog.lastOldEmpty(height)
-	r.matcher.PassEmpty(height)
+	r.matcher.PassEmpty(height - 1) // The changes of any heights that were passed over do not belong to this one.
+	depth := r.matcher.PassEmpty(height)
 	r.trials = nil
-	r.cfg.Publish(height, nil, nil, nil)
+	r.cfg.Publish(height, nil, nil, depth)
 	r.arrive(height, r.state)
 }
 

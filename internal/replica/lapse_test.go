@@ -96,15 +96,26 @@ func TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder(t *testing.T)
 }
 
 func TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth(t *testing.T) {
-	if knownbug.Open(t, 184, "a copy of the book still has") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		v := beforeAnExpiry(t)
 		v.addEmpty()
 		v.catchUp()
 		if v.lastChange.Size > 0 {
 			t.Errorf("at height %d a copy of the book still has %+v", v.published, v.lastChange)
+		}
+	})
+}
+
+func TestAnOrderThatExpiresInAnEmptyBlockHasItsOutcomeThere(t *testing.T) {
+	if knownbug.Open(t, 184, "no outcome tells of its end") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		v := beforeAnExpiry(t)
+		v.addEmpty()
+		v.catchUp()
+		if v.lastOutcomes != v.height() {
+			t.Errorf("the order has expired at height %d, and no outcome tells of its end", v.height())
 		}
 	})
 }

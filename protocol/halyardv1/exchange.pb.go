@@ -1643,8 +1643,12 @@ type DepthPage struct {
 	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// On the first page that a call sends of each height. If it says book_reset,
 	// forget every level.
-	Block         *Block         `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
-	Changes       []*DepthChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Block   *Block         `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	Changes []*DepthChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The block is empty, and this validator's book has not followed it, so it
+	// cannot say which orders have expired. A copy of the book may still have
+	// those, until the next block that is not empty. Another validator may know.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1709,13 @@ func (x *DepthPage) GetChanges() []*DepthChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *DepthPage) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type DepthChange struct {
@@ -7070,12 +7081,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x06leaves\"P\n" +
 	"\fDepthRequest\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.halyard.v1.CursorR\x04from\x12\x18\n" +
-	"\amarkets\x18\x02 \x03(\tR\amarkets\"\xa7\x01\n" +
+	"\amarkets\x18\x02 \x03(\tR\amarkets\"\xc7\x01\n" +
 	"\tDepthPage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.halyard.v1.CursorR\x04next\x12'\n" +
 	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.halyard.v1.DepthChangeR\achanges\"\x7f\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.halyard.v1.DepthChangeR\achanges\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"\x7f\n" +
 	"\vDepthChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x12\n" +
