@@ -41,7 +41,8 @@ var (
 // A Forwarder passes traders' envelopes to the upstreams, and keeps each cancel until a block has taken it.
 //
 // It spreads the accounts over all upstreams that are up, so that no lane carries a whole observer's load. An account
-// keeps to one upstream for as long as that is up, so its envelopes stay in order. It is safe for concurrent use.
+// keeps to one upstream for as long as that is up, so its envelopes stay in order. When it moves to another, the orders
+// that no block has taken go there first (in_order.go). It is safe for concurrent use.
 type Forwarder struct {
 	ups     *Upstreams
 	seed    maphash.Seed
@@ -288,6 +289,10 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 			continue
 		}
 		began := time.Now()
+		if longer := f.tracker.withEarlierOrders(u, lot, unit.TimeOf(began)); len(longer) > len(lot) {
+			q.putBack(longer) // They may no longer fit in one call.
+			continue
+		}
 		err := f.send(ctx, u, lot)
 		f.ups.noteOrdersTook(u, time.Since(began))
 		if err != nil {
@@ -366,10 +371,7 @@ type line struct {
 func (q *queue) put(p *parcel) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := &q.others
-	if p.HasCancel() && !p.isRemainder {
-		l = &q.cancels
-	}
+	l := q.lineOf(p)
 	switch {
 	case q.closed:
 		return gate.ErrCatchingUp
@@ -383,6 +385,28 @@ func (q *queue) put(p *parcel) error {
 	default:
 	}
 	return nil
+}
+
+func (q *queue) lineOf(p *parcel) *line {
+	if p.HasCancel() && !p.isRemainder {
+		return &q.cancels
+	}
+	return &q.others
+}
+
+// putBack puts parcels at the front of their lines, even full ones. The tracker's room bounds what this can add.
+func (q *queue) putBack(parcels []*parcel) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	fronts := map[*line][]*parcel{}
+	for _, p := range parcels {
+		l := q.lineOf(p)
+		fronts[l] = append(fronts[l], p)
+		l.bytes += len(p.Raw)
+	}
+	for l, front := range fronts {
+		l.parcels = append(front, l.parcels...)
+	}
 }
 
 // take removes as many parcels as fit within both bounds.
