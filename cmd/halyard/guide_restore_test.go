@@ -19,3 +19,32 @@ func TestTheGuideRestoresAnArchiveWhateverTheDiskHas(t *testing.T) {
 		m.do(`test "$(ls "$DIR/data/archive")" = copied`)
 	}
 }
+
+// Bug 243. The newest blocks of a copy may be only in its engine's stores.
+func TestTheGuideRestoresAllOfAValidatorsCopy(t *testing.T) {
+	g := newGuide(t, 1)
+	for name, disk := range map[string]string{
+		"new":    `mkdir "$DIR"`,
+		"old":    `mkdir -p "$DIR"/data/{engine,archive}/old`,
+		"linked": `mkdir -p "$DIR" elsewhere/{engine,archive}/old; ln -s "$PWD/elsewhere" "$DIR/data"`,
+	} {
+		m := g.machine(name)
+		m.do(`mkdir -p data/{engine,archive,book}/copied; tar -cf "$COPY" data; tar -cf observer.tar data/archive; ` + disk)
+		restore := "systemctl() { :; }\n" + m.steps["restore a whole copy"]
+		const oldStores = `find -L "$DIR" -name old | wc -l`
+		had := m.do(oldStores)
+
+		for _, wrong := range []string{"missing.tar", "observer.tar"} {
+			m.do("COPY=" + wrong + "\n" + restore)
+			if inUse := m.do(`find -L "$DIR" -maxdepth 3 -name old | wc -l`); inUse != had {
+				t.Errorf("%s replaced the stores of the %s disk", wrong, name)
+			}
+		}
+
+		m.do(restore)
+		m.do(`for store in engine archive book; do test "$(ls "$DIR/data/$store")" = copied; done`)
+		if m.do(oldStores) != had {
+			t.Errorf("what the %s disk had is lost", name)
+		}
+	}
+}

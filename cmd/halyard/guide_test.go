@@ -155,6 +155,7 @@ func TestTheOperatingGuide(t *testing.T) {
 	}
 	load.through("going back", func() { operators[0].goBack() })
 	load.through("the copy of the data", func() { operators[2].follow("copy the data") })
+	load.through("the restore of that copy", func() { operators[2].restoreTheWholeCopy() })
 	load.through("the restore of its archive", func() { operators[2].restoreTheArchive() })
 	load.finish()
 	operators[0].failsToBackUpAndKeepsTheLastBackup()
@@ -165,6 +166,13 @@ func TestTheOperatingGuide(t *testing.T) {
 			t.Errorf("the step %q was not run", step)
 		}
 	}
+}
+
+// restoreTheWholeCopy goes back to its last copy, while the others go on.
+func (m *machine) restoreTheWholeCopy() {
+	m.do(`halyard status --home "$DIR" --wait spare`)
+	m.follow("restore a whole copy")
+	m.do(fmt.Sprint(`halyard status --home "$DIR" --wait ready --timeout `, patience))
 }
 
 // restoreTheArchive puts the archive of its last copy in the place of its blocks, while the others go on.

@@ -1,14 +1,18 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -77,4 +81,77 @@ func TestAStalledWriteOfTheLedgerDelaysNeitherBlocksNorReaders(t *testing.T) {
 	if err := saver.Flush(); err != nil {
 		t.Error(err)
 	}
+}
+
+// run runs a Saver until the test ends.
+func (c *chain) run(saver *Saver) {
+	ended := make(chan error)
+	go func() { ended <- saver.Run(c.t.Context()) }()
+	c.t.Cleanup(func() {
+		if err := errors.Join(<-ended, saver.Flush()); !errors.Is(err, context.Canceled) {
+			c.t.Errorf("the saver ended with %v", err)
+		}
+	})
+}
+
+// Bug 243. One block a second is the slowest pace that a genesis may set.
+func TestTheLastBlocksAreSavedOnlyOnceBlocksStopComing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newChain(t, Options{FS: vfs.NewMem()})
+		saver := c.NewSaver(c.height, c.state, 0)
+		c.run(saver)
+		// The archive is not opened again: Pebble would write tables, with pooled channels that cannot enter a bubble.
+		onDisk := func() unit.Height {
+			synctest.Wait()
+			height, err := c.savedHeight()
+			if err != nil {
+				t.Fatal(err)
+			}
+			return height
+		}
+		saved := unit.Height(1)
+		for range 2 {
+			for range 6 {
+				c.apply(saver)
+				time.Sleep(time.Second)
+			}
+			if got := onDisk(); got != saved {
+				t.Errorf("while blocks came, the disk went from height %d to %d", saved, got)
+			}
+			time.Sleep(2 * idleAfter)
+			if saved = onDisk(); saved != c.height {
+				t.Errorf("the chain has halted at height %d, but the disk has only %d", c.height, saved)
+			}
+		}
+	})
+}
+
+func TestAStalledWriteInAHaltDoesNotDelayTheNextBlock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var stalled atomic.Bool
+		resume := make(chan struct{})
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if stalled.Load() && strings.Contains(op.Path, "ledger") {
+				<-resume
+			}
+			return nil
+		}))
+		c := newChain(t, Options{FS: disk})
+		saver := c.NewSaver(c.height, c.state, 0)
+		c.run(saver)
+		c.apply(saver)
+		stalled.Store(true)
+		for range 2 {
+			c.apply(saver)
+			time.Sleep(4 * idleAfter)
+		}
+		if saver.Saved() != 1 {
+			t.Errorf("height %d is called saved while the disk is stalled", saver.Saved())
+		}
+		close(resume)
+		time.Sleep(3 * idleAfter)
+		if saver.Saved() != c.height {
+			t.Errorf("at height %d it has saved %d", c.height, saver.Saved())
+		}
+	})
 }

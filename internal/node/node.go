@@ -268,4 +268,5 @@ func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witn
 	group.Go(func() error { return n.outcomes.Run(ctx, syncing) })
 	group.Go(func() error { return n.evidence.Run(ctx) })
 	group.Go(func() error { return n.jury.Run(ctx) })
+	group.Go(func() error { return n.saver.Run(ctx) })
 }

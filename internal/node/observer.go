@@ -174,6 +174,7 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.backfill.Fill(ctx, o.commits.Verify) })
 	group.Go(func() error { return o.census.Observe(ctx) })
 	group.Go(func() error { return o.history.Run(ctx) })
+	group.Go(func() error { return o.saver.Run(ctx) })
 
 	public := api.Handler(o, o.archive, o.Logger, o.Taps.API...)
 	hyperliquid := hlapi.New(hlapi.Config{

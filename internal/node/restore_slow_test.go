@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/config"
@@ -207,4 +208,35 @@ func TestANewDiskGetsTheOlderBlocksOfARestoredChain(t *testing.T) {
 		_, err := comebackAsk(n.apis[3].GetBlock, &pb.GetBlockRequest{Height: older.Block.Height})
 		return err == nil
 	})
+}
+
+// Bug 243. The copies are made in a halt, while a validator and an observer still run.
+func TestTheArchiveOfARunningNodeHasTheLastBlockOfAHaltedChain(t *testing.T) {
+	n := newComebackNetwork(t)
+	observer := n.observerOf(0)
+	n.start(0, 1, 2, 3)
+	_, stopObserver := launch(t, observer)
+	defer stopObserver()
+	n.ready(0, 1, 2, 3)
+	n.pass(0, 5)
+	n.stop(1, 2, 3)
+
+	for name, dir := range map[string]string{"validator": n.configs[0].Dir, "observer": observer.Dir} {
+		copyIsLevel := func() bool {
+			copied := t.TempDir()
+			if os.CopyFS(copied, os.DirFS(filepath.Join(dir, archiveDir))) != nil {
+				return false // A file was deleted meanwhile.
+			}
+			a, err := archive.Open(copied, archive.Options{})
+			if err != nil {
+				return false
+			}
+			defer a.Close()
+			status := n.status(0)
+			return status != nil && uint64(a.Height()) == status.Height
+		}
+		if !comebackWithin(30*time.Second, copyIsLevel) {
+			t.Errorf("a copy of the %s's archive lacks the newest blocks", name)
+		}
+	}
 }
