@@ -1,0 +1,38 @@
+package main
+
+import "testing"
+
+// noNode stands in for the commands of a step that need a running validator.
+const noNode = "systemctl() { :; }; halyard() { :; }\n"
+
+// Bug 244.
+func TestTheGuideCopiesWhatLinksPointTo(t *testing.T) {
+	g := newGuide(t, 1)
+	for name, link := range map[string]string{
+		"data":    `ln -s "$PWD/disk" "$DIR/data"`,
+		"archive": `mkdir "$DIR/data"; ln -s "$PWD/disk/archive" "$DIR/data/archive"`,
+	} {
+		m := g.machine(name)
+		m.do(`mkdir -p "$DIR" disk/archive; echo blocks >disk/archive/file; ` + link)
+		m.do(`echo secret >disk/key; ln -s "$PWD/disk/key" "$DIR/validator.key"`)
+		m.do(noNode + m.steps["copy the data"])
+		m.do(noNode + m.steps["back up"])
+
+		m.do(`rm -r disk`)
+		_, _ = m.shell(noNode + m.steps["copy the data"]) // Neither may now replace the last good file.
+		_, _ = m.shell(noNode + m.steps["back up"])
+		m.do(`test "$(tar -xOf "$COPY" data/archive/file)" = blocks`)
+		m.do(`test "$(tar -xzOf "$BACKUP" ./validator.key)" = secret`)
+	}
+}
+
+// Bug 244. Only root can change an owner, so find stands in for chown -R: neither follows a link that it meets.
+func TestTheGuideGivesTheValidatorWhatItRestoresBehindALink(t *testing.T) {
+	const listOwned = `chown() { shift 2; find "$@" >owned; }` + "\n"
+	m := newGuide(t, 1).machine("ana")
+	m.do(`mkdir -p data/{engine,archive/copied} disk "$DIR"; tar -cf "$COPY" data; ln -s "$PWD/disk" "$DIR/data"`)
+	for _, step := range []string{"restore a whole copy", "restore an archive"} {
+		m.do(noNode + listOwned + m.steps[step])
+		m.do(`grep -q /home/data/archive/copied owned`)
+	}
+}

@@ -1,0 +1,24 @@
+# Bug 244: the guide's copy of a linked `data/` held only the link
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the operator's tools suspected it from reading the guide, and running the steps showed it. If `data` was a symbolic link to another disk, "Copying `data/`" succeeded,
+and replaced the last good copy with one that had no block. The same was true of a linked `data/archive`, and the backup of a linked `validator.key` had no key.
+
+## Cause
+
+`tar` stores a link, and not what it points to. `chown -R` does not follow one either, so the steps that restore a copy gave the validator nothing behind a linked `data`.
+
+## Fix
+
+Both steps call `tar` with `-h`. A link that points nowhere now fails the step, which keeps the last file. The two steps that restore a copy name `data/` to `chown`.
+
+## Cost
+
+A restored backup has plain files where the folder had links.
+
+## Tests
+
+`TestTheGuideCopiesWhatLinksPointTo` and `TestTheGuideGivesTheValidatorWhatItRestoresBehindALink` in `cmd/halyard` fail without the fix. They run the guide's steps with no validator, and the second with `find` in the place of `chown`.
