@@ -265,3 +265,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 242 | [An observer sent an account's envelopes again in random order](bug-242-resent-out-of-order.md) | **partly fixed** |
 | 243 | [The guide restored a running validator's copy without its newest blocks](bug-243-copy-restored-without-its-newest-blocks.md) | fixed |
 | 244 | [The guide's copy of a linked `data/` held only the link](bug-244-copy-holds-only-a-link.md) | fixed |
+| 245 | [A rollback that was run again brought the bad binary back](bug-245-repeated-rollback-undoes-itself.md) | fixed |

@@ -1,0 +1,24 @@
+# Bug 245: a rollback that was run again brought the bad binary back
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the operator's tools suspected it from reading the guide, and running the steps showed it. An operator goes back to the last release with `NEW=$BIN.old`, and is interrupted, as when the wait for `spare` times out.
+Running the steps again installed the bad release, with no error. After an interruption just before the `mv`, no copy of the good binary was left.
+
+## Cause
+
+Going back made the two binaries change places, so `$BIN.old` was the bad one by the second run.
+
+## Fix
+
+The steps leave `$BIN.old` alone if it is what they install.
+
+## Cost
+
+Going back no longer keeps a copy of the binary that it replaces.
+
+## Tests
+
+`TestTheGuidesRollbackCanBeRepeated` in `cmd/halyard` interrupts the steps after each line, and runs them again. Without the fix it fails for five of the seven lines. No validator runs in it; `TestTheOperatingGuide` goes back under load.
