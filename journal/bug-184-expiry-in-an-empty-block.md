@@ -42,7 +42,7 @@ The table counts the heights at which a copy was wrong with no page saying so.
 | All four lost their books | 9 at each | None. Every stream ran through the reset |
 
 In the second case some streams ended with `not_kept` at the last block before the empty ones, in two of four runs before the fix and one of five after it. Those validators had been killed just as that block was decided.
-The storm's judge now counts an order as gone at its expiry height, and excuses a copy only from an incomplete page to the next block that is not empty. Two storms passed: `bookless,books` with seed 2, and `within` with seed 1 and an observer.
+The storm's judge now counts an order as gone at its expiry height, and excuses only the levels whose changes an incomplete page has left out, until the next block that is not empty. Two storms passed: `bookless,books` with seed 2, and `within` with seed 1 and an observer.
 
 **The cost** is a new field in `DepthPage`. A client that ignores it is as late as before, at such a node. Every match looks for lapsed orders first, which took 125 ms of 560 when a million had lapsed.
 An empty block that an older version has followed is served as having no changes, for up to `keep_outcomes` after an upgrade. By reading, an exit that was hidden behind a lapsed sibling enters the depth only with the next match.
@@ -98,6 +98,7 @@ A node without a book cannot learn an empty block's changes from its peers, sinc
 
 In `internal/replica`, `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` and `TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder` fail without the fix.
 So do `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth`, and the tests in `lapse_test.go` of `internal/match` and `internal/api`, for the stream.
+`incomplete-depth.test.ts` does the same for the TypeScript client.
 `TestAnOrderThatExpiresInAnEmptyBlockHasItsOutcomeThere` is an expected failure.
 
 ## Attempts to break the fix
@@ -105,4 +106,24 @@ So do `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth`, and the test
 A tester who did not write it ran four real validators for a minute, with random brackets whose exits rest, cancels, takers, and expiries a few blocks ahead.
 Validators were killed four times, once with the loss of a book and once among empty blocks, and the `orders` ports were cut three times.
 No list had an order at or past its expiry height, and the depth agreed with the lists in 2,350 comparisons. 730 rounds of questions were refused for an expiry. Copies from `StreamDepth` equalled `GetDepth` at the heights at which that was answered.
-The Hyperliquid answers were only read: each passes the refusal on. The two tests fail with the fix undone. No new hole was found. That was before the fix of the stream, which nobody else has yet tried to break.
+The Hyperliquid answers were only read: each passes the refusal on. The two tests fail with the fix undone. No new hole was found. That was before the fix of the stream.
+
+### The fix of the stream
+
+Another tester who did not write it ran four real validators and two observers. 240 orders on both sides shared 12 prices, and expired at random heights, while the `orders` ports were cut and opened.
+Each node's stream was read as it came and again from the start. Those copies, `GetDepth`, `l2Book` and the TypeScript client's `book` were compared with the orders that were sent.
+
+| Faults among the empty blocks | Empty blocks with an expiry | Wrong answers or copies |
+|---|---|---|
+| Validators and an observer were killed, and once all four validators together | 16 | None |
+| A validator and an observer were paused for 30 s, twice | 24 | None |
+| Three nodes lost their books, and then all did | 11 | None |
+
+Copies from the stream were not compared from an incomplete page to the next block that was not empty. Two storms passed with an observer: `bookless,books` with seed 5, and `bookless` with seed 3.
+The Go tests of the stream fail with the fix undone.
+
+**There was one hole.** The TypeScript client ignored `incomplete`, and gave its copy as the book of that height. A proxy sent its `GetDepth` to a validator with a book and its stream to one without, as a load balancer may.
+The copy then had expired orders at 8 heights in one run, and at 7 in another. Clients that spoke to the nodes directly were never wrong, since a node with no book refuses the snapshot.
+The client now gives up its copy at such a page and starts afresh, and the same case gave no wrong book. The cost is that it gives no book meanwhile, unless another validator can. Nobody else has tried to break this part.
+
+The Go client keeps no copy of a book, and the screen polls `GetDepth`. That was only read. Hyperliquid's sockets were tried only by the storms. An upgrade among empty blocks, and a book that a slow disk holds up, were not tried.

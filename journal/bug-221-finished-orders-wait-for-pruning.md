@@ -31,4 +31,16 @@ The gap is never mended, even if `keep_outcomes` is raised later. It is noted fo
 `TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger` in `internal/history` fails without the fix. The three tests after it cover a restart and a rebuild, outcomes that come after the endings, and the bound on the list.
 
 On four real validators with `keep_outcomes` at 10 s and `history.keep_unfilled` at an hour, one disk was replaced. Before the fix that validator listed 46 of 80 finished orders that had a fill, and no more 25 s after it was ready.
-With the fix it listed all 80 after 5 s, and after a restart, and named the gap. Nobody else has yet tried to break the fix.
+With the fix it listed all 80 after 5 s, and after a restart, and named the gap.
+
+## Attempts to break the fix
+
+A tester who did not write it ran four real validators with `keep_outcomes` at 10 s, under a steady flow of orders of which some filled. In one run a validator's disk was replaced, and in another it was twice down for 26 s.
+In both it was then killed three times within ten seconds, and at last its `data/history` was deleted.
+
+Its answers were compared with a peer's throughout. 618 lists, of random spans, in both directions and in pages, repeated no order and changed none. Each order that they lacked lay in a gap that they named.
+`GetOrder` gave the peer's answer or refused. Hyperliquid's `orderStatus` never called an order unknown, and `historicalOrders` was whole or refused.
+No order with a fill was missing 4 s after the validator was ready from an absence, or 10 s after the kills or the rebuild. No hole was found.
+
+Two tests fail with the fix undone: `TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger`, and the one of a restart and a rebuild.
+TWAPs, a damaged index, the end of a gap by pruning, and going back to an older version were not tried.

@@ -666,4 +666,19 @@ A tester who wrote none of them read them. The fixes of bugs 222, 231 and 232 on
 | `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` became the expected failure of bug 226 | It showed what was then open. The third fix has since made it a test that must pass. That fix's changes to tests are not judged here |
 | The crowd of new wallets is set up by a function of its own | As strict. No assertion changed |
 
-That tester then added one assertion to `TestTheGuideRestoresAnArchiveWhateverTheDiskHas`, and changed no other line of it. Nobody else has read that.
+That tester then added one assertion to `TestTheGuideRestoresAnArchiveWhateverTheDiskHas`, and changed no other line of it. The verdict on that is below.
+
+## The changes for the stream of depth (bug 184), and for bugs 221 and 231
+
+A tester who wrote none of them read them.
+
+| Change | Finding |
+|---|---|
+| The storm's judge counts an order as gone at its expiry height | Stricter. With an empty block's changes taken out of a real record, it reports P70 |
+| The judge did not compare a copy from an `incomplete` page to the next block that is not empty | **Weaker than it had to be, and now tightened.** A level that was made up in a record, in the next empty block, went unnoticed. The judge now excuses only the levels that changed in the incomplete block, each until a page gives its size, and notices that. It also requires that an incomplete page has no changes. Nobody else has read this |
+| `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth` and `TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger` must now pass | Stricter. No assertion changed, and each fails with its fix undone |
+| The replica's test validator records the newest height with outcomes | As strict. Only the new expected failure reads it |
+| `TestTheGuideRestoresAnArchiveWhateverTheDiskHas` requires that a wrong name leaves no empty archive | Stricter. No other line changed. With the guide's earlier commands it fails on both disks that had no archive |
+
+The judge still takes a node's word that its book has not followed a block, since a book that is 2 s late is cause enough. So a node that called every empty block incomplete would pass the storm.
+The verdict counts such pages, and `TestAnEmptyBlocksPageOfDepthHasItsChangesOrSaysThatItLacksThem` requires that a block which was followed is not called so.

@@ -585,8 +585,11 @@ export function answers(j) {
 
   for (const { method, filter, legs } of record.roams) {
     let copy = new Map(),
-      lacksExpiries = false, // a page has said that it is incomplete, and only empty blocks have followed
       last = { height: 1, sequence: 0 };
+    // These levels changed in empty blocks whose pages were incomplete. Each is excused until a page or a match gives its size.
+    const unheard = new Set(),
+      levelOf = (line) => line.split("=")[0],
+      heardOf = (lines) => lines.filter((line) => !unheard.has(levelOf(line)));
     for (const leg of legs) {
       if (leg.from.height !== last.height) copy = null;
       last = leg.from;
@@ -596,23 +599,25 @@ export function answers(j) {
           whole = p.next.height > p.height;
         check(66, p.height === last.height, "a height was passed over", who);
         if (block && method === "StreamDepth") {
-          check(70, !(p.incomplete && block.header), "a block that is not empty is called incomplete", who);
-          lacksExpiries = !block.header && (lacksExpiries || p.incomplete);
+          if (p.incomplete) {
+            j.figure("pages of depth that were incomplete");
+            check(70, !block.header, "a block that is not empty is called incomplete", who);
+            check(70, p.items.length === 0, "an incomplete page has changes", who);
+            for (const line of depthAt(p.height - 1)) if (!depthAt(p.height).includes(line)) unheard.add(levelOf(line));
+          }
+          if (block.header) unheard.clear();
           if (p.reset && last.sequence === 0) copy = new Map();
           for (const c of copy ? p.items : []) {
             const key = `${c.side === "buy" ? 0 : 1}@${ticks(0, c.price)}`;
+            unheard.delete(key);
             if (micros(c.size)) copy.set(key, lots(0, c.size));
             else copy.delete(key);
           }
-          const got = copy && [...copy].map(([key, size]) => `${key}=${size}`).sort();
-          if (
-            got &&
-            whole &&
-            !block.dark &&
-            !lacksExpiries &&
-            !check(70, same(got, depthAt(p.height)), "the copy of the book", () => `${who()}: ${differ(got, depthAt(p.height))}`)
-          )
-            copy = null;
+          if (copy && whole && !block.dark) {
+            const got = heardOf([...copy].map(([key, size]) => `${key}=${size}`).sort()),
+              want = heardOf(depthAt(p.height));
+            if (!check(70, same(got, want), "the copy of the book", () => `${who()}: ${differ(got, want)}`)) copy = null;
+          }
         } else if (block) {
           const all =
             method === "StreamFills"

@@ -66,6 +66,8 @@ export async function* readBook(
   if (snapshot.height >= least) yield book(snapshot.height);
 
   for await (const page of conn.api.streamDepth({ from: { height: snapshot.height + 1n }, markets: [market.name] }, { signal })) {
+    // The copy may now have orders that have expired, so it is given up. The caller starts afresh from another snapshot.
+    if (page.incomplete) throw new Error(`the validator's book has not followed block ${page.height}`);
     if (page.block?.bookReset) for (const side of [bids, asks]) side.clear();
     for (const change of page.changes) (change.side === "buy" ? bids : asks).set(change);
     if ((page.next?.height ?? 0n) > page.height && page.height >= least) yield book(page.height);
