@@ -36,7 +36,7 @@ func (e *Engine) restore(first, stored sm.State, app App) (sm.State, error) {
 	if signed.Height != height {
 		return stored, fmt.Errorf("%w: the ledger is at %d, but its commit is of block %d", ErrDamaged, height, signed.Height)
 	}
-	if err := e.cfg.LacksFrom(uint64(e.stores.firstDoubtful())); err != nil {
+	if err := e.cfg.LacksBlocks(); err != nil {
 		return stored, err
 	}
 	if err := e.stores.strand(height); err != nil {
@@ -51,14 +51,4 @@ func (e *Engine) restore(first, stored sm.State, app App) (sm.State, error) {
 	e.cfg.Logger.Warn("the consensus data is older than the ledger: going on from the ledger, which its commit proves",
 		"blocks_to", top, "ledger", height)
 	return e.stores.loadState(first)
-}
-
-// firstDoubtful is the height from which stores that are behind may lack blocks. If damage is why they are behind, it
-// may have left holes lower down too.
-func (s *stores) firstDoubtful() int64 {
-	top := s.blocks.Height()
-	if s.checkNewestBlocks(top) != nil {
-		return 1
-	}
-	return top + 1
 }

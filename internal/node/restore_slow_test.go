@@ -240,3 +240,55 @@ func TestTheArchiveOfARunningNodeHasTheLastBlockOfAHaltedChain(t *testing.T) {
 		}
 	}
 }
+
+// Bug 239. The transactions of the blocks that a validator has jumped over are in its archive, and not in its engine.
+func TestARestoredArchiveTakesAwayNoBlockThatWasJumpedOver(t *testing.T) {
+	for name, oldArchiveIsKept := range map[string]bool{"from peers": false, "from the replaced archive": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newComebackNetwork(t)
+			n.start(0, 1, 2, 3)
+			n.ready(0, 1, 2, 3)
+			n.fill(3)
+			n.stop(3)
+			n.pass(0, 30)
+			question := &pb.GetBlockRequest{Height: n.fill(0).Block.Height, WithTxs: true}
+			n.pass(0, 40) // The ledger that it fetches is then later than that block.
+			usual := n.configs[3]
+			n.configs[3] = jumping(usual)
+			n.configs[3].Settings.StateSyncAfter = 8
+			n.start(3)
+			servesTxs := func() bool {
+				_, err := comebackAsk(n.apis[3].GetBlock, question)
+				return err == nil
+			}
+			n.setUp("the block that was jumped over", servesTxs)
+			n.stop(3)
+			n.configs[3] = usual
+			n.pass(0, 10)
+			n.stop(0, 1, 2)
+
+			replaced := n.restoreArchive(3, n.configs[0].Dir)
+			if !oldArchiveIsKept {
+				if err := os.RemoveAll(replaced); err != nil {
+					t.Fatal(err)
+				}
+				n.start(0, 1, 2)
+			}
+			n.start(3)
+			if !comebackWithin(time.Minute, servesTxs) {
+				t.Errorf("the transactions of block %d are no longer served%s", question.Height, n.describe(3))
+			}
+		})
+	}
+}
+
+// restoreArchive does to a stopped validator what the guide's steps do. It returns where the old archive went.
+func (n *comebackNetwork) restoreArchive(v int, from string) (replaced string) {
+	dir := n.configs[v].Dir
+	replaced, err := os.MkdirTemp(dir, "replaced-")
+	if err := errors.Join(err, os.Rename(filepath.Join(dir, archiveDir), filepath.Join(replaced, archiveDir))); err != nil {
+		n.t.Fatal(err)
+	}
+	copyArchive(n.t, from, dir)
+	return replaced
+}

@@ -39,6 +39,9 @@ type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 // a third of the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
 type Backfill struct {
 	*pager
+	// Salvage, if set, fills gaps from this node's own disk. It runs before any peer is asked, or is told what is here.
+	Salvage func(context.Context) error
+
 	peers      int
 	loaded     voter.Head // the ledger that was on the disk at the start
 	verify     Verify
@@ -128,6 +131,11 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	b.verify = verify
 	if err := b.archive.MakeGapOfLacking(ctx, b.lacksTxs); err != nil {
 		return err
+	}
+	if b.Salvage != nil {
+		if err := b.Salvage(ctx); err != nil {
+			return err
+		}
 	}
 	for _, s := range b.searches {
 		s.soughtTo, err = b.archive.SoughtTo(s.part)

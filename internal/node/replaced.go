@@ -1,0 +1,66 @@
+package node
+
+// This file completes "Restoring blocks from a copy" in docs/operating.md. Those steps put another node's archive in
+// the place of this validator's, which they move to a folder of its own.
+
+import (
+	"context"
+	"io/fs"
+	"os"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+)
+
+const (
+	replacedPrefix = "replaced-" // and any letters; it holds the archive as it was
+	// noticedMarker is an empty file in such a folder. It says that the validator has started on the new archive.
+	noticedMarker = "noticed"
+)
+
+// replaced lists the folders that hold an archive which a copy has replaced.
+func (d dataFolder) replaced() (folders []dataFolder) {
+	names, _ := fs.Glob(os.DirFS(string(d)), replacedPrefix+"*") // fails only for a bad pattern
+	for _, name := range names {
+		if folder := dataFolder(d.path(name)); folder.has(archiveDir) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
+}
+
+// noticeRestore tells the archive if it has replaced another since the last start.
+func (n *node) noticeRestore() error {
+	for _, folder := range dataFolder(n.Dir).replaced() {
+		if folder.has(noticedMarker) {
+			continue
+		}
+		if err := n.archive.DoubtTxsFrom(1); err != nil {
+			return err
+		}
+		if err := os.WriteFile(folder.path(noticedMarker), nil, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// salvageTxs takes from replaced archives the transactions that this one lacks.
+func (n *node) salvageTxs(ctx context.Context) error {
+	for _, folder := range dataFolder(n.Dir).replaced() {
+		_, lacksBlocks, err := n.archive.Gap()
+		if err != nil || !lacksBlocks {
+			return err
+		}
+		old, err := archive.Open(folder.path(archiveDir), archive.Options{})
+		if err != nil { // Its damage may be why it was replaced, and must not count against the archive in use.
+			n.Logger.Warn("a replaced archive cannot be read, so no block is taken from it", "folder", folder, "err", err)
+			continue
+		}
+		err = n.archive.SalvageTxs(ctx, old)
+		_ = old.Close() // Nothing was written to it.
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
