@@ -262,6 +262,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 237 | [A transfer to a subaccount of a mistyped address was not refused](bug-237-mistyped-owner-of-a-subaccount.md) | fixed |
 | 238 | [`userRole` called a removed or expired API wallet an agent](bug-238-removed-wallet-called-an-agent.md) | fixed |
 | 239 | [Restoring an archive took away the blocks that a validator had jumped over](bug-239-restore-takes-jumped-blocks.md) | fixed |
+| 240 | [After an archive was restored, trading never resumed while one validator stayed down](bug-240-restored-books-wait-for-ever.md) | fixed |
 | 241 | [An observer lost received orders if the upstream to which it sent them again refused once](bug-241-refused-resend-is-lost.md) | fixed |
 | 242 | [An observer sent an account's envelopes again in random order](bug-242-resent-out-of-order.md) | **partly fixed** |
 | 243 | [The guide restored a running validator's copy without its newest blocks](bug-243-copy-restored-without-its-newest-blocks.md) | fixed |

@@ -1,11 +1,12 @@
 package archive
 
-// This file takes transactions from an archive that this one has replaced. That one may have the only copy of the
-// blocks that the validator once jumped over, since its engine never had them.
+// This file is for an archive that an operator has put in the place of a validator's own. The old one may have the only
+// copy of the blocks that the validator once jumped over, since its engine never had them.
 
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -16,6 +17,24 @@ const (
 	salvageBlocks = 256
 	salvageBytes  = 8 << 20
 )
+
+// restoredKey holds the height that the archive had when it was last put in the place of another.
+var restoredKey = []byte{metaSpace, 'x'}
+
+// NoteRestore records that this archive has just replaced the validator's own. Any of its blocks may then lack its transactions.
+func (a *Archive) NoteRestore() error {
+	if err := a.DoubtTxsFrom(1); err != nil {
+		return err
+	}
+	return a.ledgerStore.write(func(b *batch) { b.put(restoredKey, binary.AppendUvarint(nil, uint64(a.Height()))) })
+}
+
+// RestoredTo is the height that the archive had at the last NoteRestore, or 0.
+func (a *Archive) RestoredTo() (unit.Height, error) {
+	value, err := a.ledgerStore.get(restoredKey)
+	height, _ := binary.Uvarint(value)
+	return unit.Height(height), err
+}
 
 // SalvageTxs makes whole the blocks in gaps whose records are here, and whose transactions the old archive has.
 // The old one is not trusted: it may be damaged, or hold blocks that were given up. So no error is about it.

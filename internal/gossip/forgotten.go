@@ -22,14 +22,14 @@ const (
 //
 // It is false for as long as the batches keep arriving, however slowly, or are being read from this validator's own
 // disk. It is also false for as long as a validator that may have them is silent, if the books that wait for them are
-// enough to trade. Nothing else keeps it false.
+// enough to trade and the block did not come in a restored archive. Nothing else keeps it false.
 func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.isReloading(height) {
 		return false
 	}
-	c := census{blank: blank, gathered: g.store.BytesOf(func(h unit.Height) bool { return h == height })}
+	c := census{blank: blank, restored: height <= g.cfg.RestoredTo, gathered: g.store.BytesOf(func(h unit.Height) bool { return h == height })}
 	validators, now := g.cfg.Genesis.Validators, g.now()
 	for i := range g.peers {
 		audible := i == int(g.cfg.Self) || time.Since(g.cfg.Orders.LastHeard(i)) < silentAfter
@@ -50,6 +50,7 @@ type census struct {
 	stuck   int64 // have a book that has yet to follow it
 
 	blank    bool // this validator's book is
+	restored bool // the block came in an archive that this validator's operator restored
 	gathered int  // how much of the block this validator has
 }
 
@@ -101,7 +102,8 @@ func (d *doubt) forgotten(height unit.Height, c census, validators genesis.Valid
 	}
 	// With fewer than f+1 books, the others have lost theirs too, and trading must not wait for those who are down.
 	enoughBooks := c.stuck+c.holding >= validators.OneHonest()
-	if !enoughBooks {
+	// Nor must it for a restored block, since operators restore an archive only if no validator has its blocks.
+	if !enoughBooks || c.restored {
 		return now-d.since >= shortDoubt
 	}
 	return now-d.allHeard >= shortDoubt

@@ -75,6 +75,28 @@ func TestABlankBookWaitsForNobodyWhoIsDown(t *testing.T) {
 	}
 }
 
+// Bug 240.
+func TestABookWaitsForNobodyWhoIsDownForARestoredBlock(t *testing.T) {
+	validators := testkit.Genesis(4, 1).Validators
+	for name, test := range map[string]struct {
+		census    census
+		isGivenUp bool
+	}{
+		"one is down":          {census{audible: 3, waiting: 3, stuck: 3}, true},
+		"no quorum is heard":   {census{audible: 2, waiting: 2, stuck: 2}, false},
+		"f+1 have the batches": {census{audible: 3, holding: 2, waiting: 1, stuck: 1}, false},
+	} {
+		test.census.restored = true
+		var d doubt
+		for _, waited := range []unit.Time{0, shortDoubt - 1, shortDoubt} {
+			want := test.isGivenUp && waited == shortDoubt
+			if got := d.forgotten(5, test.census, validators, unit.Second+waited); got != want {
+				t.Errorf("%s: forgotten after %v: %v", name, waited.Duration(), got)
+			}
+		}
+	}
+}
+
 // Promise P30: the book is reset only if over two thirds of the validators have lost it. Among 60, a block's batches
 // were saved by 19 liars, who now deny it, and by two honest validators. The other 39 have their books, and wait for it.
 func TestBooksAreNotGivenUpForLiarsAndTwoLostDisks(t *testing.T) {

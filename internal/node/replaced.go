@@ -34,7 +34,7 @@ func (n *node) noticeRestore() error {
 		if folder.has(noticedMarker) {
 			continue
 		}
-		if err := n.archive.DoubtTxsFrom(1); err != nil {
+		if err := n.archive.NoteRestore(); err != nil {
 			return err
 		}
 		if err := os.WriteFile(folder.path(noticedMarker), nil, 0o644); err != nil {

@@ -282,6 +282,42 @@ func TestARestoredArchiveTakesAwayNoBlockThatWasJumpedOver(t *testing.T) {
 	}
 }
 
+// Bug 240. Three validators are back on old disks, whose books wait for batches that nobody has. The fourth stays down.
+func TestTradingResumesAfterARestoreWhileAValidatorIsDown(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.fill(0)
+	n.stop(0, 1, 2, 3)
+	copies := []string{n.backUp(0), n.backUp(1), n.backUp(2)}
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.fill(0)
+	n.pass(0, 5)
+	n.stop(0, 1, 2, 3)
+
+	// The engines stay, so that no validator needs a go-ahead.
+	newest := n.backUp(0)
+	for v, older := range copies {
+		for _, name := range []string{archiveDir, bookDir} {
+			path := filepath.Join(n.configs[v].Dir, name)
+			if err := errors.Join(os.RemoveAll(path), os.Rename(filepath.Join(older, name), path)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.restoreArchive(v, newest)
+	}
+
+	// The restart shows that the validators remember the restore.
+	n.start(0, 1, 2)
+	n.pass(0, 1)
+	n.stop(0, 1, 2)
+	n.start(0, 1, 2)
+	if !n.trades(0, 90*time.Second) {
+		t.Errorf("trading has not resumed%s", n.describe(0, 1, 2))
+	}
+}
+
 // restoreArchive does to a stopped validator what the guide's steps do. It returns where the old archive went.
 func (n *comebackNetwork) restoreArchive(v int, from string) (replaced string) {
 	dir := n.configs[v].Dir
