@@ -23,3 +23,9 @@ None.
 ## Tests
 
 "a cancel or replacement finds its order by the bigint that a query gave", in the client's `ticket.test.ts`, fails without the fix. The tester's script was run again, and the cancel was called `cancelled` after 239 ms.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on four validators, and it passed. The test fails with the fix undone.
+It also gave bigints as the market of an order and of a `cancel_market`, and as the target of a replacement and of a cancel, with that order open and ended. Each got the right outcome within a second.
+An ID as a string is refused before signing, and one above 2^53 by the validator. No hole was found. No faults were tried.

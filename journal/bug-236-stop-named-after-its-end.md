@@ -22,3 +22,13 @@ The command reads one more block's outcomes. If no node can give them, it says t
 ## Tests
 
 `TestAStopIsReportedAsTheEndOfItsEntryLeftIt` in `cmd/halyard` fails without the fix. The tester's script was run again, and both of its cases gave status 4.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on four validators, and it passed. The test fails with the fix undone.
+It also tried entries with both exits. One expired after filling in part, one expired unfilled, one was replaced after filling in part, one had its stop cancelled first,
+and one had its stop fire and fill in part in the entry's last block. Each report agreed with the account's open orders. No faults were tried, nor a reset of the book.
+
+A stop that its own account had cancelled gave the right status, but the text "error: : ... docs/protocol.md explains this code", since it has no reason.
+The tester mended that (`exitFailure`), and added the case to the test, which fails without it. Nobody else has tried that change.
+The stop of an entry that was replaced is still called its stop-loss. It is open, but waits for the replacement to fill, and the command does not say so.

@@ -21,3 +21,9 @@ A first payment to such a subaccount needs `--open`.
 ## Tests
 
 `TestMoneyComesAndGoes` in `cmd/halyard` has the case, and fails without the fix. The tester's script was run again, and the transfer was refused.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on four validators, and the transfer was refused. The test fails with the fix undone.
+A mistyped owner was also refused without its `0x`, with `/0` and with `/1/2`. A subaccount that exists was paid, and so was a new one with `--open`.
+But `NAME/1/2`, with a key's name, lost the money: that is [bug 251](bug-251-subaccount-of-a-subaccount.md).

@@ -21,3 +21,9 @@ None.
 ## Tests
 
 `TestARemovedWalletIsNotCalledAnAgent` in `internal/hlapi` fails without the fix. The tester's script was run again, and both the removed and the expired wallet were `missing`.
+
+## Attempts to break the fix
+
+A tester of fixes ran the first script again on four validators, and it passed. The test fails with the fix undone.
+An unnamed wallet was an `agent`, then `missing` once another had displaced it and after another owner's approval had been refused, and an `agent` when its first owner approved it again.
+No hole was found. A subaccount's wallet and an observer were not tried.

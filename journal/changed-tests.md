@@ -682,3 +682,11 @@ A tester who wrote none of them read them.
 
 The judge still takes a node's word that its book has not followed a block, since a book that is 2 s late is cause enough. So a node that called every empty block incomplete would pass the storm.
 The verdict counts such pages, and `TestAnEmptyBlocksPageOfDepthHasItsChangesOrSaysThatItLacksThem` requires that a block which was followed is not called so.
+
+That tester then added one assertion to `TestTheGuideRestoresAnArchiveWhateverTheDiskHas`, and changed no other line of it. Nobody else has read that.
+
+## The changes for bugs 235 to 238
+
+A tester who wrote none of them read them. `TestMoneyComesAndGoes` gained one assertion and lost none, so it is stricter. The rest are new tests.
+
+That tester then added one case each to `TestMoneyComesAndGoes` (bug 251) and `TestAStopIsReportedAsTheEndOfItsEntryLeftIt`, and changed none of their other cases. Nobody else has read those.

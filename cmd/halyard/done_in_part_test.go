@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -159,8 +160,14 @@ func TestAStopIsReportedAsTheEndOfItsEntryLeftIt(t *testing.T) {
 		u.run("order sell 0.01 BTC --price 64990 --key bob")
 		cancel(id)
 	}
+	cancelStopAndFill := func(id string) {
+		entry, _ := strconv.ParseUint(id, 10, 64)
+		cancel(fmt.Sprint(entry + 1))
+		fill(id)
+	}
 	exits(0, "60000", `Order \d+ is dropped .*entry_unfilled`, cancel)
 	exits(4, "60000", `the stop-loss, order \d+, was dropped`, fillHalfAndCancel)
 	exits(4, "66000", `the stop-loss, order \d+, was dropped`, fill) // It fires at once, and finds no bid.
 	exits(0, "60000", `is its stop-loss, at 60000`, fill)
+	exits(4, "60000", `error: the stop-loss, order \d+, was cancelled at height \d+\n`, cancelStopAndFill)
 }

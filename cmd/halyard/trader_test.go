@@ -141,6 +141,7 @@ func TestMoneyComesAndGoes(t *testing.T) {
 	u.fails("account carol", "unknown_account")
 	u.fails("transfer 100 "+u.run("keys show carol"), "bad_flag") // it might be a typing mistake
 	u.fails("transfer 100 "+u.run("keys show carol")+"/1", "bad_flag")
+	u.fails("transfer 100 carol/1/2", "bad_flag") // no key could sign for it
 	u.run("transfer 100 carol")
 	u.fails("transfer 100000 carol", "insufficient_funds")
 	u.says("faucet 20.5 carol", `Deposited 20.5 USD`)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -54,4 +55,21 @@ func TestARequestFromBeforeItsSignersAccountMayBeThatOfAForgottenWallet(t *testi
 	v.rest(ana, payment(nobody.Address(), 1000*unit.USD))
 	v.post("/exchange", v.signAt(longAgo, nobody, buy(1, 990)).json).is(http.StatusGatewayTimeout).says("response", "Invalid nonce")
 	v.post("/exchange", v.signAt(longAgo, ana, buy(1, 990)).json).is(http.StatusOK).has("code", "nonce_too_old")
+}
+
+// spentAccount is a node at which every envelope is beyond its account's rate.
+type spentAccount struct{ *chain }
+
+func (spentAccount) Publish(*envelope.Envelope) error {
+	return refusal.Errorf(refusal.RateLimited, "slow down")
+}
+
+func TestARepeatIsNotPlainlyRefusedForItsAccountsRate(t *testing.T) {
+	c := newChain(t)
+	v := c.serveAs(spentAccount{c}, func(s *Server) { s.lookups = rate.NewLimiter(0, 0) })
+	order := v.rest(ana, buy(1, 990))
+	leverage := v.rest(ana, envelope.Action{Kind: envelope.SetLeverage, Account: &envelope.AccountAction{Leverage: 5}})
+	v.post("/exchange", order.json).is(http.StatusOK).has("code", "replayed")
+	v.post("/exchange", leverage.json).is(http.StatusGatewayTimeout).says("response", "rate_limited")
+	v.post("/exchange", v.sign(ana, buy(1, 990)).json).is(http.StatusOK).has("code", "rate_limited")
 }

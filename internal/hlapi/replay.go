@@ -89,7 +89,8 @@ func mayBeARepeat(whyRefused string) *failure {
 // canMeetARepeat reports whether a request that has taken effect can be refused so later, as its account or the time changes.
 func canMeetARepeat(code refusal.Code) bool {
 	switch code {
-	case refusal.UnknownAccount, refusal.KeyNotAllowed, refusal.InsufficientMargin, refusal.Expired, refusal.NonceTooOld, refusal.BookReset:
+	case refusal.UnknownAccount, refusal.KeyNotAllowed, refusal.InsufficientMargin, refusal.RateLimited,
+		refusal.Expired, refusal.NonceTooOld, refusal.BookReset:
 		return true
 	}
 	return false

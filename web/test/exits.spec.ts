@@ -49,3 +49,37 @@ test("a position shows its stop behind a hundred older orders", async ({ page, d
   await expect(page.getByRole("radio", { name: "Open orders (100+)" })).toBeAttached();
   await expect(exits).toHaveText("– / 61,000.0");
 });
+
+test("a save that failed in part can be finished, and doubles no exit", async ({ page, context, devnet }) => {
+  await devnet.pinIndex("BTC", "65000");
+  await fund(page, devnet.url());
+  devnet.halyard("keys new bob");
+  devnet.halyard("faucet 10000 bob");
+  await expect(() => devnet.halyard("order sell 0.01 BTC --price 65000 --key bob")).toPass(); // once the index is fresh
+  await place(page, "Buy", "0.01", "65000");
+  const exits = page.getByRole("button", { name: /^Set the exits of BTC/ });
+  const dialog = page.getByRole("dialog");
+  const save = dialog.getByRole("button", { name: "Save the exits" });
+  await exits.click();
+  await dialog.getByRole("textbox", { name: "Stop loss" }).fill("61000");
+  await save.click();
+  await expect(exits).toHaveText("– / 61,000.0");
+  await expect(dialog).toBeHidden();
+
+  // Another tab cancels the stop while the dialog is open, so the stop's replacement is dropped.
+  await exits.click();
+  await dialog.getByRole("textbox", { name: "Stop loss" }).fill("62000");
+  await dialog.getByRole("textbox", { name: "Take profit" }).fill("70000");
+  const other = await context.newPage();
+  await other.goto(devnet.url());
+  await showTable(other, "Open orders");
+  await rows(other, "open orders").getByRole("button", { name: "Cancel" }).click();
+  await expect(newest(other)).toContainText("Cancelled");
+  await other.close();
+  await save.click();
+  await expect(dialog).toContainText("Dropped.");
+
+  await save.click();
+  await expect(exits).toHaveText("70,000.0 / 62,000.0");
+  await expect(dialog).toBeHidden();
+});

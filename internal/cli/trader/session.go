@@ -206,6 +206,9 @@ func exists(path string) bool {
 // subaccount. Nothing means the session's key.
 func (s *session) account(text string) (unit.Address, error) {
 	if cut := strings.LastIndexByte(text, '/'); cut > 0 && !isKeyFile(text) {
+		if owner := text[:cut]; strings.Contains(owner, "/") && !isKeyFile(owner) {
+			return unit.Address{}, fmt.Errorf("%w: %q would be a subaccount's subaccount, for which no key can sign", usage.Err, text)
+		}
 		n, err := parseNumber[uint16](text[cut+1:], "a subaccount's number")
 		if err != nil {
 			return unit.Address{}, err

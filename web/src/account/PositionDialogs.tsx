@@ -14,7 +14,7 @@ import { positionExits, WHOLE_POSITION } from "@halyard-exchange/client";
 import { type ReactNode, useState } from "react";
 import { act, type Step } from "../data/activity";
 import { useExchange, useOwnAccount, useIndexCameAt, useIndexIsOld, useProvedIndex } from "../data/live";
-import { ONCE, usePoll } from "../data/poll";
+import { type Answer, ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
 import { Dialog, SendForm } from "../parts/Dialog";
@@ -29,7 +29,7 @@ import { TRIGGER_KINDS, TRIGGER_SLIPPAGE } from "../trade/exits";
 import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
 import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
 import { Amount, readAmount } from "../wallet/Money";
-import { closesAll, closingSide, exitsOf, openPositions } from "./account";
+import { closesAll, closingSide, exitsOf, type OpenOrdersPage, openPositions } from "./account";
 
 interface Props {
   market: Market;
@@ -128,27 +128,33 @@ function Reduce({ market, position }: Props) {
   );
 }
 
-/** The tables hold only an account's oldest orders, so this asks for the market's own. */
+/**
+ * The tables hold only an account's oldest orders, so this asks for the market's own. It asks again after each save,
+ * because one that fails in part changes them and leaves the dialog open.
+ */
 function Exits({ market, position }: Props) {
+  const [saves, setSaves] = useState(0);
   const page = usePoll(
     ONCE,
     (client, options) => client.query.getOpenOrders({ account: client.account, market: market.name }, options),
-    [],
+    [saves],
   );
-  if (!page.data) return <Pending answer={page} what="the exits" />;
-  return <ExitsForm market={market} position={position} orders={page.data.orders} />;
+  if (!page.data && saves === 0) return <Pending answer={page} what="the exits" />;
+  return <ExitsForm market={market} position={position} page={page} afterSave={() => setSaves(saves + 1)} />;
 }
 
-function ExitsForm({ market, position, orders }: Props & { orders: api.OpenOrder[] }) {
+function ExitsForm({ market, position, page, afterSave }: Props & { page: Answer<OpenOrdersPage>; afterSave: () => void }) {
   const { client } = useSession();
+  const orders = page.data?.orders ?? [];
   const [prices, setPrices] = useState<ExitPrices>(() => ({
     take_profit: exitsOf(position, orders, "take_profit")[0]?.triggerPrice ?? "",
     stop: exitsOf(position, orders, "stop")[0]?.triggerPrice ?? "",
   }));
   const { value: steps, mistake } = attempt(() => exitSteps(market, position, orders, prices));
   const hasOthers = TRIGGER_KINDS.some((kind) => exitsOf(position, orders, kind).length > 1);
+  const save = page.data && steps?.length ? () => act(client, ...steps).finally(afterSave) : undefined;
   return (
-    <SendForm label="Save the exits" send={steps?.length ? () => act(client, ...steps) : undefined} warning={mistake}>
+    <SendForm label="Save the exits" send={save} warning={mistake}>
       <ExitFields
         market={market}
         holding={holdingOf(market, position)}

@@ -20,6 +20,7 @@ const MAX_ENTRIES = 30;
 /** The reasons for which an exit ends in the ordinary course of a trade. */
 const NO_LONGER_NEEDED = ["position_closed", "sibling_filled", "entry_unfilled"];
 const OLD_ORDER_IN_DOUBT = "The order that it was to replace may have been cancelled all the same, so check your open orders.";
+const FILLED_BEFORE_CANCEL = "Part of the order had filled.";
 
 interface Progress {
   stage: string;
@@ -91,12 +92,13 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
     const progress = describe(result, client.genesis.rules, market);
     wasPlaced ||= result.status !== "dropped";
     if (!wasPlaced && mayHaveCancelled(action, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
+    const cancelledOrder = action.kind === "cancel" && result.status === "cancelled" ? action.order : undefined;
+    if (cancelledOrder && result.filled > 0n) progress.detail = `${FILLED_BEFORE_CANCEL} ${progress.detail}`;
     // Once time has borne a refusal out, its reason says more than that no block took the action.
     const wasNeverTaken = result.inferred && !result.mayHaveFilledMore;
     show(word && wasNeverTaken ? { ...progress, stage: "Refused", tone: "bad", detail: `No block took it. ${word}` } : progress);
-    // The cancel's entry says all that its order's would.
-    if (action.kind === "cancel" && result.status === "cancelled")
-      activity.set(activity.get().filter((entry) => entry.id !== action.order));
+    // The cancel's entry says all that its order's would, unless that has a filled size to give.
+    if (cancelledOrder && result.filled === 0n) activity.set(activity.get().filter((entry) => entry.id !== cancelledOrder));
     refresh();
   };
   ticket.receipt.then(
