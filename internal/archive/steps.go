@@ -55,6 +55,30 @@ func (r *Record) putStep(b *batch) {
 	}
 }
 
+// Step returns the step of a block whose record is here, or nil if that block is empty.
+// It fails for a block that this archive got from a peer, and for one whose step is too old to be kept.
+func (a *Archive) Step(h unit.Height) (*Step, error) {
+	record, err := a.Block(h)
+	if err != nil {
+		return nil, err
+	}
+	if record.Empty() || record.step != nil {
+		return record.step, nil
+	}
+	value, err := a.ledgerStore.get(numbered(stepSpace, h))
+	if err != nil {
+		return nil, err
+	}
+	if value == nil {
+		return nil, fmt.Errorf("archive: the step of block %d is not kept", h)
+	}
+	step, err := wire.Decode[Step](value)
+	if err != nil {
+		return nil, fmt.Errorf("archive: the step of block %d: %w", h, err)
+	}
+	return step, nil
+}
+
 // StepsBetween lists the saved steps after a height. It reports whether they are whole: that is, whether they lead
 // from the ledger whose root is from to the one whose root is to, and keep the book. They do not if the first is of
 // another chain, or if a block between was a reset, or was jumped over and not empty, or is too old to be kept.

@@ -57,6 +57,29 @@ func TestStepsAreNotWholeAcrossAJumpOverTrades(t *testing.T) {
 	}
 }
 
+func TestTheStepOfOneBlockIsFoundInMemoryAndOnDisk(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	c := newChain(t, options)
+	c.trade(2, false)
+	c.idle()
+	for range 2 {
+		want := c.results[2]
+		if s, err := c.Step(2); err != nil || s.Header != want.Header || !slices.Equal(s.Cut, want.Body.Cut) {
+			t.Errorf("the step of block 2 is %+v: %v", s, err)
+		}
+		if s, err := c.Step(3); s != nil || err != nil {
+			t.Errorf("the step of an empty block is %+v: %v", s, err)
+		}
+		c.reopen(options)
+	}
+	if err := c.ledgerStore.write(func(b *batch) { b.put(numbered(stepSpace, unit.Height(1)), nil) }); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Step(1); err == nil {
+		t.Error("a block whose step is gone passes for an empty one")
+	}
+}
+
 func TestOnlyTheNewestStepsAreKept(t *testing.T) {
 	c := newChain(t, Options{FS: vfs.NewMem()})
 	c.trade(1, false)

@@ -328,3 +328,49 @@ func (n *comebackNetwork) restoreArchive(v int, from string) (replaced string) {
 	copyArchive(n.t, from, dir)
 	return replaced
 }
+
+// Bug 246. The only copy has the newest archive and book, but an older engine. So nobody has the newest blocks' transactions.
+func TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator(t *testing.T) {
+	n := newComebackNetwork(t)
+	all := []int{0, 1, 2, 3}
+	n.start(all...)
+	n.ready(all...)
+	n.do(0, "ana", comebackQuote(), "resting")
+	n.stop(0)
+	older := n.backUp(0)
+	n.start(0)
+	n.ready(0)
+	n.do(0, "ana", comebackQuote(), "resting")
+
+	n.setUp("a halt in which the book has followed the last block", func() bool {
+		n.stop(1, 2, 3)
+		time.Sleep(2 * time.Second)
+		status := n.status(0)
+		hasFollowed := status != nil && status.BookHeight == status.Height
+		if !hasFollowed { // The others have stopped before they passed on that block's batches.
+			n.start(1, 2, 3)
+			n.ready(all...)
+		}
+		return hasFollowed
+	})
+	want := n.status(0).GetBookOrders()
+	n.stop(0)
+	copied := n.configs[0].Dir
+	stores := filepath.Join(copied, engineDir)
+	err := errors.Join(os.RemoveAll(stores), os.Rename(filepath.Join(older, engineDir), stores), os.Remove(n.configs[0].RecordPath()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.wipe(1, 2, 3)
+	for _, v := range all[1:] {
+		copyArchive(t, copied, n.configs[v].Dir)
+	}
+
+	n.start(all...)
+	n.ready(all...)
+	for _, v := range all {
+		if orders := n.status(v).GetBookOrders(); orders != want || orders == 0 {
+			t.Errorf("validator %d's book has %d orders, want %d", v, orders, want)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -47,40 +48,58 @@ var errNoBlock = errors.New("a block is not here")
 // A Blocks gives the transactions of a block of this validator's own chain.
 type Blocks func(unit.Height) ([][]byte, error)
 
-// between yields the blocks after from and up to to that are not empty.
-func (txsOf Blocks) between(from, to unit.Height) iter.Seq2[*block.Block, error] {
-	return func(yield func(*block.Block, error) bool) {
+// stepsBetween yields the steps of the blocks after from and up to to that are not empty.
+func (c Config) stepsBetween(from, to unit.Height) iter.Seq2[*archive.Step, error] {
+	return func(yield func(*archive.Step, error) bool) {
 		for height := from + 1; height <= to; height++ {
-			b, err := txsOf.decoded(height)
-			if b == nil && err == nil {
+			step, err := c.stepAt(height)
+			if step == nil && err == nil {
 				continue
 			}
-			if !yield(b, err) || err != nil {
+			if !yield(step, err) || err != nil {
 				return
 			}
 		}
 	}
 }
 
-func (txsOf Blocks) decoded(height unit.Height) (*block.Block, error) {
+// stepAt gives the header, cut and usage of a block of this validator's own chain, or nil if the block is empty.
+func (c Config) stepAt(height unit.Height) (*archive.Step, error) {
+	step, err := c.Blocks.stepAt(height)
+	// After a restore from an archive, nobody may have the transactions of the newest blocks.
+	if errors.Is(err, errNoBlock) && c.SavedStep != nil {
+		saved, savedErr := c.SavedStep(height)
+		if savedErr != nil {
+			return nil, fmt.Errorf("%w; %w", err, savedErr)
+		}
+		step, err = saved, nil
+	}
+	if step != nil && step.Header.Reset {
+		return nil, fmt.Errorf("block %d has reset the book since the anchor", height)
+	}
+	return step, err
+}
+
+// stepAt takes a step from a block's transactions. They do not name the proposer, which a copy does not need.
+func (txsOf Blocks) stepAt(height unit.Height) (*archive.Step, error) {
 	txs, err := txsOf(height)
 	if err != nil {
 		return nil, fmt.Errorf("%w: block %d: %w", errNoBlock, height, err)
 	}
 	b, err := block.Decode(txs)
-	if b != nil && b.Header.Reset {
-		return nil, fmt.Errorf("block %d has reset the book since the anchor", height)
+	if b == nil || err != nil {
+		return nil, err
 	}
-	return b, err
+	return &archive.Step{Header: b.Header, Cut: b.Body.Cut, Usage: b.Body.Usage}, nil
 }
 
 // rootAfter is the root that the ledger had after the block of that height.
-func (txsOf Blocks) rootAfter(height unit.Height, head voter.Head) (unit.Hash, error) {
-	for b, err := range txsOf.between(height, head.Height) {
+func (c Config) rootAfter(height unit.Height, head voter.Head) (unit.Hash, error) {
+	for step, err := range c.stepsBetween(height, head.Height) {
 		if err != nil {
 			return unit.Hash{}, err
 		}
-		return b.Header.Parent, nil
+		return step.Header.Parent, nil
 	}
 	return head.State.Root(), nil
 }
@@ -104,13 +123,13 @@ func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) erro
 		}
 	}
 	from := state.Cut()
-	for b, err := range cfg.Blocks.between(anchor.Height, head.Height) {
+	for step, err := range cfg.stepsBetween(anchor.Height, head.Height) {
 		if err != nil {
 			return err
 		}
-		raws := pick(cfg.Anchors.cuts.Load(b.Header.Height), from, b.Body.Cut)
-		if _, err := lane.Link(from, b.Body.Cut, raws); err != nil {
-			return fmt.Errorf("block %d: %w", b.Header.Height, err)
+		raws := pick(cfg.Anchors.cuts.Load(step.Header.Height), from, step.Cut)
+		if _, err := lane.Link(from, step.Cut, raws); err != nil {
+			return fmt.Errorf("block %d: %w", step.Header.Height, err)
 		}
 		var section []byte
 		for _, raw := range raws {
@@ -119,7 +138,7 @@ func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) erro
 		if err := writeSection(w, section); err != nil {
 			return err
 		}
-		from = b.Body.Cut
+		from = step.Cut
 	}
 	return nil
 }
@@ -202,14 +221,18 @@ func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, erro
 		return nil, err
 	}
 	state := anchorState
-	for b, err := range cfg.Blocks.between(anchor.Height, head.Height) {
+	for step, err := range cfg.stepsBetween(anchor.Height, head.Height) {
 		if err != nil {
 			return nil, err
 		}
-		state, err = r.matchAgain(matcher, state, b)
+		state, err = r.matchAgain(matcher, state, step)
 		if err != nil {
-			return nil, fmt.Errorf("block %d: %w", b.Header.Height, err)
+			return nil, fmt.Errorf("block %d: %w", step.Header.Height, err)
 		}
+	}
+	// Saved steps may have come with another node's archive, of which only the newest ledger was checked against a commit.
+	if state.Root() != head.State.Root() {
+		return nil, errors.New("its blocks do not lead to this chain's ledger")
 	}
 	return matcher, kept.commit(anchorState)
 }
@@ -243,7 +266,7 @@ func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	root, err := r.cfg.Blocks.rootAfter(anchor.Height, head)
+	root, err := r.cfg.rootAfter(anchor.Height, head)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -279,22 +302,22 @@ func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (
 }
 
 // matchAgain reads a block's batches, applies them to the book, saves them, and returns the ledger after the block.
-func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, b *block.Block) (*ledger.State, error) {
+func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, step *archive.Step) (*ledger.State, error) {
 	section, err := readSection(r.from, maxBatchesBytes)
 	if err != nil {
 		return nil, err
 	}
-	batches, err := batchesIn(section, parent.Cut(), b.Body.Cut)
+	batches, err := batchesIn(section, parent.Cut(), step.Cut)
 	if err != nil {
 		return nil, err
 	}
-	span := spanOf(parent.Genesis(), batches, b.Body.Usage)
-	result := matcher.Run(parent, replica.InputOf(b.Header.Height, b.Header.Time, b.Body.Cut, span))
-	if result.Header != b.Header {
+	span := spanOf(parent.Genesis(), batches, step.Usage)
+	result := matcher.Run(parent, replica.InputOf(step.Header.Height, step.Header.Time, step.Cut, span))
+	if result.Header != step.Header {
 		return nil, errors.New("the match gives another header")
 	}
 	matcher.Commit()
-	return result.State, r.cfg.Anchors.cuts.Save(b.Header.Height, b.Body.Cut, batches)
+	return result.State, r.cfg.Anchors.cuts.Save(step.Header.Height, step.Cut, batches)
 }
 
 // batchesIn decodes a section, which must have exactly the batches between two cuts.

@@ -169,8 +169,8 @@ func (s *copySeeker) hasBlocksAfter(anchor unit.Height, head voter.Head) bool {
 	if anchor == head.Height {
 		return true
 	}
-	_, err := s.Blocks(anchor + 1)
-	return err == nil
+	_, err := s.stepAt(anchor + 1)
+	return !errors.Is(err, errNoBlock)
 }
 
 // isTimely reports whether a reset is to wait for a try that begins now. If it waited for every one, each liar could

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
@@ -45,6 +46,8 @@ type Config struct {
 	Anchors *AnchorFolder
 	Blocks  Blocks
 	Abstain func(bool) // stops this validator witnessing, or lets it go on
+	// SavedStep stands in for a block whose transactions are not here; see archive.Archive.Step. It may be nil.
+	SavedStep func(unit.Height) (*archive.Step, error)
 
 	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
 }

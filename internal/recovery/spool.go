@@ -13,8 +13,8 @@ import (
 	"os"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/voter"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -101,20 +101,20 @@ func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(
 		return nil, err
 	}
 	parts := []io.Reader{own.reader(extent{0, own.size})}
-	var previous *block.Block
-	for b, err := range s.cfg.Blocks.between(anchor.Height, head.Height) {
+	var previous *archive.Step
+	for step, err := range s.cfg.stepsBetween(anchor.Height, head.Height) {
 		if err != nil {
 			return nil, err
 		}
-		for _, used := range b.Body.Usage {
+		for _, used := range step.Usage {
 			expect(bytesPerWork * int64(used.Work))
 		}
-		part, err := s.takeBatches(r.from, own, previous, b)
+		part, err := s.takeBatches(r.from, own, previous, step)
 		if err != nil {
-			return nil, fmt.Errorf("block %d: %w", b.Header.Height, err)
+			return nil, fmt.Errorf("block %d: %w", step.Header.Height, err)
 		}
 		parts = append(parts, part)
-		previous = b
+		previous = step
 	}
 	return io.MultiReader(parts...), nil
 }
@@ -132,11 +132,11 @@ func (s *spool) checkAge(anchor, head unit.Height) error {
 	}
 	count := s.count
 	for count.after > anchor && count.blocks <= maxCopyBlocks {
-		b, err := s.cfg.Blocks.decoded(count.after)
+		step, err := s.cfg.stepAt(count.after)
 		if err != nil {
 			return err
 		}
-		if b != nil {
+		if step != nil {
 			count.blocks++
 		}
 		count.after--
@@ -182,7 +182,7 @@ func (c *byteCounter) Write(p []byte) (int, error) {
 }
 
 // takeBatches receives a block's section, and returns it with its length.
-func (s *spool) takeBatches(from *bufio.Reader, own *scratch, previous, b *block.Block) (io.Reader, error) {
+func (s *spool) takeBatches(from *bufio.Reader, own *scratch, previous, step *archive.Step) (io.Reader, error) {
 	received, err := own.addNext(from, maxBatchesBytes)
 	if err != nil {
 		return nil, err
@@ -198,10 +198,10 @@ func (s *spool) takeBatches(from *bufio.Reader, own *scratch, previous, b *block
 	if err != nil {
 		return nil, err
 	}
-	if _, err := batchesIn(section, previous.Body.Cut, b.Body.Cut); err != nil {
+	if _, err := batchesIn(section, previous.Cut, step.Cut); err != nil {
 		return nil, err
 	}
-	return s.share(b.Header.Height, section)
+	return s.share(step.Header.Height, section)
 }
 
 // share keeps a block's true section, unless it has one. It needs the lock.

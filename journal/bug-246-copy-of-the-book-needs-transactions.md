@@ -1,0 +1,33 @@
+# Bug 246: after a restore from a running validator's copy, the book was reset though one validator held all of it
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of the operator's tools copied a running validator folder by folder, so that its `data/engine` was older than its archive and its book, as in [bug 174](bug-174-copy-of-running-data.md).
+Every disk was then lost. That validator was given the whole copy and the other three its archive, by the guide. It read its book and was current.
+About 70 s later it logged `could not write a copy of the book`, and consented to a reset. None of the 8 orders was left, in three runs of three. That breaks P92 and P42.
+
+## Cause
+
+The writer and the reader of [a copy](../docs/recovery.md#too-few-books) took each block's header and cut from its transactions. Nobody had those of the blocks between the engine's newest and the archive's.
+
+## Fix
+
+Where a block's transactions are missing, both now use its *step*: the header, cut and usage that the archive keeps for replaying a saved book.
+Each takes it from its own archive, so a donor still chooses nothing. The batches must link the cuts, and each match must give its block's header.
+
+A restored archive is checked only by its newest ledger. So the reader now also requires that matching ends at the ledger which the chain has committed.
+
+## Cost
+
+No format or message changes. A block without transactions costs one more read of the archive, which was not measured.
+
+An archive has the steps of only its last 2,048 blocks that are not empty, and none of a block that it got from a peer. By reading, a copy still cannot be used across a block of which a validator has neither the transactions nor the step.
+That takes a second loss of disks before the next anchor, or an anchor that is more than 2,048 such blocks old. Neither was run.
+
+## Tests
+
+`TestACopyNeedsNoTransactions` in `internal/recovery` and `TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator` in `internal/node` fail without the fix.
+`TestFalseStepsGiveNoBook` fails without the check of the last ledger. `TestTheStepOfOneBlockIsFoundInMemoryAndOnDisk` is in `internal/archive`.
+In the tester's script, 20 of 20 orders now rest after 12 s.
