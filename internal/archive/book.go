@@ -77,7 +77,7 @@ func (a *Archive) AwaitBookHeight(ctx context.Context, h unit.Height) error {
 // Book returns what the block of record r did to the book, ErrNotYet or a
 // *NotKeptError.
 func (a *Archive) Book(r *Record) (*Book, error) {
-	if r.needsNoBook() {
+	if r.NeedsNoBook() {
 		return &Book{Outcomes: Outcomes{Height: r.Height}}, nil
 	}
 	return a.books.get(r.Height)
@@ -100,16 +100,16 @@ func (a *Archive) AwaitBook(ctx context.Context, h unit.Height) error {
 	if err := a.AwaitBlock(ctx, h); err != nil {
 		return err
 	}
-	if r, err := a.Block(h); err != nil || r.needsNoBook() {
+	if r, err := a.Block(h); err != nil || r.NeedsNoBook() {
 		return err
 	}
 	return a.books.await(ctx, h, a.closing)
 }
 
-// needsNoBook reports whether the header alone shows that there are no
+// NeedsNoBook reports whether the header alone shows that there are no
 // outcomes. These are the only blocks made while no validator has a book, so a
 // stream runs through such a time, and its reader learns of the reset.
-func (r *Record) needsNoBook() bool {
+func (r *Record) NeedsNoBook() bool {
 	return r.Empty() || (r.Header.Reset && r.Header.Statements.Count == 0)
 }
 

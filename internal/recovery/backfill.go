@@ -349,7 +349,7 @@ type need uint8
 const (
 	nothingToFetch need = iota
 	lacksItem
-	lacksRecord // So it is not known whether the block had outcomes.
+	lacksRecord // So it is not known whether the block has an item.
 	tooOld      // to be kept, as are all below it
 )
 
@@ -372,12 +372,25 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 	switch {
 	case b.isTooOld(part, record):
 		return tooOld, nil
-	case record.Header.Statements.Count == 0:
+	case !hasItem(part, record):
 		return nothingToFetch, nil
-	case part == archive.Terms && !b.archive.HasOutcomes(h):
+	case part == archive.Terms && b.lacksOutcomes(record):
 		return nothingToFetch, nil // Terms are of no use without their outcomes, which nobody had.
 	}
 	return lacksItem, nil
+}
+
+func (b *Backfill) lacksOutcomes(record *archive.Record) bool {
+	return record.Header.Statements.Count > 0 && !b.archive.HasOutcomes(record.Height)
+}
+
+// hasItem reports whether a block has anything to fetch of a part that comes from the book.
+// Changes of depth come with the terms, and the header of a block with no outcomes does not rule them out.
+func hasItem(part archive.Part, record *archive.Record) bool {
+	if part == archive.Terms {
+		return !record.NeedsNoBook()
+	}
+	return record.Header.Statements.Count > 0
 }
 
 // isTooOld reports whether a block's item of a part that comes from the book is no longer to be kept.

@@ -108,7 +108,7 @@ func (b *Backfill) reopenFor(records []*archive.Record) error {
 	reopens := false
 	for _, s := range b.searches {
 		wasMissed := func(r *archive.Record) bool {
-			return s.hasPassed(uint64(r.Height)) && r.Header.Statements.Count > 0 && !b.isTooOld(s.part, r)
+			return s.hasPassed(uint64(r.Height)) && hasItem(s.part, r) && !b.isTooOld(s.part, r)
 		}
 		reopens = reopens || comesFromTheBook(s.part) && slices.ContainsFunc(records, wasMissed)
 		if !reopens {
