@@ -1,0 +1,47 @@
+# Bug 253: a validator let an account's later envelopes overtake one that it held
+
+**Status: partly fixed.**
+
+## How it showed
+
+A developer found it while fixing [bug 242](bug-242-resent-out-of-order.md). There were four validators and an observer of two of them, and each of 12 accounts set its leverage every 150 ms.
+One upstream was cut off for 7 s, and then its batches arrived. For 2 to 6 accounts in every run, one envelope committed about four blocks late, behind three to five later ones. Nothing was lost.
+[The API](../docs/api.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
+
+## Cause
+
+After the failover, two lanes had carried the same envelopes. A validator takes that as a sign that the trader [sends copies](copies.md), and holds the account's next envelope for about 450 ms, on trial,
+to see whether the other lane carries that one too. Meanwhile it carried the account's later envelopes.
+
+## Fix
+
+A trial is now cut short when the account's next envelope without a cancel comes, and the two are carried in order (`admission/standby.go`). That counts as a failed trial, so the pause before the next doubles.
+
+A busy account would never pass such a trial. So if another lane turns out to carry the very envelope whose trial was cut short, the copies are evidently going on, and that account's trials run to their end as before.
+
+## What is still open
+
+A held envelope can still be overtaken in these cases.
+
+- A trial runs to its end, and the other lane does not carry the envelope in time. A liar can bring that about by echoing a lane. So can a second failover that repeats the envelope whose trial was cut short.
+- The validator is the account's standby, and the other lane misses an envelope. That lane may carry later ones first. And when the standby gives the account up, it carries new envelopes ahead of those that it still holds.
+- The later envelope has a cancel. It never waits for a held one.
+
+Having later envelopes wait behind a full trial would close the first case. That was set aside by reasoning, and not built. A liar could then delay all of an account's orders for the length of each trial,
+which `TestALiarCannotMakeAValidatorStandByByEchoingIt` forbids. Having a standby release all that it holds when it gives an account up would close part of the second. That has not been tried.
+It would also need the envelopes whose signatures are checked late to keep their places.
+
+## Cost
+
+A busy account that sends copies needs one more trial before a validator stands by, so its envelopes are carried twice for at least half a second longer. That time was not measured.
+A liar gets no more trials than before, and no envelope is held for longer. Each account that seems to send copies takes about 30 bytes more.
+
+`copies.toml` was run on four validators at scale 0.02, and measured for 30 s after the first 20. A validator received 0.14 MB/s before the fix and after it, with each of two seeds. That is also what it received with one copy.
+The machine was busy with other work, so the latencies say little. In one run each, a cancel's p99 was 740 ms before and 896 ms after. An overload with copies was not measured.
+
+## Tests
+
+`TestATrialAfterAFailoverKeepsAnAccountsEnvelopesInOrder` in `internal/admission` fails without the fix.
+`TestALiarThatEchoesALaneCannotReorderAnAccountsEnvelopes` and `TestAnAccountThatStopsSendingCopiesIsStillCarriedInOrder` are the expected failures.
+
+The case that first showed the bug had every account in order in four runs. Just before the fix, 6 and 3 of the 12 were out of order in two runs.
