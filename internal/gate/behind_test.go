@@ -63,3 +63,26 @@ func TestCopiesOfAShedEnvelopeDoNotSpendAnAccountsAllowance(t *testing.T) {
 	}
 	equal(t, "the owner's own cancels", admit(connection(t), g, signManyFor(v, "poor", cancels).Raw), "received")
 }
+
+// A restartedValidator is current, but its lane may wait behind its earlier runs.
+type restartedValidator struct {
+	*validator
+	waits bool
+}
+
+func (v *restartedValidator) WaitsBehindRestarts() bool { return v.waits }
+
+func TestCancelsThatWaitBehindRestartsAreCarriedButNotCalledReceived(t *testing.T) {
+	v := &restartedValidator{validator: newValidator(traders()), waits: true}
+	g, from := New(v), connection(t)
+	cancel := v.sign("ana", cancelAll).Raw
+	mixed := signManyFor(v.validator, "ana", []envelope.Action{cancelAll, buy}).Raw
+	equal(t, "a cancel", admit(from, g, cancel), "unknown_outcome")
+	equal(t, "a copy of it", admit(from, g, cancel), "unknown_outcome")
+	equal(t, "a cancel with an order", admit(from, g, mixed), "unknown_outcome")
+	equal(t, "an order", admit(from, g, v.sign("ana", buy).Raw), "received")
+	equal(t, "envelopes in the lane", len(v.lane), 3)
+
+	v.waits = false
+	equal(t, "a cancel once the wait is over", admit(from, g, v.sign("ana", cancelAll).Raw), "received")
+}

@@ -210,6 +210,10 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 		}
 		candidates = append(candidates, c)
 	}
+	var late []candidate
+	if v.laneIsLate {
+		late = slices.Clone(candidates)
+	}
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
 	candidates = g.siftLocked(candidates, g.checkNew)
@@ -239,6 +243,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	}
 	awaitUpstreams := g.forward(staked)
 	awaitUpstreams()
+	doubtLateCancels(late)
 	return verdicts
 }
 

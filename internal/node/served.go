@@ -68,6 +68,10 @@ var _ gate.Appraiser = served{}
 
 func (s served) Appraise(e *envelope.Envelope) admission.Effect { return s.gossip.Appraise(e) }
 
+var _ gate.Restarter = served{}
+
+func (s served) WaitsBehindRestarts() bool { return s.gossip.WaitsBehindRestarts() }
+
 func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 
 func (s shared) Evidence() *conduct.Evidence { return s.evidence }

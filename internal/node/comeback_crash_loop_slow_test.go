@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A block reads one incarnation of a lane, so each restart in a halt puts the validator's next cancels a block later.
+func TestAValidatorKnowsThatItsLaneWaitsAfterASecondRestartInAHalt(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	quote := n.do(0, "ana", comebackQuote(), "resting")
+	n.stop(0, 1, 2, 3)
+
+	runs := make(chan *gossip.Gossip, 16)
+	n.configs[0].Taps.App = func(app engine.App, parts Parts) engine.App {
+		runs <- parts.Gossip
+		return app
+	}
+	n.start(0)
+	run := <-runs
+	if run.WaitsBehindRestarts() {
+		t.Error("one restart has put the validator's cancels in doubt")
+	}
+	n.setUp("a batch to be sealed", func() bool { return run.Stats().Sealed > 0 })
+	n.stop(0)
+
+	n.start(0)
+	run = <-runs
+	if !run.WaitsBehindRestarts() {
+		t.Error("after two restarts the validator does not know that its cancels may be late")
+	}
+
+	n.start(1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.setUp("the wait to end", func() bool { return !run.WaitsBehindRestarts() })
+	n.do(0, "ana", envelope.Action{Kind: envelope.Cancel, Target: unit.ID(quote.Id)}, "cancelled")
+}
