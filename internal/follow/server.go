@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -39,6 +40,8 @@ const (
 
 	// genesisHeader carries the hash of the observer's genesis, so that a mistake is named at once.
 	genesisHeader = "Halyard-Genesis"
+	// runHeader comes with an upstream's status. It changes when the node is restarted, and so has lost its orders.
+	runHeader = "Halyard-Run"
 )
 
 // Source is the node behind a Server. Its methods are called concurrently.
@@ -75,6 +78,7 @@ type ServerConfig struct {
 type Server struct {
 	ServerConfig
 	genesisHash string
+	run         string // see runHeader
 	downstreams downstreams
 }
 
@@ -83,6 +87,7 @@ func NewServer(cfg ServerConfig) *Server {
 	return &Server{
 		ServerConfig: cfg,
 		genesisHash:  cfg.Genesis.Hash().String(),
+		run:          rand.Text(),
 		downstreams:  downstreams{admission: cfg.Admission, byKey: map[unit.Key]*downstream{}},
 	}
 }
@@ -397,5 +402,6 @@ func (s *Server) serveStatements(c *call) error {
 
 func (s *Server) serveStatus(c *call) error {
 	status := s.Source.Status()
+	c.w.Header().Set(runHeader, s.run)
 	return c.reply(status.Append(nil))
 }

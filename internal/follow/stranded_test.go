@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -172,6 +173,7 @@ func strandWithItsCancel(t *testing.T, cuts int) *Forwarder {
 	return f
 }
 
+// Bug 254.
 func TestAnOrderIsNotSentAgainWithoutItsCancel(t *testing.T) {
 	for _, cuts := range []int{1, 20, cancelCuts + 1} {
 		for cutsDown := 1; cutsDown <= 8; cutsDown++ {
@@ -203,17 +205,40 @@ func TestACancelIsNotKeptForEverForAnAccountThatKeepsTrading(t *testing.T) {
 	})
 }
 
+// fillWithCancels has the first upstream receive large cancels of one account, until there is no room for more.
+func fillWithCancels(f *Forwarder) {
+	for nonce := unit.ID(3000); !f.tracker.cancels.isFull(); nonce++ {
+		cancel := parcelOf(nonce, cancelAll)
+		cancel.Raw = make([]byte, 32<<10)
+		f.tracker.sent(f.ups.all[0], []*parcel{cancel}, verdicts{nil}, time.Now())
+	}
+}
+
 func TestCancelsThatAreKeptForOrdersLeaveRoomForNewOnes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := strandWithItsCancel(t, 0)
-		for nonce := unit.ID(3000); !f.tracker.cancels.isFull(); nonce++ {
-			cancel := parcelOf(nonce, cancelAll)
-			cancel.Raw = make([]byte, 32<<10)
-			f.tracker.sent(f.ups.all[0], []*parcel{cancel}, verdicts{nil}, time.Now())
-		}
+		fillWithCancels(f)
 		passCuts(f, 10)
 		if f.tracker.cancels.isCrowded() {
 			t.Errorf("%d cancels are kept", f.tracker.cancels.envelopes)
+		}
+	})
+}
+
+func TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting(t *testing.T) {
+	if knownbug.Open(t, 254, "without its cancel") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		f := strandWithItsCancel(t, 10)
+		fillWithCancels(f)
+		passCuts(f, 1)
+		f.ups.all[0].setTrouble(errBehind)
+		f.tracker.sweep(time.Now())
+		f.ups.all[0].setTrouble(nil)
+		again := noncesOf(f.tracker.sweep(time.Now()))
+		if slices.Contains(again, 1000) && !slices.Contains(again, 2000) {
+			t.Error("the order is sent again without its cancel")
 		}
 	})
 }

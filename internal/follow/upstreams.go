@@ -66,6 +66,8 @@ type upstream struct {
 	left         time.Time // when it was last left as the source of blocks
 	lateUntil    time.Time // when it will have been forgiven for its late answers about orders
 
+	lastRun string // its runHeader at the last poll, or empty if that found it down. Only poll uses it.
+
 	height    atomic.Uint64        // as it last claimed
 	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
 	nearest   func() time.Duration // the shortest of any upstream
@@ -107,6 +109,19 @@ func (u *upstream) call(
 	}
 	defer response.Body.Close()
 	return readExactly(response.Body, response.ContentLength, limit)
+}
+
+// askStatus returns the upstream's status, and its runHeader.
+func (u *upstream) askStatus(ctx context.Context) (answer []byte, run string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	response, err := u.open(ctx, "/status", nil)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	answer, err = readExactly(response.Body, response.ContentLength, maxStatusBytes)
+	return answer, response.Header.Get(runHeader), err
 }
 
 type countedBody struct {
@@ -233,6 +248,8 @@ func (u *upstream) standing() standing {
 var (
 	errUntried = errors.New("it has not answered yet")
 	errBehind  = errors.New("it is catching up")
+	// An upstream that was restarted between two polls counts as down until the next, so that its orders are sent again.
+	errRestarted = errors.New("it has just been restarted")
 )
 
 // Upstreams is all the nodes that an observer may follow. It takes blocks from one of them at a time,
@@ -303,7 +320,7 @@ func (ups *Upstreams) Watch(ctx context.Context, hear func(*Status)) error {
 func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	var status *Status
 	began := time.Now()
-	answer, err := u.call(ctx, statusWait, "/status", nil, maxStatusBytes)
+	answer, run, err := u.askStatus(ctx)
 	if err == nil && u.standing() != down { // or else the call has had to connect first
 		took := int64(time.Since(began))
 		u.roundTrip.Store(min(took, cmp.Or(u.roundTrip.Load(), took)))
@@ -317,7 +334,14 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	if err == nil && !status.Current {
 		err = errBehind
 	}
+	if err == nil && u.lastRun != "" && run != u.lastRun {
+		err = errRestarted
+	}
+	if err != nil {
+		run = ""
+	}
 	if ctx.Err() == nil {
+		u.lastRun = run
 		ups.note(u, err)
 	}
 	return status

@@ -1,0 +1,39 @@
+# Bug 254: an observer sent an order again without its cancel
+
+**Status: partly fixed.**
+
+## How it showed
+
+A tester of fixes ran four validators and an observer with one upstream. That validator's connections to the others' order ports were cut, so it followed the chain but no block took its lane.
+Through the observer, 64 accounts each sent an order, and then cancelled it by ID, by client ID, by market or with a cancel of everything. All were called `received`.
+The upstream was killed 9 s after the cut, and restarted. In each of four runs in which the observer noticed that, all 64 orders were placed and none was cancelled. Three of the runs had a seller, and there all 64 filled.
+
+If the cut healed instead, all were cancelled. The fixes of [bug 226](bug-226-order-stranded-at-an-upstream.md) caused this. Until the fourth, such an order was lost along with its cancel.
+
+## Cause
+
+The observer gave a cancel up 2 s after every upstream had received it, but kept the order for 35 s.
+A cancel that it still had could come late too. While all upstreams were down it was tried every 3 s, whereas the order went at once to the first that came back.
+
+## Fix
+
+While the observer keeps any order of an account, it keeps that account's cancels for 35 s as well (`mayEndAKeptOrder` in `follow/tracker.go`).
+When an upstream comes back after all were down, it is sent the cancels along with the orders (`sweep`).
+
+## What is still open
+
+Cancels are kept so only while under half of their room is in use, which is 32,768 envelopes or 16 MiB. Beyond that they are given up as before.
+Validators do not carry cancels that end nothing in an overload. To keep all of those would fill the room, and new cancels would then be neither kept nor called received.
+The observer could instead drop the orders that such a cancel ends. That has not been tried.
+
+## Cost
+
+In an overload, the observer may keep up to half of its room for cancels in use for longer, and sends those again if an upstream goes down. That was not measured.
+
+## Tests
+
+`TestAnOrderIsNotSentAgainWithoutItsCancel` in `internal/follow` fails without either part of the fix. Two tests beside it fail without the bounds on time and on room.
+`TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting` is the expected failure.
+The script was run again with the seller, and the observer noticed the restart in eight runs. In each, all 64 orders were cancelled and none filled. For the runs in which it did not notice, see [bug 255](bug-255-quick-restart-of-an-upstream.md).
+
+The tester who found this wrote the fix, and nobody else has yet tried to break it.

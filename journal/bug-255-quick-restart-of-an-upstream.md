@@ -1,0 +1,29 @@
+# Bug 255: an observer lost the orders of an upstream that was restarted at once
+
+**Status: fixed.**
+
+## How it showed
+
+A tester of fixes ran four validators and an observer of two of them. One upstream's connections to the others' order ports were cut. It was killed 4 s later, and started again at once.
+In one of four runs, 7 of 16 orders that the observer had called `received`, and that nobody had cancelled, had no outcome 9 s later. That breaks P81.
+With the observer paused for 1.2 s across the restart, 8 and 10 of 16 had none in two runs. With one upstream, all 16 were missing in several runs, as late as 22 s after the restart.
+
+## Cause
+
+The observer asks each upstream how it is every 500 ms. A validator with a small book can be back and current in less. If no orders were sent to it in between, the observer never saw it down, and took it to have what it had lost.
+
+## Fix
+
+A node draws a random name for its run when it starts, and sends that with its status, in the header `Halyard-Run`.
+If the name has changed since the last poll, the upstream counts as down until the next (`poll` in `follow/upstreams.go`). So all that it had is sent again.
+
+## Cost
+
+After such a restart the upstream is passed over for another half second. The link has one more header. An older observer ignores it, and an older upstream does not send it, so the fix needs both ends to be new.
+
+## Tests
+
+`TestAnOrderIsSentAgainIfItsUpstreamIsRestartedBetweenTwoPolls` in `internal/follow` fails without either end's part.
+The script was run again with the pause, twice with two upstreams and twice with one. Each time the observer logged the restart, and lost nothing. Nor did it in eight runs without the pause.
+
+The tester who found this wrote the fix, and nobody else has yet tried to break it.
