@@ -80,4 +80,20 @@ One upstream was cut off from its peers, and was killed 4 to 6 s later.
 | Each of those three | Fourth fix | 4 | None |
 
 No order stayed open after its cancel or replacement was received. `TestTheNewOrderOfAReplacementWaitsWhileEveryUpstreamIsDown` has the case of the second row, and fails with the second fix.
-That tester did not try the third fix's sharing of room. That tester wrote the fourth fix, and nobody else has yet tried to break it.
+That tester did not try the third fix's sharing of room. That tester wrote the fourth fix.
+
+A third tester, who wrote none of the four, tried the third and the fourth. Their tests fail with the bound on room, or the wait for the first upstream, taken out.
+
+| Case | Result |
+|---|---|
+| The last tester's two cases in which the other upstream is out of reach | Nothing lost in three rounds |
+| 120 accounts each send an order, and 96 of them then a cancel by ID, client ID or market, or of everything. One of two upstreams is cut off, and is then killed (twice) or healed | Every order was open or cancelled, as it should be |
+| The same with 80 accounts and an only upstream, which cannot reach the others' order ports and is then restarted | The orders were sent again without their cancels. These fixes caused that: [bug 254](bug-254-order-resent-without-its-cancel.md) |
+| The upstream is started again at once | Its orders were lost if no poll saw it down: [bug 255](bug-255-quick-restart-of-an-upstream.md) |
+
+With the fixes of those two bugs, the audit's `observers.toml` was run once on six busy cores, with 10 validators and seed 4711. Two upstreams made 464 attempts to drop orders.
+The lab found no violation, and the audit no broken promise. But the audit failed its own check `lies_told`, since no honest validator read either block with an invented fill. It was not run again.
+The lab missed two targets: 0.18% of fills were stale while up to f validators were faulty, and 1,267 useful cancels got only `unknown_outcome` in the phase of halts. No run without the fixes was made to compare.
+In the last 40 s, which have no faults, nothing was answered `unknown_outcome`, the slowest cancel took 1.9 s, and an observer used 214 MiB.
+
+The room was not filled on real nodes, so its sharing has been tried only by its author. No load above 2,400 messages a second was run.

@@ -24,3 +24,8 @@ Each refusal delays the order by 1.5 to 3 s. The load of the further offers was 
 
 `TestAnOrderThatTheSecondUpstreamRefusesGoesToTheThird` in `internal/follow` fails with that rule taken out.
 The tester's script lost none of 1,144 received orders in two runs with that fix, and none of 1,244 in two more with the fix of [bug 242](bug-242-resent-out-of-order.md) as well.
+
+## Attempts to break the fix
+
+A tester who did not write it saw the test fail with the rule taken out, and ran the first script once more, with the fixes of bugs 254 and 255. None of 456 received orders was lost.
+That tester's other runs are under [bug 226](bug-226-order-stranded-at-an-upstream.md#attempts-to-break-the-fix). A resend that is refused because the lane is full was not tried on real nodes.

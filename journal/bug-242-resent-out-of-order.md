@@ -38,3 +38,9 @@ In a second case, 12 accounts each sent an envelope every 150 ms while an upstre
 
 If the batches of the upstream that was cut off arrive in the end, one later envelope of some accounts was still overtaken, before this fix and after it. That happened in the validator, and is [bug 253](bug-253-held-envelope-is-overtaken.md).
 It sees that two lanes have carried the same envelope, and holds the account's next one back on trial (`admission/standby.go`). With trials turned off, every account was in order in four runs.
+
+## Attempts to break the fix
+
+A tester who did not write it saw the two tests fail without the sorting and without the rule. The first script was run twice more, with the fixes of bugs 254 and 255, and every account was in order.
+By reading, the earlier orders join the line of orders and not that of cancels, so a cancel waits only for the call in progress and shares the next. That was not timed under a backlog of orders.
+That tester's other runs are under [bug 226](bug-226-order-stranded-at-an-upstream.md#attempts-to-break-the-fix). None of those checks the order of an account's envelopes.

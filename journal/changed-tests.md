@@ -690,3 +690,14 @@ That tester then added one assertion to `TestTheGuideRestoresAnArchiveWhateverTh
 A tester who wrote none of them read them. `TestMoneyComesAndGoes` gained one assertion and lost none, so it is stricter. The rest are new tests.
 
 That tester then added one case each to `TestMoneyComesAndGoes` (bug 251) and `TestAStopIsReportedAsTheEndOfItsEntryLeftIt`, and changed none of their other cases. Nobody else has read those.
+
+## The changes for the third and fourth fixes of bug 226, and for bugs 241 and 242
+
+A tester who wrote none of them read them. The fourth fix of bug 226, and the fixes of bugs 241, 242, 254 and 255, only added tests.
+
+| Change | Finding |
+|---|---|
+| `crowd` gives each envelope an account of its own | As strict. With one account it would now fill only that account's share. The room for cancels is not shared out by account, so it is filled as before |
+| `TestLostOrdersMakeRoomForNewOnes` waits 35 s and not 4 s, and then requires that nothing is tracked | The old test required the bug, which was that received orders are dropped for room. The new one is looser in time and stricter in what may be left, and fails if orders are never dropped. That others still have room meanwhile is now the subject of `TestNoOneSenderTakesTheRoomOfTheOthers` |
+| `TestAReplacementThatABlockHasTakenWholeIsForgotten` uses `requireNothingTracked` | Stricter. It checks the same, and the new counters too |
+| `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` must now pass | Stricter. Only the mark of an expected failure went |
