@@ -32,3 +32,15 @@ Only transactions are taken. If the copy lacks a block's record or its finished 
 `TestOnlyABlocksOwnTxsAreSalvaged` in `internal/archive` has an old archive with missing and wrong transactions.
 
 The tester's two scripts were run again, once each. The first found nothing missing. In the second all four validators served every block whole, but for the 41 newest, whose transactions were on no disk.
+
+## Attempts to break the fix
+
+A tester who wrote none of it used four real validators, and ran each of these once.
+
+| Tried | Result |
+|---|---|
+| The first tester's second script | All four served every block whole, but for those above the newest engine on any copy |
+| A validator that had jumped was given the archive twice, and was then killed in 12 starts | With no peer running, it served the transactions of every block that it had served before. It still did after `data/replaced-*` was removed |
+| Bytes were changed in the replaced archive's tables | It logged that it could not read that archive, kept running, did not say `Whole past: yes`, and later got the blocks from its peers |
+
+With the call that salvages taken out, the test's case that has no peer fails. The search for lacking blocks was not undone. The chains were of 1,300 blocks at most, and no power was cut.

@@ -29,3 +29,22 @@ The archive has one more key, which an older binary ignores. A `data/replaced-*`
 
 `TestTradingResumesAfterARestoreWhileAValidatorIsDown` in `internal/node` fails without the fix. `TestABookWaitsForNobodyWhoIsDownForARestoredBlock` in `internal/gossip` holds the rule.
 The tester's script was run again once, and traded 26 s after the go-ahead.
+
+## Attempts to break the fix
+
+A tester who wrote none of it ran the first script again, and it traded after 25 s. Both tests fail with the new condition taken out.
+
+**The same stall could still be reached** by the step that [bug 243](bug-243-copy-restored-without-its-newest-blocks.md) added, since only a restored archive ends the wait for the silent.
+On four real validators every disk was lost. The first got the newest copy whole, two got older copies, and the fourth stayed down.
+
+| The newest copy | Result |
+|---|---|
+| Its own, with its book | Traded after 6 s |
+| The fourth's, without its book, as the guide says | **No trade** in 131 s, and in 183 s in a second run |
+| The same, but the fourth started on a new disk | Traded after 32 s |
+| The same, but the other two were also given its archive | Traded after 26 s |
+| The same, but all three were given its archive after a minute's stall | Traded 28 s later, and served every block as before |
+| Its own, but torn so that its book was older | **No trade** in 60 s. Traded 28 s after all three were given its archive |
+
+The guide now says to give the archive to the others in these cases. The code has not changed: a validator that fetches those blocks from a peer cannot know that they came from a copy.
+That tester wrote those sentences, and nobody else has tried them. No test holds them, though the step that they call for has the tests above. No validator lied in these runs.

@@ -37,4 +37,19 @@ The tester's script, which restores only the archive, now loses no block. It was
 | The whole copy, on its own validator | None |
 | The whole copy but for its book, on another validator | None |
 
-A torn copy was not tried with the new step.
+## Attempts to break the fix
+
+A tester who wrote none of it ran the first script again, and no block was replaced. The test in `internal/node` fails if no node runs `Saver.Run`.
+
+Torn copies were then made by hand from a halted validator. Every disk of four real validators was lost, the guide was followed, and all that they served was compared with what had been served before.
+
+| The copy | Result |
+|---|---|
+| Its archive was over 45 blocks older | Nothing was lost, and it traded after 9 s |
+| Its book was that much older | No block was lost. The book was reset, and it traded after 34 s. With a validator down it [stalled](bug-240-restored-books-wait-for-ever.md#attempts-to-break-the-fix) |
+| Its engine was that much older | No block or fill was lost, only the transactions that no disk had. The book was reset, which is [bug 246](bug-246-copy-of-the-book-needs-transactions.md). With that fix it was not, and traded after 10 s |
+| Its engine lacked a file | No block or fill was lost, but all transactions were, and the book was reset |
+| Its archive lacked a file | **The guide said to give that archive to all.** All four set it aside and waited at block 0, though the copy's engine had every block |
+
+The guide now says to restore such a copy without its archive. In one run that lost nothing, and traded after 7 s. That tester wrote those sentences, nobody else has tried them, and no test holds them.
+It was not tried on a validator that had pruned or jumped. The chains were of about 90 blocks, so the stores were small.

@@ -22,3 +22,10 @@ A restored backup has plain files where the folder had links.
 ## Tests
 
 `TestTheGuideCopiesWhatLinksPointTo` and `TestTheGuideGivesTheValidatorWhatItRestoresBehindALink` in `cmd/halyard` fail without the fix. They run the guide's steps with no validator, and the second with `find` in the place of `chown`.
+
+## Attempts to break the fix
+
+A tester who wrote none of it saw both tests fail with the guide's earlier commands. With no validator, the steps then copied and restored a folder whose name had a space, and whose `data/archive` was a link.
+
+An absolute link worked. A relative one did not: a restore moves it into `data/replaced-*`, where it points nowhere, so every later copy failed with an error and kept the last good one.
+The guide now says that a link inside `data/` must be absolute. Mount points inside `data/`, and a real change of owner, were not tried.

@@ -22,3 +22,8 @@ Going back no longer keeps a copy of the binary that it replaces.
 ## Tests
 
 `TestTheGuidesRollbackCanBeRepeated` in `cmd/halyard` interrupts the steps after each line, and runs them again. Without the fix it fails for five of the seven lines. No validator runs in it; `TestTheOperatingGuide` goes back under load.
+
+## Attempts to break the fix
+
+A tester who wrote none of it saw the test fail for five lines with the guide's earlier command. With scripts in the place of binaries, the steps then upgraded twice to one release,
+went back three times (once by a relative path), upgraded to another, and went back again. The right release was installed each time, and the good one was always kept. No validator ran.

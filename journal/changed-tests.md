@@ -701,3 +701,12 @@ A tester who wrote none of them read them. The fourth fix of bug 226, and the fi
 | `TestLostOrdersMakeRoomForNewOnes` waits 35 s and not 4 s, and then requires that nothing is tracked | The old test required the bug, which was that received orders are dropped for room. The new one is looser in time and stricter in what may be left, and fails if orders are never dropped. That others still have room meanwhile is now the subject of `TestNoOneSenderTakesTheRoomOfTheOthers` |
 | `TestAReplacementThatABlockHasTakenWholeIsForgotten` uses `requireNothingTracked` | Stricter. It checks the same, and the new counters too |
 | `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` must now pass | Stricter. Only the mark of an expected failure went |
+
+## The changes for bug 243, and the tightened judge of depth
+
+A tester who wrote neither of them read them.
+
+| Change | Finding |
+|---|---|
+| `TestTheOperatingGuide` also restores a whole copy under load | As strict, with one more step and no assertion changed. The step does not check that the copy was used, which `TestTheGuideRestoresAllOfAValidatorsCopy` does. A stopped validator's copy does not log "going on from the ledger", so the next step's check of that line still counts |
+| The storm's judge excuses only the levels that changed in an `incomplete` block | Stricter. Both judges passed a real record with seven such pages. It was then spoiled in five ways. The new judge noticed all five, and the old one missed a level that was made up in the next empty block and removed in the block after |
