@@ -268,7 +268,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 243 | [The guide restored a running validator's copy without its newest blocks](bug-243-copy-restored-without-its-newest-blocks.md) | fixed |
 | 244 | [The guide's copy of a linked `data/` held only the link](bug-244-copy-holds-only-a-link.md) | fixed |
 | 245 | [A rollback that was run again brought the bad binary back](bug-245-repeated-rollback-undoes-itself.md) | fixed |
-| 246 | [After a restore from a running validator's copy, the book was reset though one validator held all of it](bug-246-copy-of-the-book-needs-transactions.md) | fixed |
+| 246 | [After a restore from a running validator's copy, the book was reset though one validator held all of it](bug-246-copy-of-the-book-needs-transactions.md) | **partly fixed** |
 | 247 | [The depth of a skipped block was never fetched if the block had no outcomes](bug-247-depth-of-a-quiet-block.md) | fixed |
 | 248 | [A repeat of a request that had taken effect got a plain `rate_limited`](bug-248-repeat-refused-for-rate.md) | fixed |
 | 249 | [After a save that failed in part, the Exits dialog worked from the old orders](bug-249-exits-dialog-stale.md) | fixed |

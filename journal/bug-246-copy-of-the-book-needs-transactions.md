@@ -1,6 +1,6 @@
 # Bug 246: after a restore from a running validator's copy, the book was reset though one validator held all of it
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -23,11 +23,28 @@ A restored archive is checked only by its newest ledger. So the reader now also 
 
 No format or message changes. A block without transactions costs one more read of the archive, which was not measured.
 
-An archive has the steps of only its last 2,048 blocks that are not empty, and none of a block that it got from a peer. By reading, a copy still cannot be used across a block of which a validator has neither the transactions nor the step.
-That takes a second loss of disks before the next anchor, or an anchor that is more than 2,048 such blocks old. Neither was run.
+## What is still open
+
+An archive has the steps of only its last 2,048 blocks that are not empty, and none of a block that it got from a peer. A copy still cannot be used across a block of which a validator has neither the transactions nor the step.
+That takes a second loss of disks before the next anchor, or an anchor that is more than 2,048 such blocks old. The first has been shown on real processes, below, and breaks P92. The second is known only by reading.
+
+A fix needs peers to pass on steps, which is a new kind of item in the protocol. A header commits to a block's whole body and not to its step, so a false step would show only once it had been matched. That has not been tried.
+`TestACopyIsOfUseToAnAskerThatLacksAStep` in `internal/recovery` is the expected failure.
 
 ## Tests
 
 `TestACopyNeedsNoTransactions` in `internal/recovery` and `TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator` in `internal/node` fail without the fix.
 `TestFalseStepsGiveNoBook` fails without the check of the last ledger. `TestTheStepOfOneBlockIsFoundInMemoryAndOnDisk` is in `internal/archive`.
 In the tester's script, 20 of 20 orders now rest after 12 s.
+
+## Attempts to break the fix
+
+A tester who did not write it ran four validators as processes, with default settings.
+
+- The first script passed in two runs of two: 18 of 18 and 9 of 9 orders rested after 12 s.
+- **Some 25 blocks later, the three that had been given only the archive lost `data/` again.** The fourth kept its current book, and wrote a copy.
+  The others had fetched the records of the blocks without transactions, but had no steps. One log was read, and it said `could not use a copy of the book`, with `the step of block 72 is not kept`.
+  The book was reset, and no order was left after 18 s, in both runs. With a first copy that was not torn, 8 of 8 orders survived both losses, in one run.
+- The three tests that are said above to fail without the fix, or without its last check, do so.
+
+Not run: liars, false steps on real processes, an anchor other than that of genesis, and one that is over 2,048 blocks old.

@@ -710,3 +710,9 @@ A tester who wrote neither of them read them.
 |---|---|
 | `TestTheOperatingGuide` also restores a whole copy under load | As strict, with one more step and no assertion changed. The step does not check that the copy was used, which `TestTheGuideRestoresAllOfAValidatorsCopy` does. A stopped validator's copy does not log "going on from the ledger", so the next step's check of that line still counts |
 | The storm's judge excuses only the levels that changed in an `incomplete` block | Stricter. Both judges passed a real record with seven such pages. It was then spoiled in five ways. The new judge noticed all five, and the old one missed a level that was made up in the next empty block and removed in the block after |
+
+## The changes for bugs 246 and 247
+
+A tester who wrote none of them read them. They only add tests, and change no test, checker or model that was there.
+
+That tester then split the helper `passCopy` in two, so that the expected failure of bug 246 can give its own asker. No assertion changed. Nobody else has read that.

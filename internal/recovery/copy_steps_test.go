@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -51,7 +52,11 @@ func (c *restoredChain) validator(t *testing.T) Config {
 
 // passCopy has one validator write a copy, and another take it in and read it.
 func (c *restoredChain) passCopy(t *testing.T) error {
-	donor, asker := c.validator(t), c.validator(t)
+	return c.passCopyTo(t, c.validator(t))
+}
+
+func (c *restoredChain) passCopyTo(t *testing.T, asker Config) error {
+	donor := c.validator(t)
 	var written bytes.Buffer
 	if err := writeCopy(&written, donor, donor.Anchors.anchor(), c.head); err != nil {
 		t.Fatalf("the copy could not be written: %v", err)
@@ -78,6 +83,24 @@ func (c *restoredChain) passCopy(t *testing.T) error {
 func TestACopyNeedsNoTransactions(t *testing.T) {
 	if err := newRestoredChain(unit.Second).passCopy(t); err != nil {
 		t.Error(err)
+	}
+}
+
+// Bug 246. An asker that has lost its disk since the restore gets a block's record from a peer, but not its step.
+func TestACopyIsOfUseToAnAskerThatLacksAStep(t *testing.T) {
+	if knownbug.Open(t, 246, "the copy is of no use: a block is not here") {
+		return
+	}
+	c := newRestoredChain(unit.Second)
+	asker := c.validator(t)
+	asker.SavedStep = func(height unit.Height) (*archive.Step, error) {
+		if height == 3 {
+			return nil, errors.New("its step is not kept")
+		}
+		return c.steps[height], nil
+	}
+	if err := c.passCopyTo(t, asker); err != nil {
+		t.Errorf("the copy is of no use: %v", err)
 	}
 }
 
