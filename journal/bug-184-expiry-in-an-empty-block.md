@@ -124,6 +124,8 @@ The Go tests of the stream fail with the fix undone.
 
 **There was one hole.** The TypeScript client ignored `incomplete`, and gave its copy as the book of that height. A proxy sent its `GetDepth` to a validator with a book and its stream to one without, as a load balancer may.
 The copy then had expired orders at 8 heights in one run, and at 7 in another. Clients that spoke to the nodes directly were never wrong, since a node with no book refuses the snapshot.
-The client now gives up its copy at such a page and starts afresh, and the same case gave no wrong book. The cost is that it gives no book meanwhile, unless another validator can. Nobody else has tried to break this part.
+The client now gives up its copy at such a page and starts afresh, and the same case gave no wrong book. The cost is that it gives no book meanwhile, unless another validator can.
+A third tester ran that case again, with 13 empty blocks, of which 8 had an expiry. No book was wrong. A client that also knew a sound validator gave a right book for all 13.
+One that knew only the proxy gave 4 of them, asked for at most 27 snapshots in about 45 s, and was current again once trading resumed. The client's test fails with the fix undone.
 
 The Go client keeps no copy of a book, and the screen polls `GetDepth`. That was only read. Hyperliquid's sockets were tried only by the storms. An upgrade among empty blocks, and a book that a slow disk holds up, were not tried.

@@ -28,6 +28,10 @@ None.
 A tester of fixes ran the steps on four real validators, and found a hole. The first fix made `data/archive` before it unpacked the copy. With a wrong name for the copy, a new disk was left with an empty archive.
 The validator took that for data of the first format, and exited with `other_format`. Nothing was lost.
 
-That tester moved the line, and the test now fails if an empty archive is left. Nobody else has yet tried to break that.
+That tester moved the line, and the test now fails if an empty archive is left.
 The validator then started after a wrong name, and fetched the past. Next all four were killed and given one's archive: two on new disks, one with no archive, and one with all its data. All listed the ten old fills and a new one.
 `systemctl` and `chown` were left out, and no observer's copy was tried.
+
+A second tester ran the mended steps on four real validators, with a copy that was missing, cut short, empty, or had no archive. A new disk was left with no archive, and its validator started and fetched the past.
+An old disk started after two such copies. So did a new disk behind a symbolic link, given a cut copy and then a good one twice. Each listed the one old fill. The test fails if the line is moved back.
+No hole was found. `systemctl` and `chown` were again left out, and a full disk was not tried.

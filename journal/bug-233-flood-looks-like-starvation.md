@@ -18,7 +18,7 @@ A host counts as starved only if other programs also had more of its cores than 
 
 That was not enough, since the kernel's work on the flood's packets counted as another program's. A second fix leaves out the time that the cores spent on interrupts (`Interrupts` in `cputime`).
 It also leaves out the time that passed between the readings of the counters (`Lag`), which a flood can stretch.
-The tester who found that hole wrote this fix, and nobody else has tried to break it.
+The tester who found that hole wrote this fix.
 
 ## What is still open
 
@@ -63,3 +63,17 @@ That a slow reading caused the one failure without `Lag` is likely, but was not 
 So the failure is rare, and five clean runs do not prove that it has gone.
 
 The first fix's test fails with it undone. These were not tried: a real network card, TLS, HTTP/2, floods of other requests, and liars who make use of a starved validator.
+
+### The second fix
+
+Another tester ran the same floods of 500 connections, with each packet handled by itself, for 5 to 8 s each. Other tests shared the validator's two cores, and took up to 1.6 of them between floods.
+
+| Flood | Runs in which it counted as starved |
+|---|---|
+| Steady | 0 of 2 |
+| A burst every 2 s | 0 of 1 |
+| A new connection for each download, from eight addresses | **1 of 4** |
+| Segments of 200 bytes | **1 of 4** |
+
+Both failures began in the flood's first second. They fit what is [still open](#what-is-still-open), a burst beside a busy program, but that was not shown, since no idle cores could be had.
+Beside 40 spinning programs it counted as starved within a second. With a flood as well, that took 4 s. Both new tests fail with the fix undone. No other kind of flood was tried.

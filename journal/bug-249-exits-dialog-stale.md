@@ -22,4 +22,11 @@ One more query after a save.
 
 ## Tests
 
-"a save that failed in part can be finished, and doubles no exit", in `web/test/exits.spec.ts`, is the case above, and fails without the fix. Nobody else has tried to break the fix.
+"a save that failed in part can be finished, and doubles no exit", in `web/test/exits.spec.ts`, is the case above, and fails without the fix.
+
+## Attempts to break the fix
+
+A tester who did not write it ran the test, which passed, and failed with the fix undone. It then blocked the browser's `GetOpenOrders` across a save that failed in part.
+The dialog could not save meanwhile, though it did not say why. Once the query was let through, a double click on the button left exactly one stop and one take-profit.
+
+No hole was found. By reading, the dialog still does not see what another tab changes before its first save. Faults of validators were not tried.

@@ -21,4 +21,9 @@ None.
 
 ## Tests
 
-The test in `web/test/cancel.spec.ts` is the case above, and fails without the fix. Nobody else has tried to break the fix.
+The test in `web/test/cancel.spec.ts` is the case above, and fails without the fix.
+
+## Attempts to break the fix
+
+A tester who did not write it ran the test, which passed, and failed with the fix undone. In a browser on a devnet, it also cancelled a partly filled order from another tab, and one that had filled in part as a taker.
+Each tab told of the fill. An order with no fill still left only its cancel's entry. No hole was found. Cancelling a whole market, and faults, were not tried.

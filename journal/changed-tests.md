@@ -689,7 +689,8 @@ That tester then added one assertion to `TestTheGuideRestoresAnArchiveWhateverTh
 
 A tester who wrote none of them read them. `TestMoneyComesAndGoes` gained one assertion and lost none, so it is stricter. The rest are new tests.
 
-That tester then added one case each to `TestMoneyComesAndGoes` (bug 251) and `TestAStopIsReportedAsTheEndOfItsEntryLeftIt`, and changed none of their other cases. Nobody else has read those.
+That tester then added one case each to `TestMoneyComesAndGoes` (bug 251) and `TestAStopIsReportedAsTheEndOfItsEntryLeftIt`, and changed none of their other cases.
+A second tester read those, and both are stricter. The first is one more refusal, which changes no balance. The second runs after all the old cases. Each fails with its fix undone.
 
 ## The changes for the third and fourth fixes of bug 226, and for bugs 241 and 242
 

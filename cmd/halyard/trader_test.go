@@ -135,6 +135,15 @@ func (u *user) awaitFreshPrices() {
 	u.await("index prices", func() bool { return !strings.Contains(u.run("markets"), "stale") })
 }
 
+func TestNoTransferOpensASubaccountOfASubaccountsAddress(t *testing.T) {
+	u, _ := newTraders(t)
+	u.run("subaccount open 1 500")
+	u.fails("transfer 100 "+u.run("keys show alice/1")+"/2 --open", "bad_flag")
+	u.run("transfer 100 %s/2 --open", u.run("keys show alice"))
+	u.run("keys new carol")
+	u.run("transfer 100 %s/2 --open", u.run("keys show carol")) // an owner that has no account yet
+}
+
 func TestMoneyComesAndGoes(t *testing.T) {
 	u, signal := newTraders(t)
 	u.run("keys new carol")

@@ -28,6 +28,9 @@ func transferCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := s.checkOwnerIsMain(ctx, args[1]); err != nil {
+			return err
+		}
 		// An address has no checksum, and money sent to a mistyped one is gone.
 		if isTypedAddress(args[1]) && !open {
 			if _, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
@@ -42,6 +45,23 @@ func transferCommand() *cobra.Command {
 	// address is gone. Turn it on for a first payment to an address that you have checked. No journal entry covers it.
 	cmd.Flags().BoolVar(&open, "open", false, "allow an address that has no account yet")
 	return cmd
+}
+
+// checkOwnerIsMain refuses ADDRESS/N if the address is itself a subaccount's, which only the network can tell.
+func (s *session) checkOwnerIsMain(ctx context.Context, text string) error {
+	ownerText, _, hasNumber := strings.Cut(text, "/")
+	owner, err := unit.ParseAddress(ownerText)
+	if err != nil || !hasNumber {
+		return nil
+	}
+	holdings, err := s.client.Holdings(ctx, owner)
+	if refusal.CodeOf(err) == refusal.UnknownAccount {
+		return nil
+	}
+	if err == nil && holdings.Owner != holdings.Account {
+		return nestedSubaccount(text)
+	}
+	return err
 }
 
 // isTypedAddress reports whether an account, or its owner, is given by an address and not by a key's name.

@@ -207,7 +207,7 @@ func exists(path string) bool {
 func (s *session) account(text string) (unit.Address, error) {
 	if cut := strings.LastIndexByte(text, '/'); cut > 0 && !isKeyFile(text) {
 		if owner := text[:cut]; strings.Contains(owner, "/") && !isKeyFile(owner) {
-			return unit.Address{}, fmt.Errorf("%w: %q would be a subaccount's subaccount, for which no key can sign", usage.Err, text)
+			return unit.Address{}, nestedSubaccount(text)
 		}
 		n, err := parseNumber[uint16](text[cut+1:], "a subaccount's number")
 		if err != nil {
@@ -226,6 +226,11 @@ func (s *session) account(text string) (unit.Address, error) {
 		return unit.Address{}, err
 	}
 	return addressOf(key), nil
+}
+
+// nestedSubaccount refuses the name of a subaccount's subaccount.
+func nestedSubaccount(text string) error {
+	return fmt.Errorf("%w: %q would be a subaccount's subaccount, for which no key can sign", usage.Err, text)
 }
 
 // namedAccount is account for an argument that is signed, in which nothing is a mistake.
