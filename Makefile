@@ -17,7 +17,7 @@ VALIDATORS ?= 60
 BLOCKS ?= 100000
 
 # The tests of these packages run whole networks in real time. The slowest is first.
-NETWORK_PACKAGES = cmd/halyard-lab lab/planted internal/engine cmd/halyard internal/node
+NETWORK_PACKAGES = cmd/halyard-lab lab/planted internal/engine cmd/halyard internal/node internal/gossip
 NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
 OTHER_PACKAGES = $(filter-out $(shell $(GO) list $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
 
@@ -59,10 +59,11 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	@echo $(GO) test -race ...
 	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(OTHER_PACKAGES)
 	@$(MAKE) --no-print-directory test-internal/engine
+	@$(MAKE) --no-print-directory test-internal/gossip
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
-# Each of these gets eight cores, or else the machine to itself. The engine's tests run dozens of networks at once, and always do.
-test-long: $(firstword $(NETWORK_TESTS)) test-node $(filter-out test-internal/engine,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
+# Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip run dozens of networks at once, and always do.
+test-long: $(firstword $(NETWORK_TESTS)) test-node $(filter-out test-internal/engine test-internal/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*

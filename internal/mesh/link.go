@@ -16,6 +16,9 @@ const (
 	// maxRedialWait is the longest wait between the starts of two dials. With
 	// handshakeTimeout it bounds how many are under way at once.
 	maxRedialWait = time.Second
+
+	// busyFor is how long a host counts as busy after the mesh's timer has run late.
+	busyFor = 2 * time.Second
 )
 
 // A link keeps one working connection to a peer.
@@ -24,12 +27,16 @@ const (
 // link never waits to find out: it goes on using a suspect session while it
 // dials another, starts each dial without waiting for the last to fail, and
 // keeps whichever works first.
+//
+// A busy host is the exception. Its dials are slow because handshakes wait for
+// its processors, and more of them would only make each slower, until none ends.
 type link struct {
 	mesh    *Mesh
 	peer    int
 	address string
 	current atomic.Pointer[session] // nil while the link is down
 	wanted  instant                 // in an annex: when there was last something to send
+	pending atomic.Int32            // dials that have neither connected nor failed
 
 	mu        sync.Mutex
 	dials     context.Context // of the dials under way; nil if none has begun
@@ -55,9 +62,17 @@ func (l *link) tend(now time.Time) {
 		if s.confirmed.Load() {
 			l.failures = 0
 		}
-	case l.address != "" && !now.Before(l.nextDial):
+	case l.isDueToDial(now):
 		l.startDial(now)
 	}
+}
+
+func (l *link) isDueToDial(now time.Time) bool {
+	hostIsBusy := now.Before(l.mesh.busyUntil.get())
+	if hostIsBusy && l.pending.Load() > 0 {
+		return false
+	}
+	return l.address != "" && !now.Before(l.nextDial)
 }
 
 func (l *link) startDial(now time.Time) {
@@ -68,6 +83,7 @@ func (l *link) startDial(now time.Time) {
 	// Half an interval early, so that the ticker's jitter cannot add a whole one.
 	l.nextDial = now.Add(min(time.Duration(l.failures)*2*tendInterval, maxRedialWait) - tendInterval/2)
 	ctx := l.dials
+	l.pending.Add(1)
 	l.mesh.running.Go(func() { l.connect(ctx) })
 }
 
@@ -82,6 +98,7 @@ func (l *link) abandonDials() {
 func (l *link) connect(ctx context.Context) {
 	began := time.Now()
 	conn, err := l.dial(ctx)
+	l.pending.Add(-1)
 	if err != nil {
 		l.mesh.log.Debug("dial failed", "peer", l.peer, "address", l.address, "err", err)
 		return

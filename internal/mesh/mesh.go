@@ -71,6 +71,8 @@ type Mesh struct {
 	annex    *Mesh // nil in an annex
 	onDemand bool  // it is an annex
 
+	busyUntil instant // see noteTick
+
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -227,10 +229,19 @@ func (m *Mesh) tend() {
 			}
 		}
 		select {
-		case <-ticker.C:
+		case due := <-ticker.C:
+			m.noteTick(due, time.Now())
 		case <-m.ctx.Done():
 			return
 		}
+	}
+}
+
+// noteTick takes the host to be busy if a tick was read over a whole interval late.
+func (m *Mesh) noteTick(due, now time.Time) {
+	if now.Sub(due) > tendInterval {
+		m.busyUntil.set(now.Add(busyFor))
+		m.annex.busyUntil.set(now.Add(busyFor))
 	}
 }
 
