@@ -279,3 +279,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | **partly fixed** |
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |
 | 256 | [On a starved host, dials piled up until none could finish](bug-256-dials-pile-up.md) | fixed |
+| 257 | [A new order overtakes those that a quickly restarted upstream has lost](bug-257-order-overtakes-after-a-quick-restart.md) | **open** |

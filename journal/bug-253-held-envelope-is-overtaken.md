@@ -42,6 +42,16 @@ The machine was busy with other work, so the latencies say little. In one run ea
 ## Tests
 
 `TestATrialAfterAFailoverKeepsAnAccountsEnvelopesInOrder` in `internal/admission` fails without the fix.
-`TestALiarThatEchoesALaneCannotReorderAnAccountsEnvelopes` and `TestAnAccountThatStopsSendingCopiesIsStillCarriedInOrder` are the expected failures.
+`TestASecondFailoverKeepsAnAccountsEnvelopesInOrder`, `TestALiarThatEchoesALaneCannotReorderAnAccountsEnvelopes` and `TestAnAccountThatStopsSendingCopiesIsStillCarriedInOrder` are the expected failures.
 
 The case that first showed the bug had every account in order in four runs. Just before the fix, 6 and 3 of the 12 were out of order in two runs.
+
+## Attempts to break the fix
+
+A tester who did not write it saw the test fail without the fix. The first case had every account in order in two more runs, and in one in which the upstream was killed.
+
+Repeated failovers break it readily, with no liar. The two upstreams were cut off in turn, four times in all, for 5 s each and 3 s apart. In three runs, 11, 5 and 12 of the 12 accounts were out of order. Nothing was lost or done twice.
+In the run that was read in detail, it began after the second cut, and an envelope came behind one or two later ones. With trials turned off, every account was in order in two runs.
+This fits the first case that is still open, and `TestASecondFailoverKeepsAnAccountsEnvelopesInOrder` now shows it.
+
+Liars, traders who send copies, and overloads were not tried on real nodes.

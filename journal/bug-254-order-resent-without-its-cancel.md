@@ -36,4 +36,13 @@ In an overload, the observer may keep up to half of its room for cancels in use 
 `TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting` is the expected failure.
 The script was run again with the seller, and the observer noticed the restart in eight runs. In each, all 64 orders were cancelled and none filled. For the runs in which it did not notice, see [bug 255](bug-255-quick-restart-of-an-upstream.md).
 
-The tester who found this wrote the fix, and nobody else has yet tried to break it.
+The tester who found this wrote the fix.
+
+## Attempts to break the fix
+
+A tester who did not write it saw the test fail without either part, and ran the script four more times, with no seller. In every run, all 64 accounts that cancelled had no open order, and the other 16 had theirs.
+
+- With a second, healthy upstream, the first was killed 9 s after the cut, and in another run 20 s after it.
+- Each account replaced its order in one envelope, and then cancelled the replacement, in each of the four ways. That was run with one upstream that was killed after 20 s, and with two, of which one was killed after 9 s.
+
+A crowded room for cancels, an overload, and a chain of observers were not tried.

@@ -26,4 +26,17 @@ After such a restart the upstream is passed over for another half second. The li
 `TestAnOrderIsSentAgainIfItsUpstreamIsRestartedBetweenTwoPolls` in `internal/follow` fails without either end's part.
 The script was run again with the pause, twice with two upstreams and twice with one. Each time the observer logged the restart, and lost nothing. Nor did it in eight runs without the pause.
 
-The tester who found this wrote the fix, and nobody else has yet tried to break it.
+The tester who found this wrote the fix.
+
+## Attempts to break the fix
+
+A tester who did not write it saw the test fail without either end's part. The script with the pause lost nothing in one more run.
+A new order can overtake the lost ones before the restart is noticed, which is [bug 257](bug-257-order-overtakes-after-a-quick-restart.md).
+
+A proxy rewrote `Halyard-Run` while eight accounts traded and read. It gave a new name of 3,000 bytes at every poll, or changed between two names at every second poll while the observer had an honest upstream too.
+The observer took the upstream to be down about once a second. Yet in three runs, all 746 orders were received and placed, and every read was answered. In one of those the validator was also cut off and restarted.
+By reading, a liar gains nothing new, since it could already say that it is catching up. One that hides its restart by keeping its name was not tried. It is like one that drops orders.
+
+Two validators were also put behind one address, with connections given to each in turn. Under load the observer logged a restart about every 2 s though there was none, and lost none of 360 orders in two runs, in one of which a validator was killed.
+Then single orders were sent, and each time one of the two was cut off first and killed just afterwards. None of 34 was lost. But by reading, that is not assured.
+The observer cannot tell which node took an order, so it would miss the death of one if its polls before and after both reached the other. Each node should have its own address.

@@ -717,3 +717,11 @@ A tester who wrote neither of them read them.
 A tester who wrote none of them read them. They only add tests, and change no test, checker or model that was there.
 
 That tester then split the helper `passCopy` in two, so that the expected failure of bug 246 can give its own asker. No assertion changed. Nobody else has read that.
+
+## The changes for bugs 253, 254 and 255
+
+A tester who wrote none of them read them. They only added tests, except for one change.
+
+| Change | Finding |
+|---|---|
+| `TestCancelsThatAreKeptForOrdersLeaveRoomForNewOnes` calls `fillWithCancels` | As strict. The same loop was moved into a function |

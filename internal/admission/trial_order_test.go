@@ -82,3 +82,23 @@ func TestALiarThatEchoesALaneCannotReorderAnAccountsEnvelopes(t *testing.T) {
 	}
 	r.requireCarriedInOrder(sent)
 }
+
+// The first failover leaves a trial waiting. The second brings envelopes that the other lane has carried, unheard as yet.
+func TestASecondFailoverKeepsAnAccountsEnvelopesInOrder(t *testing.T) {
+	if knownbug.Open(t, 253, "were carried in the order") {
+		return
+	}
+	r := newRig(t)
+	r.total = 60 * rate
+	r.wait(tick)
+	sent := r.sendEvery(150*unit.Millisecond, 1)
+	r.hearHigherLane(sent[0])
+	r.wait(5 * unit.Second)
+
+	resent := r.sendEvery(0, 3)
+	sent = append(sent, resent...)
+	r.wait(3 * unit.Second)
+	r.Heard(higherLane(), r.now, resent, r.now)
+	sent = append(sent, r.sendEvery(150*unit.Millisecond, 10)...)
+	r.requireCarriedInOrder(sent)
+}
