@@ -1,6 +1,6 @@
 # Bug 252: after a crash loop in a halt, cancels were called received and then waited a block for each restart
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -34,7 +34,14 @@ The lane is as slow as it was: a trader who ignores `unknown_outcome` can still 
 A validator that is restarted before any batch of its last run has committed gives that answer until the ledger gets there, which in a halt is not before the halt ends.
 The first batch of each run waits for one small file to be synced. That wait was not measured.
 
-A validator whose `data/` is wiped or replaced after such a loop has lost the number, and answers as it did before the fix.
+## What is left
+
+A validator that has lost the number answers as it did before the fix. That happens if its `data/` is wiped or put back from a copy after such a loop, or if the file is garbled or could not be written.
+`TestAValidatorKnowsThatItsLaneWaitsThoughItsDataIsReplaced` in `internal/node` is the expected failure.
+
+One fix is left to try in full: use no file, and doubt cancels after every start until the ledger has reached the present run.
+A build that did so passed that test, and the quote was cancelled in all three real runs with a wiped disk. In two it said `unknown_outcome`, and the maker sent the cancel to another validator.
+It was not kept, because it changes the first answers of every validator after every start, and there was no time to check the tests and clients that expect `received` then.
 
 ## Tests
 
@@ -44,3 +51,22 @@ A validator whose `data/` is wiped or replaced after such a loop has lost the nu
 The tester's case was run 14 times after the fix, with 14 or 40 restarts. In 12 the answer was `unknown_outcome`. That case does not send the cancel again, and in five of those 12 a taker filled the quote.
 In the other two the answer was `received`, and the quote was cancelled. In six more runs the maker did send the cancel to another validator, and the quote was cancelled in all six.
 After one restart the answer was `received` in both of two runs.
+
+## Attempts to break the fix
+
+A tester who did not write the fix ran four real validators on a busy machine. Two were killed, and a third was restarted 25 or 60 times in the halt.
+
+| What was tried | What happened |
+|---|---|
+| A cancel during the halt (P52), in 22 runs with intact and damaged disks | The answer was always `unknown_outcome`. The quote was filled in one run in which the cancel was not sent again. It was cancelled in all five in which the cancel also went to another validator |
+| A cancel just after the halt, with 60 restarts and an intact disk, in six runs | Four said `unknown_outcome`, and the cancel went to another validator. Two said `received`, and it committed two blocks later. No quote was filled |
+| **The same with the number lost** | **P51 broke in 7 runs of 14.** The answer was `received`, and a taker that was signed 9.1 to 10.0 s later filled the quote. That was 3 of 5 with `data/` wiped, 1 of 4 with an old copy of it, 1 of 1 with an old file, 1 of 2 with a garbled one, and 1 of 2 with a folder in the file's place. With 25 restarts no such run broke it |
+| A wipe with no crash loop, in three runs | The cancel was received, and committed within two blocks |
+| The largest possible number in the file, in five runs | The answer was `unknown_outcome`, and became `received` once the lane had caught up |
+| A clock set back by 40 s at the last start, in three runs | The answer was `unknown_outcome`, and no quote was filled. This was a patched build, in which only the lane's incarnation was set back |
+
+No validator was left answering `unknown_outcome`. Every run ended by sending cancels until one was received, which took at most 18 s more. No damaged file kept a validator from starting.
+The three tests of the fix fail with it undone. It changed no existing test.
+
+A real change of the clock, a full disk, a disk that hangs, liars, load and cancels through an observer were not tried.
+By reading, a clock that is set back into the middle of the loop could end the doubt early: the ledger reaches this run, and then goes on to the later incarnations of earlier runs. The three runs did not show that.

@@ -725,3 +725,7 @@ A tester who wrote none of them read them. They only added tests, except for one
 | Change | Finding |
 |---|---|
 | `TestCancelsThatAreKeptForOrdersLeaveRoomForNewOnes` calls `fillWithCancels` | As strict. The same loop was moved into a function |
+
+## The change for bug 252
+
+A tester who did not write it read it. It adds three tests, and changes no existing test, checker or model. That tester then added one expected failure, which nobody else has read.
