@@ -51,5 +51,18 @@ Torn copies were then made by hand from a halted validator. Every disk of four r
 | Its engine lacked a file | No block or fill was lost, but all transactions were, and the book was reset |
 | Its archive lacked a file | **The guide said to give that archive to all.** All four set it aside and waited at block 0, though the copy's engine had every block |
 
-The guide now says to restore such a copy without its archive. In one run that lost nothing, and traded after 7 s. That tester wrote those sentences, nobody else has tried them, and no test holds them.
+The guide now says to restore such a copy without its archive. In one run that lost nothing, and traded after 7 s. That tester wrote those sentences, and no test holds them.
 It was not tried on a validator that had pruned or jumped. The chains were of about 90 blocks, so the stores were small.
+
+### Could an operator lose data by following the new sentences?
+
+Another tester read them, with those for [bug 240](bug-240-restored-books-wait-for-ever.md). None deletes a copy, or anything but a damaged archive of which the copy has another. But three could put data out of use.
+
+| Sentence | Finding |
+|---|---|
+| Validators that are given the archive "keep the blocks that they have committed since" | True in two runs in which none had pruned: three of four were given an archive that was about 170 blocks old, and all served the same past. **False for one that has pruned past the archive.** In one run with `keep_blocks = 64`, all three set their data aside as damaged, and jumped to the fourth's ledger. They lacked blocks that they had served. Nothing was deleted, and trading went on, but for a time only the fourth had the chain. By reading, a jump has the same effect |
+| Give the archive to all "after any restore" | By reading, that included the damaged archive which the paragraph before says to give to nobody |
+| A link inside `data/` must be absolute | In a snapshot that link leads to the live files, and `tar -h` copied those in a trial with plain folders. So the copy can be torn though the snapshot was atomic |
+
+The guide now warns of all three. Nobody else has read those warnings, and no test holds them. The restore without the archive was only read.
+The guide still gives no next step if that validator has pruned or jumped, so its operator should keep the copy and the other validators' disks.

@@ -28,5 +28,12 @@ A tester who did not write it ran four validators. `NAME/1/2`, `NAME//2`, `NAME/
 `faucet` and `keys show` refused `NAME/1/2` too, and the ledger refused `subaccount open` from a subaccount. The test fails with the fix undone.
 
 **There was one hole.** `transfer 10 ADDRESS/2`, with the address of a subaccount, advised adding `--open`, and with that it lost the money.
-The command now asks whether such an address is a subaccount's (`checkOwnerIsMain`), which costs one more query. `TestNoTransferOpensASubaccountOfASubaccountsAddress` fails without that. The tester wrote it, and nobody else has tried it.
+The command now asks whether such an address is a subaccount's (`checkOwnerIsMain`), which costs one more query. `TestNoTransferOpensASubaccountOfASubaccountsAddress` fails without that. The tester wrote it.
 It cannot tell if that subaccount has not been opened. And `--open` still pays any plain address that it is given.
+
+A second tester tried that on four validators, with `--open`. A subaccount's address was refused in capitals, without `0x`, with `/0` and `/02`, as soon as it had been opened, and with a validator down.
+With two down the command failed as `catching_up`. A subaccount's plain address and a main account's `/1` and `/2` were still paid. The test fails with the check undone.
+
+**The check also misses a subaccount that has been emptied**, since the ledger then forgets it. `transfer 10 ADDRESS/2` advised checking the address and adding `--open`, and with that it lost the money, in both of two runs.
+Nothing on the network tells that address from a new owner's, so this is the risk that `--open` takes with any unknown address. Refusing every owner that has no account would end it, and was not tried.
+`keys show ADDRESS/2` also still prints such an address. `deposit` and `faucet` have no such check, which was only read.

@@ -29,3 +29,21 @@ While a host stays busy, a dial that has met a dead path can keep it from that p
 
 On that one core, every network connected in each of two runs of a first form of the fix. `TestRestartedValidatorPicksUpEveryLane` still failed in both, and `TestWithheldBatchSurvivesItsOnlyWitness` in one.
 Each waited for something that is sent only once, in a process that stalled for seconds at a time. Where it was dropped was not traced.
+
+## Attempts to break the fix
+
+A tester who did not write it ran four real validators with no orders, on a busy machine. It dropped the packets of all their links, and let them through again.
+The table gives the time from the fault's end until all four had three peers in `/status`, in each run. The control was a build from before the fix.
+
+| Fault | Before the fix | With it |
+|---|---|---|
+| One paused for 10 s | 0.1 and 0.2 s | 0.2 and 0.2 s |
+| All cut off for 10 s | 0.6 and 0.7 s | 0.5 and 0.5 s |
+| Cut off for 12 s, and one paused for the last 3 s | 0.8 s | 0.7 and 0.7 s |
+| Cut off for 10 to 27 s, while one is paused for 0.7 s of every second, also afterwards | 0.5 and 0.8 s | 1.7, 1.8, 1.8, 2.4 and 3.6 s |
+| Cut off for 14 s, while one has a low priority on a core with three spinning programs | 0.8 s | 0.3 and 1.2 s |
+
+No hole was found, and each network traded afterwards. The fourth row is the cost named above, and only the busy validator paid it. It is under 15 s because the kernel repeats a lost first packet.
+A path that dies in the middle of a handshake was not tried, nor were many validators, load, or the annex. Two runs of the control were spoiled part of the way through: the tester removed the folders of one, and a validator of the other stopped cleanly after its pause, for a reason that was not found.
+
+The test fails with the fix undone. It still passes if the mesh's timer never calls `noteTick`, since it makes that call itself.

@@ -716,7 +716,8 @@ A tester who wrote neither of them read them.
 
 A tester who wrote none of them read them. They only add tests, and change no test, checker or model that was there.
 
-That tester then split the helper `passCopy` in two, so that the expected failure of bug 246 can give its own asker. No assertion changed. Nobody else has read that.
+That tester then split the helper `passCopy` in two, so that the expected failure of bug 246 can give its own asker. No assertion changed.
+A second tester read that, and ran the tests that use it. It is as strict: the donor and the asker are still two fresh validators, and only the order in which they are made differs.
 
 ## The changes for bugs 253, 254 and 255
 
@@ -729,3 +730,11 @@ A tester who wrote none of them read them. They only added tests, except for one
 ## The change for bug 252
 
 A tester who did not write it read it. It adds three tests, and changes no existing test, checker or model. That tester then added one expected failure, which nobody else has read.
+
+## The turn of gossip's tests in the Makefile (bug 256)
+
+A tester who did not write the change read it, and the commands that `make -n test` prints. `internal/gossip` is run exactly once, and has no packages below it.
+It has the race detector, the same time limit and the same list of slow tests to skip, and a failure still stops `make`. It gains `-count 1`, so no cached result counts.
+
+Every assertion is as strict. But the tests no longer compete with other packages for processors, and that accidental load is what found bug 256.
+Two of them [still failed on one busy core](bug-256-dials-pile-up.md#tests) for a reason that was not traced, and `make test` is now less likely to show that. The tester did not run gossip's tests.
