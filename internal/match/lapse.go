@@ -6,7 +6,6 @@ package match
 
 import (
 	"cmp"
-	"maps"
 	"runtime"
 	"slices"
 
@@ -34,9 +33,8 @@ func (m *Matcher) PassEmpty(height unit.Height) []block.Level {
 		m.lapses.markets = map[unit.Market]bool{}
 		m.lapses.lots = lotsByLevel{}
 	}
-	lapsed := expiringLots(m.book, m.lapses.below, height+1)
+	changes, lapsed := expiringLots(m.book, m.lapses.below, height+1)
 	m.lapses.below = height + 1
-	changes := slices.SortedFunc(maps.Keys(lapsed), compareLevels)
 	for i, l := range changes {
 		m.lapses.markets[l.Market] = true
 		m.lapses.lots[l] += lapsed[l]
@@ -46,14 +44,20 @@ func (m *Matcher) PassEmpty(height unit.Height) []block.Level {
 }
 
 // expiringLots is how much of the depth belongs to orders whose expiry is at least first and below limit.
-func expiringLots(b *book.Book, first, limit unit.Height) lotsByLevel {
-	lots := lotsByLevel{}
+// It also lists those levels in order, so that nothing depends on the order of a map.
+func expiringLots(b *book.Book, first, limit unit.Height) (levels []block.Level, lots lotsByLevel) {
+	lots = lotsByLevel{}
 	for h := range b.Expiring(max(first, b.MarkedBelow()), limit) {
 		if o, _ := b.Order(h); o.Visibility == book.Shown && !o.Ladder.Waits() {
-			lots[block.Level{Market: o.Market, Side: unit.Side(o.Ladder), Price: o.Price}] += o.Left
+			l := block.Level{Market: o.Market, Side: unit.Side(o.Ladder), Price: o.Price}
+			if _, isListed := lots[l]; !isListed {
+				levels = append(levels, l)
+			}
+			lots[l] += o.Left
 		}
 	}
-	return lots
+	slices.SortFunc(levels, compareLevels)
+	return levels, lots
 }
 
 // depthChanges lists the levels that a block has changed, and those in which orders had lapsed before it.
@@ -61,7 +65,7 @@ func expiringLots(b *book.Book, first, limit unit.Height) lotsByLevel {
 func (r *run) depthChanges() []block.Level {
 	changes := r.book.Changes()
 	var unchanged []block.Level
-	for l := range r.lapsed {
+	for _, l := range r.lapsed {
 		if _, isListed := slices.BinarySearchFunc(changes, l, compareLevels); !isListed {
 			l.Size = r.book.SizeAt(l.Market, l.Side, l.Price)
 			unchanged = append(unchanged, l)
