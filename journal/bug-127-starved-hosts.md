@@ -50,3 +50,5 @@ A validator that gets under a quarter of its cores sheds sooner. A fallback can 
 
 It was only read, and its tests run under the race detector. No flaw was found: the wait counts only if the validator's own use and the machine's idle time together come to under a quarter of its cores, and while blocks are prompt the budget then still stays a quarter above the work carried. A liar's lane adds no more than its credit and its quota to a fallback.
 No run has tried it on a healthy network of 60, or with liars that force large fallbacks.
+
+A later [check of the promises](../audit/results.md#the-failures) met what is left with a fifth of a core for each validator, in `floods` (seed 281613). No block came for 13.7 s, and nothing could fill for 52 s.
