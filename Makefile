@@ -12,12 +12,12 @@ JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
-BUILD_ADVERSARY = $(BUILD_SIM) -command ./lab/adversary
+BUILD_ADVERSARY = $(BUILD_SIM) -command ./lab/sim/adversary
 VALIDATORS ?= 60
 BLOCKS ?= 100000
 
 # The tests of these packages run whole networks in real time. The slowest is first.
-NETWORK_PACKAGES = cmd/halyard-lab lab/planted internal/engine cmd/halyard internal/node internal/gossip
+NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/orders/gossip
 NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
 OTHER_PACKAGES = $(filter-out $(shell $(GO) list $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
 
@@ -58,12 +58,12 @@ $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.con
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and short runs of the simulator and the adversary
 	@echo $(GO) test -race ...
 	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(OTHER_PACKAGES)
-	@$(MAKE) --no-print-directory test-internal/engine
-	@$(MAKE) --no-print-directory test-internal/gossip
+	@$(MAKE) --no-print-directory test-internal/consensus/engine
+	@$(MAKE) --no-print-directory test-internal/orders/gossip
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
 # Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip run dozens of networks at once, and always do.
-test-long: $(firstword $(NETWORK_TESTS)) test-node $(filter-out test-internal/engine test-internal/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
+test-long: $(firstword $(NETWORK_TESTS)) test-node $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*
@@ -72,7 +72,7 @@ test-thefts: build
 	@$(TIDILY) HALYARD=$(CURDIR)/bin/halyard $(GO) test -count 1 -run TestAuditOnFourValidators ./internal/devnet
 
 test-book:
-	@$(GO) test $(SKIP_SLOW) ./internal/match
+	@$(GO) test $(SKIP_SLOW) ./internal/core/match
 
 test-sim: SIM = $(MAKE) --no-print-directory sim JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 test-sim:
@@ -100,11 +100,11 @@ sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one S
 	@$(TIDILY) bin/halyard-sim -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
 
 adversary: go ## Run SEEDS networks of whole validators against random liars, JOBS at a time, or replay one SEED
-	@$(TIDILY) $(BUILD_ADVERSARY) -o bin/halyard-adversary $(if $(UNDO),-patch lab/adversary/testdata/$(UNDO).patch)
+	@$(TIDILY) $(BUILD_ADVERSARY) -o bin/halyard-adversary $(if $(UNDO),-patch lab/sim/adversary/testdata/$(UNDO).patch)
 	@bin/halyard-adversary -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
 
-adversary-undone: go ## Undo each of the fixes in lab/adversary/testdata in turn, and say how soon the adversary finds the defect
-	@$(TIDILY) missed=; for patch in lab/adversary/testdata/*.patch; do \
+adversary-undone: go ## Undo each of the fixes in lab/sim/adversary/testdata in turn, and say how soon the adversary finds the defect
+	@$(TIDILY) missed=; for patch in lab/sim/adversary/testdata/*.patch; do \
 		echo "$$patch"; \
 		$(BUILD_ADVERSARY) -o bin/halyard-adversary-undone -patch $$patch || exit 1; \
 		bin/halyard-adversary-undone -jobs $(JOBS) -seeds $(SEEDS) -expect-failure || missed="$$missed $$patch"; \
@@ -121,13 +121,13 @@ fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
 		GO=$(GO) xargs -n 2 -P $(JOBS) lab/fuzz.sh $(FUZZTIME)
 
 model: go ## Hold the ledger against its model for 100,000 random blocks, with new seeds
-	cd internal/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s)000 $(ARGS)
+	cd internal/core/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s)000 $(ARGS)
 
 thief: go ## Have a gang of accounts try to steal for BLOCKS blocks, with new seeds
-	$(GO) test ./lab/thief -count 1 -timeout 1h -v -blocks $(BLOCKS) -seed $$(date +%s)000
+	$(GO) test ./lab/sim/thief -count 1 -timeout 1h -v -blocks $(BLOCKS) -seed $$(date +%s)000
 
 planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
-	@$(TIDILY) $(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
+	@$(TIDILY) $(GO) test ./lab/judge/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
 
 lint: go node-packages ## Check formatting and types, and run go vet and staticcheck
 	@unformatted=$$($(SOURCES) -name '*.go' -exec "$$($(GO) env GOROOT)/bin/gofmt" -l {} +) && test -z "$$unformatted" || \

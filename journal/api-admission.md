@@ -8,7 +8,7 @@ request of one envelope has nothing to batch with.
 
 Signatures from all connections share a pool, which is checked when it holds 128 or when it has lingered.
 
-`go test ./internal/gate ./internal/api -run - -bench 'Linger|HotValidator' -benchtime 45000x -cpu 4`: one-order envelopes from 3,000 accounts at 15,000 a
+`go test ./internal/orders/gate ./internal/serve/api -run - -bench 'Linger|HotValidator' -benchtime 45000x -cpu 4`: one-order envelopes from 3,000 accounts at 15,000 a
 second, open loop. The figure is the process's CPU per envelope: decoding, the ledger's checks, signature, replay memory and rate
 limit. The 32-core machine was shared, with a load average of about 20; three runs each.
 

@@ -12,7 +12,7 @@ fills by account are built by a block's first reader and shared. The queue desig
 
 ## What a format costs
 
-`go test ./internal/api -run - -bench 'OutcomeFormats|FanOut' -benchtime 10x -cpu 4`, on a shared 32-core machine with a load
+`go test ./internal/serve/api -run - -bench 'OutcomeFormats|FanOut' -benchtime 10x -cpu 4`, on a shared 32-core machine with a load
 average of about 20; two runs. The block is made up: about 60,000 outcomes of 10,000 accounts, with IDs shorter than real ones,
 so real canonical bytes are larger.
 

@@ -16,7 +16,7 @@ The tiers refuse each attack at its first size, so the last column is for a size
 
 ## In the ledger's scripts
 
-`go test ./internal/ledger -run TestScripts/audit`. These markets have no tiers and no real cap, so the sizes are the same before and after.
+`go test ./internal/core/ledger -run TestScripts/audit`. These markets have no tiers and no real cap, so the sizes are the same before and after.
 
 | Attack | Before | After |
 |---|---|---|
@@ -37,17 +37,17 @@ In these attacks the attacker is the only holder in its market. Beside honest wi
 
 | Finding | Before | After | Test |
 |---|---|---|---|
-| 9. One source of three says 3,000 for 1,000, and another is quiet | The validator reported 2,000, and 3,000 when both others were quiet | It reports no price in both cases | `go test ./internal/feed -run Audit` |
+| 9. One source of three says 3,000 for 1,000, and another is quiet | The validator reported 2,000, and 3,000 when both others were quiet | It reports no price in both cases | `go test ./internal/orders/feed -run Audit` |
 | 11. What may be withdrawn | $50,000,000 was shown, and $42,334,134 paid | 0 is shown during the pause, and then the room in the hourly limit. A withdrawal is paid in full | On four validators, as above |
 | 11. A haircut | `Close Short` with a `fee` of 2,601,588 | `Auto-Deleveraging`, with a `fee` of 0 and a `haircut` | On four validators, as above |
-| 11. The field `collateral` | It was the cash balance, which reached −$4,966,154 | It is equity. An account with a `balance` of −$81.05 has a `collateral` of $118.95 | `go test ./internal/api -run Collateral` |
-| 11. The largest order | It ignored tiers, the cap, fees and an isolated position's rule | The size shown fills, and one lot more does not | `go test ./internal/hlapi -run Largest` |
+| 11. The field `collateral` | It was the cash balance, which reached −$4,966,154 | It is equity. An account with a `balance` of −$81.05 has a `collateral` of $118.95 | `go test ./internal/serve/api -run Collateral` |
+| 11. The largest order | It ignored tiers, the cap, fees and an isolated position's rule | The size shown fills, and one lot more does not | `go test ./internal/serve/hlapi -run Largest` |
 
 [prices.md](prices.md) and [wrong-answers.md](wrong-answers.md) explain the changes.
 
 ## In the matcher
 
-`go test ./internal/match -run Audit` uses the real matcher with the default limits. [real-depth.md](real-depth.md), [sharing-a-block.md](sharing-a-block.md) and
+`go test ./internal/core/match -run Audit` uses the real matcher with the default limits. [real-depth.md](real-depth.md), [sharing-a-block.md](sharing-a-block.md) and
 [outcome-fingerprints.md](outcome-fingerprints.md) explain the rules.
 
 | Attack | Before | After |

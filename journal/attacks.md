@@ -19,7 +19,7 @@ Each test but the gate's was seen to fail before its fix.
 | **Park 64 KB in each waiting post's `id`** | Up to 64 MB a socket, outside every budget | 3d63fcd: 128 bytes | `TestAWaitingPostCannotHoldALargeID` |
 | **Any panic behind a WebSocket message.** None was found; the test plants one | It ended the process, where over HTTP it ends one call | 086d4de: it ends the socket. The loops that follow blocks were guarded [later](bug-59-panics-and-hung-replays.md) | `TestABugEndsTheSocketAndNotTheValidator` |
 
-`go test ./internal/match -run - -bench Hoard -benchmem -cpu 4`, with an account at its limit of 200,000 orders:
+`go test ./internal/core/match -run - -bench Hoard -benchmem -cpu 4`, with an account at its limit of 200,000 orders:
 
 | | Before | After |
 |---|---|---|

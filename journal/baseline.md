@@ -19,7 +19,7 @@ In that race the cancels follow the sweep by 600 ms. In `price-jump.toml` they f
 
 ## The book, on one core with 3 million orders resting
 
-`go test ./internal/match -run '^$' -bench Follow -cpu 1 -benchtime 20x`, three runs on a quiet AMD EPYC machine. The time includes
+`go test ./internal/core/match -run '^$' -bench Follow -cpu 1 -benchtime 20x`, three runs on a quiet AMD EPYC machine. The time includes
 the ledger's checks and all hashing.
 
 | | Target | Measured | |

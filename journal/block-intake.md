@@ -38,7 +38,7 @@ validator that learns of a quorum for a block that was never proposed to it asks
 
 ### What it costs
 
-`go test ./internal/engine/intake -bench Intake` is all of the intake's work for one block among 60 validators. It took 1.2 to 1.7 ms for an
+`go test ./internal/consensus/engine/intake -bench Intake` is all of the intake's work for one block among 60 validators. It took 1.2 to 1.7 ms for an
 empty block, and 4.8 to 5.4 ms for one of 1 MiB. That is under 1% of the 720 ms that a fill takes at the peak.
 
 Below, 16 engines in one process decided blocks of 1 MiB with no pause, before and after the change. Figures are medians of five

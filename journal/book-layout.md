@@ -3,7 +3,7 @@
 **Problem.** Follow a peak block (120,000 actions) in 250 ms with 3 million orders resting, at 400 bytes an order with its signature,
 while a match can be undone and the committed book can be read and saved. Every profile said the same: the time goes in waiting for memory.
 
-All figures are from `go test ./internal/match -run none -bench Follow -cpu 1 -benchtime 20x`: `Run` and `Commit` through the real
+All figures are from `go test ./internal/core/match -run none -bench Follow -cpu 1 -benchtime 20x`: `Run` and `Commit` through the real
 ledger, on the lab's generator for `peak.toml`, after 40 s of flow to fill the nonce window. Signatures are stored but not verified,
 which is gossip's work. The machine was a shared 32-core Xeon VM at a load average of 15 to 115, where one random read in 1 GiB took
 332 ns. Runs of one build differed by 20% or more, so only large steps mean much.

@@ -16,7 +16,7 @@ better, since nothing told an old disk from an intact one, or an empty disk from
 
 ## Fix
 
-- **The record of signatures moved out of `data/`, beside the keys** (`internal/signrecord`). So the usual accident, a wiped or restored `data/`, forgets no
+- **The record of signatures moved out of `data/`, beside the keys** (`internal/consensus/signrecord`). So the usual accident, a wiped or restored `data/`, forgets no
   signature. A validator whose record is ahead of its blocks signs and answers nothing until it has them.
 - **The record is made with the keys.** That is the one moment at which nothing can have been signed, so founding needs no go-ahead, and leaves none
   lying about for a backup to bring back.

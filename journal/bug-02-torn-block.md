@@ -17,7 +17,7 @@ so that sync covered only the new journal. Both halves are in [the report for Co
 ## Fix
 
 The engine opens LevelDB itself, on a folder that syncs the old journal before it makes the next, and then syncs the new one's name
-(`internal/engine/database.go`). So a synced write makes every earlier write durable. A block that cannot be loaded at a start is now damage,
+(`internal/consensus/engine/database.go`). So a synced write makes every earlier write durable. A block that cannot be loaded at a start is now damage,
 and is fetched again ([bug 49](bug-49-flipped-journal.md)).
 
 The order of syncs in the other stores was read again. Pebble syncs a log as it closes it. The archive writes the ledger and its blocks in one synced batch.

@@ -47,8 +47,8 @@ Replaying the skipped blocks would also have made the notes. It was rejected, be
 
 - `TestReplacingOneDiskAtATimeLosesNothingThatWasCommitted` and `TestReplacingDisksOneAtATimeLosesNoCommittedBlock` failed, and pass with their controls.
 - On real processes, after all four disks were replaced in turn, all four validators had the transfer, its outcome, the signed orders and the filled order.
-- `internal/recovery/backfill_test.go`: every part beside a liar, no terms on one peer's word, a change to each byte of a block, a block of over 32 MiB, and peers that stall.
-- `internal/history/mend_test.go`, and `TestTheWaitForReadyLastsUntilTheBackfillHasEnded`.
+- `internal/catchup/recovery/backfill_test.go`: every part beside a liar, no terms on one peer's word, a change to each byte of a block, a block of over 32 MiB, and peers that stall.
+- `internal/store/history/mend_test.go`, and `TestTheWaitForReadyLastsUntilTheBackfillHasEnded`.
 
 ## Attempts to break the fix
 
@@ -58,7 +58,7 @@ A peer whose book only trailed said that it lacked a block's terms, and with one
 (`TestABlockWhoseOutcomesAreLostHidesNoOlderOrder`). The first costs time: `--wait ready` can now wait for a peer's book.
 
 A third attempt found that a node could say `Whole past: yes` while it lacked what it was to keep. Nothing was fetched after `keep_blocks` or `keep_outcomes` was raised,
-or after the store of outcomes was lost (`TestRaisingKeepBlocksMakesAGapOfWhatWasPruned`, `TestWhatMayHaveGoneIsSoughtAgain`). A start now makes a gap of what was pruned, and searches again (`internal/archive/retention.go`).
+or after the store of outcomes was lost (`TestRaisingKeepBlocksMakesAGapOfWhatWasPruned`, `TestWhatMayHaveGoneIsSoughtAgain`). A start now makes a gap of what was pruned, and searches again (`internal/store/archive/retention.go`).
 So `--wait ready` can take as long after raising either setting as after replacing a disk.
 The rule of equal hashes from over a third of the power was read and found sound: one of those peers is honest, and has the item from its own book or by the same rule.
 

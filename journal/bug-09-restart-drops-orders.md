@@ -33,7 +33,7 @@ and its memory from 2,513 MiB (2,501 to 2,516) to 3,094 (3,058 to 3,122). This f
 
 - `TestRestingOrdersSurviveACleanRestart`, `TestAnOrderFillsAfterEveryValidatorWasKilled` and `TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll`.
 - `TestASecondPowerCutDuringTheReplayLosesNothing`, `TestADamagedOrOldSavedBookIsHarmless` and `TestTradingResumesWithCancelOnlyBlocksHoweverQuickTheRestart`.
-- The tests of `internal/savedbook`, `internal/replica/disk_test.go` and `internal/archive/steps_test.go`.
+- The tests of `internal/store/savedbook`, `internal/orders/replica/disk_test.go` and `internal/store/archive/steps_test.go`.
 - The simulator, the adversary, the lab's checker and the audit now refuse a reset unless a disk was harmed. The simulator finds the planted bug `cuts-are-not-synced`.
   Where they want a reset, they remove the saved books.
 

@@ -17,7 +17,7 @@ Each refund walked the whole path of latest payments. A sweep's count was not ke
 
 ## Fix
 
-**The plan** keeps the latest payments in a link-cut tree (`ledger/forest.go`), so a refund takes logarithmic time. No rule changed: the model and `lab/checker` still walk each path, and get the same amounts.
+**The plan** keeps the latest payments in a link-cut tree (`ledger/forest.go`), so a refund takes logarithmic time. No rule changed: the model and `lab/judge/checker` still walk each path, and get the same amounts.
 
 **Dead orders** are counted in the block in which they die, and the count waits with the sweep. A block sweeps at most 32,768 orders of one account, and such an account uses up its room.
 

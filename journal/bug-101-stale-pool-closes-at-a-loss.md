@@ -25,7 +25,7 @@ If it falls due meanwhile, it is liquidated at the index or deleveraged, and pay
 
 ## Tests
 
-`TestAStalePoolCannotLoseItsOtherPositionsMarginToAFriend` and `TestAStopThatAStalePositionHoldsBackStaysArmed`. The models, `lab/checker` and the thief have the rule.
+`TestAStalePoolCannotLoseItsOtherPositionsMarginToAFriend` and `TestAStopThatAStalePositionHoldsBackStaysArmed`. The models, `lab/judge/checker` and the thief have the rule.
 With the exemption put back, the thief finds the bug in 7 of 48 games.
 
 ## Attempts to break the fix

@@ -25,7 +25,7 @@ Clients move between observers more often during a halt.
 
 ## Tests
 
-`TestAnObserverThatIsBehindDoesNotForwardAStreamsCancelsOneAtATime` in `internal/api`.
+`TestAnObserverThatIsBehindDoesNotForwardAStreamsCancelsOneAtATime` in `internal/serve/api`.
 
 ## Attempts to break the fix
 

@@ -17,7 +17,7 @@ The backfill of [bug 7](bug-07-replaced-disks.md) goes from the newest item down
 
 ## Fix
 
-Once no peer has an item, each peer is asked where its own older ones resume, and then for those (`internal/recovery/backfill_sweep.go`). They are checked against their commits as before.
+Once no peer has an item, each peer is asked where its own older ones resume, and then for those (`internal/catchup/recovery/backfill_sweep.go`). They are checked against their commits as before.
 A peer that names one and does not give it is asked no more. The archive's gaps can now be filled in the middle, the search for outcomes passes over a gap, and every stream of the index splits a hole whose top is lost.
 
 ## Cost

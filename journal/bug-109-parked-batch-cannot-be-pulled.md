@@ -14,7 +14,7 @@ The copy from a batch's origin was dropped as a duplicate of the parked one, and
 
 ## Fix
 
-A parked copy no longer makes a pulled one a duplicate (`inbox.repeats` in `internal/gossip`).
+A parked copy no longer makes a pulled one a duplicate (`inbox.repeats` in `internal/orders/gossip`).
 
 ## Cost
 

@@ -24,7 +24,7 @@ An observer that prunes must keep 21,600 blocks for the default hour, where 64 w
 
 ## Tests
 
-`TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory` in `internal/config`, and `TestOutcomesAreNotSaidToOutlastTheirBlocks` in `internal/archive`.
+`TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory` in `internal/node/config`, and `TestOutcomesAreNotSaidToOutlastTheirBlocks` in `internal/store/archive`.
 With `--keep-blocks`, the storm holds the nodes to the time that their status gives.
 
 ## Attempts to break the fix

@@ -30,7 +30,7 @@ The default, which keeps all blocks, has not changed.
 
 ## Tests
 
-`TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory` in `internal/config`. `TestReplacingDisksOneAtATimeLosesNoCommittedBlock` shows that payments come back from the blocks that are kept.
+`TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory` in `internal/node/config`. `TestReplacingDisksOneAtATimeLosesNoCommittedBlock` shows that payments come back from the blocks that are kept.
 
 ## Attempts to break the fix
 

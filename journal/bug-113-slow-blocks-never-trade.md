@@ -12,7 +12,7 @@ That breaks P53 and P40. Liquidations and stops waited too. No answer was wrong,
 
 ## Cause
 
-A gap of over `halt_gap_us` between cuts counted as a halt, and started the 20 s of cancel-only blocks afresh (`Mode.Next` in `internal/budget`). The rule could not tell slow blocks from one halt after another.
+A gap of over `halt_gap_us` between cuts counted as a halt, and started the 20 s of cancel-only blocks afresh (`Mode.Next` in `internal/core/budget`). The rule could not tell slow blocks from one halt after another.
 
 Two more rules would each have kept slow blocks from trading. A block that was cancel-only for backed-up cancels counted as at most 1.25 s, so at a pace of 12.5 s the allowance never ran out.
 And a lane took no orders while its oldest batch was over 5 s old, which is always if a block commits that long after its cut.
@@ -43,7 +43,7 @@ A slow block also starts no reopening, though lanes take no quotes after 5 s wit
 ## Tests
 
 - `TestSlowBlocksAreNotCancelOnlyForEver` passes. `TestOnlyAQuorumsFreshAndSettledReportsTellASlowBlockFromAHalt` shows each condition, and `TestBackedUpCancelsHoldSlowBlocksNoLongerThanPromptOnes` the allowance.
-- `internal/admission/slow_blocks_test.go` has the lane's part, and `TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore` the witness's.
+- `internal/orders/admission/slow_blocks_test.go` has the lane's part, and `TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore` the witness's.
 - `make adversary ARGS=-extra=crawl` runs whole validators whose every match takes over 5 s, and requires fills in each 30 s. Six seeds passed.
 - The lab, the audit and the storm let a block trade after a long gap only if they find those reports in its body. The lab did not check such blocks at all before.
 

@@ -16,7 +16,7 @@ Only the witnesses' judgement was run, and no block was committed.
 
 ## Cause
 
-P51 counts from when an honest validator received the cancel. A witness counted the same 1.25 s from when it had verified the batch (`Store.Omissions` in `internal/lane`).
+P51 counts from when an honest validator received the cancel. A witness counted the same 1.25 s from when it had verified the batch (`Store.Omissions` in `internal/core/lane`).
 So all the time between the two was added. What a relay drops needs an advert, a grace and a pull, which liars can prolong.
 
 No relay was needed to break the promise by a little. The wait for a seal, one link, and a witness's pause for a match were added too: up to about 0.5 s.
@@ -50,7 +50,7 @@ A lane with more than its quota uncommitted is outside the promise, as before, a
 
 ## Tests
 
-`TestALyingRelayCannotHideACancelForLonger` and its control, in `internal/gossip`. The lower tolerance alone would pass that one, as its links have no delay.
+`TestALyingRelayCannotHideACancelForLonger` and its control, in `internal/orders/gossip`. The lower tolerance alone would pass that one, as its links have no delay.
 
 `TestACancelFromFarAwayIsHiddenForNoLongerThanPromised` has links of 120 ms, two liars that forward and serve nothing, and a taker 1.251 s after the cancel. Each of four parts of the fix was undone in turn, and it failed each time:
 the direct push, the earlier batches, the lower tolerance and the wait for verification. `TestCancelsBeyondTheQuotaStillGoThroughRelays` bounds the upload, and

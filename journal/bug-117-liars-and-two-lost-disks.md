@@ -38,6 +38,6 @@ None, since nothing has changed.
 
 ## Tests
 
-`TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` in `internal/gossip` is an expected failure. It runs only the decision to give up a book, on the adverts of that case, and commits no reset.
+`TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` in `internal/orders/gossip` is an expected failure. It runs only the decision to give up a book, on the adverts of that case, and commits no reset.
 In its control one holder has lost its disk and the other is down, and the books wait.
 `TestABlockThatTwoHonestValidatorsHoldSoonReachesAThird` holds the time until a third copy under 10 s.

@@ -29,5 +29,5 @@ None, since nothing has changed.
 
 ## Tests
 
-`TestALaggardVotesWithoutTheOrders` in `internal/witness` is an expected failure. It runs only the laggard's wait before its prevote, with a fake clock and no engine.
+`TestALaggardVotesWithoutTheOrders` in `internal/orders/witness` is an expected failure. It runs only the laggard's wait before its prevote, with a fake clock and no engine.
 In its control all four are up, and the laggard does not wait.

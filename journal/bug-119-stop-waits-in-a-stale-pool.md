@@ -51,6 +51,6 @@ A stop that would open a position may now fire later, when the other market is f
 
 ## Tests
 
-`TestAStopFiresThoughAnotherMarketIsStale` in `internal/match` is an expected failure. In its control both markets are fresh, and the same stop fills.
+`TestAStopFiresThoughAnotherMarketIsStale` in `internal/core/match` is an expected failure. In its control both markets are fresh, and the same stop fills.
 `TestAStalePoolCannotLoseItsMarginToAFriendByAStop` has the same bid and stop, and passes; each rule above fails it.
 `TestAPlainStopThatAStalePositionHoldsBackStaysArmed` failed before. `web/test/margin.spec.ts` holds the form's rule against the ledger's.

@@ -25,7 +25,7 @@ If the friend's bait is orders, the liar can hold each cancel until the observer
 
 ## Tests
 
-`TestALiarCannotKeepTheOrdersByHavingHonestUpstreamsShunned` and `TestAnUpstreamThatHasLiedIsNotTakenBackWhenTheOthersLoseOrders` in `internal/follow`.
+`TestALiarCannotKeepTheOrdersByHavingHonestUpstreamsShunned` and `TestAnUpstreamThatHasLiedIsNotTakenBackWhenTheOthersLoseOrders` in `internal/serve/follow`.
 
 ## Attempts to break the fix
 

@@ -24,7 +24,7 @@ None.
 
 ## Tests
 
-`TestAStreamThatIsTurnedAwayTakesNoOrder` in `internal/api`.
+`TestAStreamThatIsTurnedAwayTakesNoOrder` in `internal/serve/api`.
 
 ## Attempts to break the fix
 

@@ -15,7 +15,7 @@ A lane earns priority for cancels that end open orders, and may spend it on anyt
 
 ## Fix
 
-All claims for cancels together get at most half of the budget (`share` in `internal/budget`). What is left goes max-min fairly by demand, so each lane is sure of half an equal share. Among 60 that is 2,333 in the case above.
+All claims for cancels together get at most half of the budget (`share` in `internal/core/budget`). What is left goes max-min fairly by demand, so each lane is sure of half an equal share. Among 60 that is 2,333 in the case above.
 
 Cancels may still have it all for 20 s at a stretch, and for a tenth of the time (`budget/surge.go`), since that is what a price jump needs.
 

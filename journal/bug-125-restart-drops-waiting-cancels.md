@@ -42,7 +42,7 @@ A validator that is still behind after the 5 s ends streams as before, and what 
 
 ## Tests
 
-`TestAValidatorThatHasJustStartedTakesTheCancelsThatWaitedInItsSockets` in `internal/api`, and `workloads/all-killed-at-peak.toml`.
+`TestAValidatorThatHasJustStartedTakesTheCancelsThatWaitedInItsSockets` in `internal/serve/api`, and `workloads/all-killed-at-peak.toml`.
 
 ## Attempts to break the fix
 

@@ -28,7 +28,7 @@ Liars can still begin the wait by making an honest proposer's block empty after 
 
 ## Tests
 
-`TestALiarThatPretendsToLagCannotMakeCutsOld` in `internal/witness`.
+`TestALiarThatPretendsToLagCannotMakeCutsOld` in `internal/orders/witness`.
 
 ## Attempts to break the fix
 

@@ -28,7 +28,7 @@ That was most likely a proposer whose relay was still uploading its own direct c
 
 ## Tests
 
-`TestAProposerWhoseBlockFailsSendsTheNextTheOtherWay` in `internal/engine` holds the rule. The runs above need quiet cores, and are not among the tests.
+`TestAProposerWhoseBlockFailsSendsTheNextTheOtherWay` in `internal/consensus/engine` holds the rule. The runs above need quiet cores, and are not among the tests.
 
 ## Attempts to break the fix
 

@@ -54,7 +54,7 @@ No rule or format has changed. A block searches the waiting sweeps once for each
 
 ## Tests
 
-`TestABlocksWorkIsBoundedHoweverManySwitchesFire` in `internal/match` and `TestABlocksWorkIsBoundedHoweverManyAccountsPayFunding` in `internal/ledger` are expected failures. They count bytes and not seconds, so that no machine's speed decides them.
+`TestABlocksWorkIsBoundedHoweverManySwitchesFire` in `internal/core/match` and `TestABlocksWorkIsBoundedHoweverManyAccountsPayFunding` in `internal/core/ledger` are expected failures. They count bytes and not seconds, so that no machine's speed decides them.
 
 `TestABlockTakesUpOnlyTheUnsweptAccountsThatItSweeps` failed, and passes. `TestASweepThatStaysInTheBookChangesNoResult` and `TestAnUnsweptAccountThatHasLostItsKeysIsNoLongerWatched` guard the results.
 The code from before and after was also run on the same 12,480 random blocks, with little room for sweeps, and with undos, stacked blocks and a restore after every third block.

@@ -32,7 +32,7 @@ No format changes. A witness that has just caught up may at once refuse a cut fo
 
 ## Tests
 
-In `internal/gossip`: `TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs`, and the expected failure `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs`.
+In `internal/orders/gossip`: `TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs`, and the expected failure `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs`.
 `TestALiarCannotAgeABatchByHavingItWaitForVerification` fails with the fix that was dropped.
 
 ## Attempts to break the fix

@@ -16,7 +16,7 @@ At first this spoiled only the protection in short halts. Since the fix of [bug 
 
 ## Fix
 
-`quorumHeard` in `internal/gossip` uses only the age of the reading, as every other user of it does. None of the 67 halts then passed for a slow block.
+`quorumHeard` in `internal/orders/gossip` uses only the age of the reading, as every other user of it does. None of the 67 halts then passed for a slow block.
 
 ## Cost
 

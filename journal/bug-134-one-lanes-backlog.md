@@ -15,7 +15,7 @@ Cancel-only blocks ended once a quorum had reported. They waited for a backlog o
 
 ## Fix
 
-After a halt in which a quorum was lost, blocks stay cancel-only while any validator reports a backlog, for up to 10 s (`Mode.Next` in `internal/budget`).
+After a halt in which a quorum was lost, blocks stay cancel-only while any validator reports a backlog, for up to 10 s (`Mode.Next` in `internal/core/budget`).
 A quorum counts as lost if a third of the power says that it was out of touch or has just started. Liars cannot bring that about, so they cannot add to a gap that they have made with their own turns.
 
 That first fix did not see cancels that were already sealed, as a reviewer found by reading. A report goes behind them in its lane, so it came too late to tell of them: on the ledger alone,
@@ -39,7 +39,7 @@ A validator whose clock is slow, or whose lane carries cancels before its report
 
 ## Tests
 
-`TestAfterAHaltTradingWaitsForTheCancelsOfOneLane` failed before. `TestOneLaneCannotKeepBlocksCancelOnlyForLong` holds the two bounds. `TestAfterAHaltTradingWaitsForABacklogThatIsAlreadySealed`, in `internal/ledger`,
+`TestAfterAHaltTradingWaitsForTheCancelsOfOneLane` failed before. `TestOneLaneCannotKeepBlocksCancelOnlyForLong` holds the two bounds. `TestAfterAHaltTradingWaitsForABacklogThatIsAlreadySealed`, in `internal/core/ledger`,
 failed before the second fix, and holds the same bounds for it. `TestTradingWaitsForALoneBacklogOfAnyLength` shows what is left, and is expected to fail.
 
 ## Attempts to break the fix

@@ -59,7 +59,7 @@ One more check of a signature, for a proposal that is handed back from a later h
 
 `TestTheSecondHeightStaysInDoubtWhereverItMayHaveBeenSigned` gives the guard every mix of intact, locked, decided, outdated, lost and lying peers, for six sizes of network up to ten,
 with and without a second crash. It models the answers, and not consensus. `TestWhatKeepsTheSecondHeightInDoubt` and `TestAValidatorThatWasExposedKeepsTheSecondHeightInDoubt` hold the other conditions.
-The answer of a peer that moves on meanwhile was found by reading. `TestAPeerThatMovesOnWhileItAnswersDoesNotSeemToHaveHadNoLock` in `internal/engine` holds it.
+The answer of a peer that moves on meanwhile was found by reading. `TestAPeerThatMovesOnWhileItAnswersDoesNotSeemToHaveHadNoLock` in `internal/consensus/engine` holds it.
 
 `TestOneSilentPeerDoesNotStopAValidatorThatCameBackToALock` is the expected failure for what is still open, with a control.
 

@@ -28,7 +28,7 @@ While such a signer is down, a peer that must hear everyone waits for it, as it 
 
 ## Tests
 
-`TestAPeerIsNotHeardBeforeItsRemoteSignerHasShownItsRecord` in `internal/engine` gives one validator's real answers to another's guard, and has a control. It does not run consensus.
+`TestAPeerIsNotHeardBeforeItsRemoteSignerHasShownItsRecord` in `internal/consensus/engine` gives one validator's real answers to another's guard, and has a control. It does not run consensus.
 Without this fix it fails at both heights. Without the fix of bug 136 as well, it fails only at the first.
 
 ## Attempts to break the fix

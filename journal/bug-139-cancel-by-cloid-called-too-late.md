@@ -25,9 +25,9 @@ The item has one more field, and other words after Hyperliquid's. A bot that rea
 
 ## Tests
 
-`TestACancelByCloidThatOvertakesItsOrderSaysThatItStillCancels` in `internal/hlapi` fails without the fix.
+`TestACancelByCloidThatOvertakesItsOrderSaysThatItStillCancels` in `internal/serve/hlapi` fails without the fix.
 "never fills an order that is held back until its client id has been cancelled", in `compat/test/replay.js`, requires the new words of real validators, and that ccxt still throws `OrderNotFound`.
 
 ## Attempts to break the fix
 
-The code was read, and no hole was found. It was not tried on real nodes. The test in `internal/hlapi` fails if the item lacks `inForce`.
+The code was read, and no hole was found. It was not tried on real nodes. The test in `internal/serve/hlapi` fails if the item lacks `inForce`.

@@ -29,8 +29,8 @@ A quote that such a cancel overtakes gets its outcome when it arrives, and none 
 
 ## Tests
 
-`TestAnExpiredReplacementSparesAStopOnItsWay`, `TestAnExpiredModificationEndsAQuoteOnItsWayButNotAStop` and `TestAStopOnItsWayIsReplacedAfterAnEarlierReplacementHasExpired` in `internal/match` fail without the fix. The model has the new rule.
-`TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo` in `internal/hlapi` shows the answer to a modification that is in time, and passed before.
+`TestAnExpiredReplacementSparesAStopOnItsWay`, `TestAnExpiredModificationEndsAQuoteOnItsWayButNotAStop` and `TestAStopOnItsWayIsReplacedAfterAnEarlierReplacementHasExpired` in `internal/core/match` fail without the fix. The model has the new rule.
+`TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo` in `internal/serve/hlapi` shows the answer to a modification that is in time, and passed before.
 
 ## Attempts to break the fix
 

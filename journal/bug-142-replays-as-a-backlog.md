@@ -28,7 +28,7 @@ None beyond that of bug 135. The renewal of a dead-man switch ends no order, so 
 
 ## Tests
 
-`TestReplaysOfWideCancelsAreNoBacklog` and `TestReplaysDoNotUseUpThePriorityOfAnAccountsWideCancels`, in `internal/admission`, fail without the fix. The first also holds that a true cancel from the halt still counts.
+`TestReplaysOfWideCancelsAreNoBacklog` and `TestReplaysDoNotUseUpThePriorityOfAnAccountsWideCancels`, in `internal/orders/admission`, fail without the fix. The first also holds that a true cancel from the halt still counts.
 
 ## Attempts to break the fix
 

@@ -24,7 +24,7 @@ The fix caused two smaller bugs: [199](bug-199-funding-counts-both-exits.md) and
 
 ## Tests
 
-`internal/match/testdata/rules/exits-met-by-one-taker` fails without the fix. The model has the new rule. The tester's script now leaves the 2,000 lots.
+`internal/core/match/testdata/rules/exits-met-by-one-taker` fails without the fix. The model has the new rule. The tester's script now leaves the 2,000 lots.
 
 ## Attempts to break the fix
 

@@ -13,7 +13,7 @@ After 1.5 s of silence validators take cancels and no orders, so a maker that re
 
 ## Fix
 
-The book also reopens after any gap of over 1.5 s between cuts (`Mode.Next` in `internal/budget`). The ledger and the lanes share that constant. The model, `lab/checker`, both audits and the thief have the rule.
+The book also reopens after any gap of over 1.5 s between cuts (`Mode.Next` in `internal/core/budget`). The ledger and the lanes share that constant. The model, `lab/judge/checker`, both audits and the thief have the rule.
 
 **What is left.** The ledger sees gaps between cuts, and not silence. A proposer that is still running can date a cut inside a halt, which then falls across two shorter gaps.
 Four real validators were paused 11 times for between 1.48 and 2.08 s, and shed orders each time. Twice no gap was over 1.5 s: once it was 1.33 s, and once there were two, of 1.15 and 0.67 s.

@@ -19,7 +19,7 @@ And the first cancel of an order claims it, so that further ones have no priorit
 
 ## Fix
 
-All of it is in `internal/admission`.
+All of it is in `internal/orders/admission`.
 
 - **The first wide cancel of its kind that reaches an order in the book needs no trust.** Admission knows that exactly since [bug 135](bug-135-late-cancels.md).
 - **The claim of a replacement, or of a request that can lapse, does not count against a plain cancel.** Both of these hold in an overload too.

@@ -24,7 +24,7 @@ The old one stays on disk. A node that jumps past the index's height cannot comp
 
 ## Tests
 
-`TestTheFillsOfBlocksThatWereGivenUpAreNeverListed` in `internal/history`, with the control `TestAnIndexThatIsAheadIsKeptIfTheSameBlocksCome`. The tester's script now finds no false trade.
+`TestTheFillsOfBlocksThatWereGivenUpAreNeverListed` in `internal/store/history`, with the control `TestAnIndexThatIsAheadIsKeptIfTheSameBlocksCome`. The tester's script now finds no false trade.
 
 ## Attempts to break the fix
 

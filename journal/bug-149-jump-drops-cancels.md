@@ -21,7 +21,7 @@ A cancel that took effect in the blocks that were jumped over is sent once more,
 
 ## Tests
 
-`TestACancelOutlastsTheObserversJump` in `internal/follow`. It does not cover the wiring in `internal/node`; the tester's script does, and its order is now cancelled.
+`TestACancelOutlastsTheObserversJump` in `internal/serve/follow`. It does not cover the wiring in `internal/node`; the tester's script does, and its order is now cancelled.
 
 ## Attempts to break the fix
 

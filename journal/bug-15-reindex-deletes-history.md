@@ -16,7 +16,7 @@ The index was thought of as a cache of the archive, and its folder was removed. 
 ## Fix
 
 - **`reindex` deletes only what it can make again.** It takes each stream back to the first whole minute from which the archive has everything, in one write, and indexes on from there
-  (`internal/history/rewind.go`). The candles of that hour and day are made again from the shorter ones. Valuations are left alone.
+  (`internal/store/history/rewind.go`). The candles of that hour and day are made again from the shorter ones. Valuations are left alone.
 - **A damaged index is salvaged** (`salvage.go`). All that can be read is copied to a new one. An epoch that cannot be read is indexed again if the archive has it, and otherwise becomes a gap.
 - **No index is ever deleted.** A damaged one, or one of another chain or version, stays in `data/history-aside-N`, and `status` warns of it.
 

@@ -21,7 +21,7 @@ None.
 
 ## Tests
 
-`TestAnErrorOfTheAppDuringAReplayKeepsItsIdentity` in `internal/engine`. The tester's script met the bug at its third flip, and now passes all 41.
+`TestAnErrorOfTheAppDuringAReplayKeepsItsIdentity` in `internal/consensus/engine`. The tester's script met the bug at its third flip, and now passes all 41.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ A `cancelByCloid` whose IDs were all used or too old still cancels, but is now a
 
 ## Tests
 
-`TestACancelByCloidIsNotAnsweredByAnEarlierCancelsEffect` in `internal/hlapi` fails without the fix. The tester's script was run again, and no cancel was answered too soon.
+`TestACancelByCloidIsNotAnsweredByAnEarlierCancelsEffect` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and no cancel was answered too soon.
 
 ## Attempts to break the fix
 

@@ -27,7 +27,7 @@ For about 5 s after a gap in a node's outcomes, such a cancel that finds nothing
 
 ## Tests
 
-`TestACancelByCloidNamesAnOpenOrderThatItsNonceDoesNotReach`, `TestAModifyByCloidNamesAnOpenOrderThatItsNonceDoesNotReach` and `TestACancelByCloidIsNotCalledTooLateByAValidatorThatMissedItsOrder` in `internal/hlapi` fail without the fix.
+`TestACancelByCloidNamesAnOpenOrderThatItsNonceDoesNotReach`, `TestAModifyByCloidNamesAnOpenOrderThatItsNonceDoesNotReach` and `TestACancelByCloidIsNotCalledTooLateByAValidatorThatMissedItsOrder` in `internal/serve/hlapi` fail without the fix.
 `TestACancelByCloidIsNotFaultedForSparingANewQuote` is their control. The tester's script was run again, and found the promise kept.
 
 ## Attempts to break the fix

@@ -30,7 +30,7 @@ wait too, for at most two confirmations. A refused envelope is judged twice if a
 
 ## Tests
 
-`stale_refusal_test.go` in `internal/api` and in `internal/hlapi`. Both testers' scripts now find no false refusal.
+`stale_refusal_test.go` in `internal/serve/api` and in `internal/serve/hlapi`. Both testers' scripts now find no false refusal.
 
 ## Attempts to break the fix
 

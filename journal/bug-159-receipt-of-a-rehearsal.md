@@ -25,7 +25,7 @@ A home has one more file, `joined`. A home that joined before this change has no
 
 ## Tests
 
-`TestOperatorsFoundANetworkFromPublicParts` in `internal/config`, `TestAWithdrawalReceiptConvincesACustodianOffline` in `client`, and `client/typescript/test/verifier.test.ts`.
+`TestOperatorsFoundANetworkFromPublicParts` in `internal/node/config`, `TestAWithdrawalReceiptConvincesACustodianOffline` in `client`, and `client/typescript/test/verifier.test.ts`.
 The tester's script now gets `bad_proof`.
 
 ## Attempts to break the fix

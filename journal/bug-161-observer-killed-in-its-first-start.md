@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-`TestAnObserverThatWasKilledWhileItMadeItsHomeStartsAgain` in `internal/config`. The tester's observer now starts.
+`TestAnObserverThatWasKilledWhileItMadeItsHomeStartsAgain` in `internal/node/config`. The tester's observer now starts.
 
 ## Attempts to break the fix
 

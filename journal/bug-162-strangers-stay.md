@@ -20,7 +20,7 @@ A count of the followers at each such call, which was not measured.
 
 ## Tests
 
-`TestStrangersLoseTheirPlacesWhenFewerAreAllowed` in `internal/follow`. The tester's stranger is now dropped.
+`TestStrangersLoseTheirPlacesWhenFewerAreAllowed` in `internal/serve/follow`. The tester's stranger is now dropped.
 
 ## Attempts to break the fix
 

@@ -15,7 +15,7 @@ The lists took the node's own newest block for the present. They also said `more
 
 ## Fix
 
-In the node, every question about the present goes through `confirmCurrent` (`internal/api/current.go`), in both APIs. A list says `more: false` only once it has passed the height
+In the node, every question about the present goes through `confirmCurrent` (`internal/serve/api/current.go`), in both APIs. A list says `more: false` only once it has passed the height
 that this confirmed. A node that is behind still serves the blocks that it has, with `more: true`, and refuses with `catching_up` when it has nothing to give.
 It refuses a list, stream or session that has no cursor. A list that begins in a gap is refused with `not_kept`, with or without a cursor.
 `GetOrder`, and a refusal that tells of the present, now carry a `height`.
@@ -30,8 +30,8 @@ so the command holds an order's fills against its proved total, and reads whole 
 
 ## Tests
 
-`TestAValidatorThatIsCatchingUpDoesNotSayThatThereAreNoMoreFills` and `TestAListOfTheLatestFillsDoesNotPassOverAJumpInSilence` in `internal/api`.
-`TestAValidatorThatIsBehindDoesNotCallItsLastBlockThePresent` and `TestAStreamWithNoCursorDoesNotReplayWhatAValidatorCatchesUpOn` in `internal/hlapi`.
+`TestAValidatorThatIsCatchingUpDoesNotSayThatThereAreNoMoreFills` and `TestAListOfTheLatestFillsDoesNotPassOverAJumpInSilence` in `internal/serve/api`.
+`TestAValidatorThatIsBehindDoesNotCallItsLastBlockThePresent` and `TestAStreamWithNoCursorDoesNotReplayWhatAValidatorCatchesUpOn` in `internal/serve/hlapi`.
 `TestAWipedValidatorDoesNotSayThatThereWereNoFills` in `internal/node`. On real processes, the case `old-disk-answers` of `audit/storm/reproduce.mjs`.
 The clients' part: `cmd/halyard/short_fills_slow_test.go`, `client/present_test.go` and `client/typescript/test/short-fills.test.ts`.
 

@@ -24,7 +24,7 @@ A mistyped ID that is over 5 s ahead gets no answer from a block until its time 
 
 ## Tests
 
-`TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` and `TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused` in `internal/match` fail without the fix. The model has the rule for an early target. `TestAnEntryWhoseOldOrderWasEarlyIsNotPlacedWithoutItsExit` guards a case that the fix opens.
+`TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` and `TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused` in `internal/core/match` fail without the fix. The model has the rule for an early target. `TestAnEntryWhoseOldOrderWasEarlyIsNotPlacedWithoutItsExit` guards a case that the fix opens.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ This changes the rules of the book, so all validators must change together. Such
 
 ## Tests
 
-`TestAShedReplacementSparesAStopWithAHigherID` in `internal/match` fails without the fix. `TestAShedReplacementEndsAQuoteWithAHigherIDHoweverLateItComes` passed before, and needs the second mark now.
+`TestAShedReplacementSparesAStopWithAHigherID` in `internal/core/match` fails without the fix. `TestAShedReplacementEndsAQuoteWithAHigherIDHoweverLateItComes` passed before, and needs the second mark now.
 
 ## Attempts to break the fix
 

@@ -21,7 +21,7 @@ A start reads and hashes the outcomes of the few blocks that it replays. That wa
 
 ## Tests
 
-`TestTheOutcomesOfGivenUpBlocksAreNotServedAsThoseOfTheNewOnes` in `internal/archive`, with the control `TestOutcomesThatAreAheadAreKeptIfTheSameBlocksCome`. The tester's script now finds no false or missing order.
+`TestTheOutcomesOfGivenUpBlocksAreNotServedAsThoseOfTheNewOnes` in `internal/store/archive`, with the control `TestOutcomesThatAreAheadAreKeptIfTheSameBlocksCome`. The tester's script now finds no false or missing order.
 
 ## Attempts to break the fix
 

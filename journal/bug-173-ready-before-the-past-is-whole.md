@@ -21,7 +21,7 @@ On a halted chain, a validator that has just fetched a book stays unfinished unt
 
 ## Tests
 
-`TestABackfillIsUnfinishedUntilItHasLookedAtWhatTheBookSkipped` in `internal/recovery` holds the rule. The tester's script covers the wiring, and now shows it 0 times of 4.
+`TestABackfillIsUnfinishedUntilItHasLookedAtWhatTheBookSkipped` in `internal/catchup/recovery` holds the rule. The tester's script covers the wiring, and now shows it 0 times of 4.
 
 ## Attempts to break the fix
 

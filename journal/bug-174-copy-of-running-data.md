@@ -27,7 +27,7 @@ until [the other validators are given the archive](../docs/operating.md#restorin
 
 ## Tests
 
-`TestTheChainResumesFromACopyOfARunningValidator` and `TestARestoredLedgerMustBeTheOneThatItsCommitProves` in `internal/node`, and `TestConsensusGoesOnFromACommitAlone` in `internal/engine/comet`.
+`TestTheChainResumesFromACopyOfARunningValidator` and `TestARestoredLedgerMustBeTheOneThatItsCommitProves` in `internal/node`, and `TestConsensusGoesOnFromACommitAlone` in `internal/consensus/engine/comet`.
 `TestTheOperatingGuide` runs the two new steps under load. The tester's script now starts from four copies of four.
 
 ## Attempts to break the fix

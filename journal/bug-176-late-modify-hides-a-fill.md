@@ -31,7 +31,7 @@ Validators that changed version at different heights differ on the terms of the 
 
 ## Tests
 
-`TestALateModifyDoesNotHideTheOrderThatFilled` and `TestAModifyThatExpiredOnItsWayDoesNotHideTheOrderThatFilled` in `internal/hlapi` fail without the fix. `TestDataOfThePriorFormatIsUsedAndMarkedAnew` in `internal/node` covers the marker. The tester's script was run again, and found the promise kept.
+`TestALateModifyDoesNotHideTheOrderThatFilled` and `TestAModifyThatExpiredOnItsWayDoesNotHideTheOrderThatFilled` in `internal/serve/hlapi` fail without the fix. `TestDataOfThePriorFormatIsUsedAndMarkedAnew` in `internal/node` covers the marker. The tester's script was run again, and found the promise kept.
 
 ## Attempts to break the fix
 

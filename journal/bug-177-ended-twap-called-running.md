@@ -20,7 +20,7 @@ A client that throws on `error` now throws for a TWAP that did trade. The client
 
 ## Tests
 
-`TestATWAPThatEndsInItsFirstBlockIsNotCalledRunning` in `internal/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
+`TestATWAPThatEndsInItsFirstBlockIsNotCalledRunning` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ One page of a list may read about 100,000 records, and is refused with `not_kept
 
 ## Tests
 
-`TestOrdersThatAreNotListedDoNotCountTowardTheLimit` in `internal/hlapi` fails without the fix. `TestAFilteredListIsWholeOrRefused` covers gaps and the bound. The tester's script was run again, and found the promise kept.
+`TestOrdersThatAreNotListedDoNotCountTowardTheLimit` in `internal/serve/hlapi` fails without the fix. `TestAFilteredListIsWholeOrRefused` covers gaps and the bound. The tester's script was run again, and found the promise kept.
 
 ## Attempts to break the fix
 

@@ -26,7 +26,7 @@ It is also refused in the case above, which a client met each time that it put 1
 
 ## Tests
 
-`TestASnapshotShowsNothingThatItsEventsWillBring` and `TestASnapshotIsAsItWouldHaveBeenAtItsBlockOrIsRefused` in `internal/hlapi` fail without the fix. The tester's script was run again, and found the promise kept.
+`TestASnapshotShowsNothingThatItsEventsWillBring` and `TestASnapshotIsAsItWouldHaveBeenAtItsBlockOrIsRefused` in `internal/serve/hlapi` fail without the fix. The tester's script was run again, and found the promise kept.
 
 ## Attempts to break the fix
 

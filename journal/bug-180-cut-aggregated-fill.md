@@ -20,7 +20,7 @@ That of bug 178. An account whose latest 2,000 entries are made of over 100,000 
 
 ## Tests
 
-`TestAnAggregatedFillIsNotCutByTheLimit` in `internal/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
+`TestAnAggregatedFillIsNotCutByTheLimit` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and found the promise kept.
 
 ## Attempts to break the fix
 

@@ -11,7 +11,7 @@ Any empty block can do this, such as one whose proposer had no cut in time. Noth
 
 ## Cause
 
-An empty block changes only the height, and the matcher does not run for it (`followEmpty` in `internal/replica`). But the height alone takes an order past its expiry. The fix of [bug 99](bug-99-dead-orders-shown.md) marks dead orders only in blocks that are matched.
+An empty block changes only the height, and the matcher does not run for it (`followEmpty` in `internal/orders/replica`). But the height alone takes an order past its expiry. The fix of [bug 99](bug-99-dead-orders-shown.md) marks dead orders only in blocks that are matched.
 
 ## What is fixed
 
@@ -96,8 +96,8 @@ A node without a book cannot learn an empty block's changes from its peers, sinc
 
 ## Tests
 
-In `internal/replica`, `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` and `TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder` fail without the fix.
-So do `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth`, and the tests in `lapse_test.go` of `internal/match` and `internal/api`, for the stream.
+In `internal/orders/replica`, `TestAnOrderThatExpiresInAnEmptyBlockIsNotShown` and `TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder` fail without the fix.
+So do `TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth`, and the tests in `lapse_test.go` of `internal/core/match` and `internal/serve/api`, for the stream.
 `incomplete-depth.test.ts` does the same for the TypeScript client.
 `TestAnOrderThatExpiresInAnEmptyBlockHasItsOutcomeThere` is an expected failure.
 

@@ -27,7 +27,7 @@ The Go and TypeScript clients go on sending such a cancel until they are closed.
 
 ## Tests
 
-`TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` in `internal/match` fails without the fix. The tester's script was run again, and every order was cancelled.
+`TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld` in `internal/core/match` fails without the fix. The tester's script was run again, and every order was cancelled.
 
 ## Attempts to break the fix
 

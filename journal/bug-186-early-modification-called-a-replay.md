@@ -21,7 +21,7 @@ None.
 
 ## Tests
 
-`TestAModificationOfAnOidInTheFutureIsNotCalledAReplay` in `internal/hlapi` fails without the fix. The tester's script was run again, and gave `unknown_outcome`.
+`TestAModificationOfAnOidInTheFutureIsNotCalledAReplay` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and gave `unknown_outcome`.
 
 ## Attempts to break the fix
 

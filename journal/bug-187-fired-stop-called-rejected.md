@@ -22,7 +22,7 @@ None.
 
 ## Tests
 
-`TestAStopThatFiredAndFoundNoLiquidityIsCanceled` in `internal/hlapi` fails without the fix. The tester's script was run again, and the stop was `canceled`.
+`TestAStopThatFiredAndFoundNoLiquidityIsCanceled` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and the stop was `canceled`.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ After such a start the validator reads those blocks once, in the background. It 
 
 ## Tests
 
-`TestAValidatorWithAnOlderEngineFetchesTheBlocksBetween` in `internal/node`, and `TestBlocksInDoubtThatLackTheirTxsBecomeGapsOnce` in `internal/archive`. The tester's script now finds nothing missing.
+`TestAValidatorWithAnOlderEngineFetchesTheBlocksBetween` in `internal/node`, and `TestBlocksInDoubtThatLackTheirTxsBecomeGapsOnce` in `internal/store/archive`. The tester's script now finds nothing missing.
 
 ## Attempts to break the fix
 

@@ -25,7 +25,7 @@ Asking by the order's ID still works. Not measured.
 
 ## Tests
 
-`TestAnOrderThatFilledInAGapIsNotCalledCanceled` in `internal/hlapi`. `TestAPrunedOrderIsNotTakenForAnEarlierOneWithItsClientID` in `internal/history`.
+`TestAnOrderThatFilledInAGapIsNotCalledCanceled` in `internal/serve/hlapi`. `TestAPrunedOrderIsNotTakenForAnEarlierOneWithItsClientID` in `internal/store/history`.
 
 ## Attempts to break the fix
 

@@ -24,7 +24,7 @@ None. [Bug 192](bug-192-fills-without-transactions.md) was what this left.
 
 ## Tests
 
-`TestANewDiskGetsTheOlderBlocksOfARestoredChain` in `internal/node`, and `TestBlocksInAGapAreNotOfferedToPeers` in `internal/archive`. `TestTheOperatingGuide` runs the step.
+`TestANewDiskGetsTheOlderBlocksOfARestoredChain` in `internal/node`, and `TestBlocksInAGapAreNotOfferedToPeers` in `internal/store/archive`. `TestTheOperatingGuide` runs the step.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ Three more synced writes in 1,024 blocks. The first start of this version looks 
 
 ## Tests
 
-`TestWhatWasFetchedAndThenLostIsSoughtAgain` in `internal/archive`. The tester's script lost items with each of four places of the damage, and outcomes too with the earliest. It now loses none.
+`TestWhatWasFetchedAndThenLostIsSoughtAgain` in `internal/store/archive`. The tester's script lost items with each of four places of the damage, and outcomes too with the earliest. It now loses none.
 
 ## Attempts to break the fix
 

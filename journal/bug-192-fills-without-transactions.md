@@ -30,8 +30,8 @@ The signed orders of such blocks are on no disk, and stay lost.
 
 ## Tests
 
-`TestTheRecordsOfBlocksThatNoPeerHasWholeAreFetched` in `internal/recovery` has a liar that denies, boasts or forges a fill. Beside it are `TestNoRecordIsTakenAloneWhileAPeerMayHaveItsBlock`
-and `TestARecordAndThenItsBlockAreFetchedOnceAPeerHasThem`. `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` in `internal/archive`, which was the expected failure, now asks for the new item.
+`TestTheRecordsOfBlocksThatNoPeerHasWholeAreFetched` in `internal/catchup/recovery` has a liar that denies, boasts or forges a fill. Beside it are `TestNoRecordIsTakenAloneWhileAPeerMayHaveItsBlock`
+and `TestARecordAndThenItsBlockAreFetchedOnceAPeerHasThem`. `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` in `internal/store/archive`, which was the expected failure, now asks for the new item.
 
 In the tester's script the new disk now serves all 68 blocks, 27 of them without their transactions. In a longer run on four real validators, all four replaced their disks in turn, and one was then restarted.
 Each served the same fills, trades, transfers, orders and outcomes as before.

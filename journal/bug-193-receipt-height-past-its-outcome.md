@@ -22,7 +22,7 @@ Beside an envelope that was received, a refusal can carry a lower height than th
 
 ## Tests
 
-`TestAReceiptsHeightIsBelowTheOutcomeOfWhatItReceived` in `internal/api`. On real nodes the height was wrong in 3 tries of 3, and now in none.
+`TestAReceiptsHeightIsBelowTheOutcomeOfWhatItReceived` in `internal/serve/api`. On real nodes the height was wrong in 3 tries of 3, and now in none.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ The refusals that waited are then `catching_up`.
 
 ## Tests
 
-`TestAStreamTakesACancelBehindALargeRequestWithARefusal` in `internal/api`. On real nodes the cancel is now admitted in about 30 ms.
+`TestAStreamTakesACancelBehindALargeRequestWithARefusal` in `internal/serve/api`. On real nodes the cancel is now admitted in about 30 ms.
 
 ## Attempts to break the fix
 

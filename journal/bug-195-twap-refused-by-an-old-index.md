@@ -23,7 +23,7 @@ Such a refusal takes a round trip longer.
 
 ## Tests
 
-`TestATWAPIsNotCalledTooSmallByAnOldIndex` in `internal/api`, and `TestARepeatOfATWAPIsReplayedAfterTheIndexHasFallen` in `internal/hlapi`. On real nodes the validator that is cut off now says `catching_up`.
+`TestATWAPIsNotCalledTooSmallByAnOldIndex` in `internal/serve/api`, and `TestARepeatOfATWAPIsReplayedAfterTheIndexHasFallen` in `internal/serve/hlapi`. On real nodes the validator that is cut off now says `catching_up`.
 
 ## Attempts to break the fix
 

@@ -21,7 +21,7 @@ A first request whose nonce is that old gets the same answer.
 
 ## Tests
 
-`TestARequestFromBeforeItsSignersAccountMayBeThatOfAForgottenWallet` in `internal/hlapi`. On real nodes the repeat is now `unknown_outcome`.
+`TestARequestFromBeforeItsSignersAccountMayBeThatOfAForgottenWallet` in `internal/serve/hlapi`. On real nodes the repeat is now `unknown_outcome`.
 
 ## Attempts to break the fix
 

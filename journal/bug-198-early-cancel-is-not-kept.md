@@ -21,4 +21,4 @@ A block keeps a cancel that overtakes its order until that order is too old to b
 
 ## Tests
 
-`TestACancelThatComesLongBeforeItsOrderStillEndsIt` in `internal/match` is an expected failure.
+`TestACancelThatComesLongBeforeItsOrderStillEndsIt` in `internal/core/match` is an expected failure.

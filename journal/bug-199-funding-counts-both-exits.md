@@ -22,7 +22,7 @@ The rules of matching changed. Neither exit counts, although one could have fill
 
 ## Tests
 
-`TestExitsThatRestTogetherDoNotCountForFunding` in `internal/match` fails without the fix.
+`TestExitsThatRestTogetherDoNotCountForFunding` in `internal/core/match` fails without the fix.
 
 ## Attempts to break the fix
 

@@ -26,7 +26,7 @@ A client that reads only the outer status of `modify` takes this case for a succ
 ## Tests
 
 `TestAModifyThatIsSaidToHaveChangedNothingLeavesTheOldOrder`, `TestAModifyThatIsAnsweredErrLeavesTheOldOrder`, `TestAModifyWhoseCancelWentAheadIsNotSaidToHaveChangedNothing`,
-`TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing`, `TestAModifyWhoseNewOrderIsCancelledOnItsWayIsNotSaidToHaveChangedNothing` and `TestAModificationThatIsCarriedOutInPartNamesTheOrderThatItCanceled` in `internal/hlapi`.
+`TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing`, `TestAModifyWhoseNewOrderIsCancelledOnItsWayIsNotSaidToHaveChangedNothing` and `TestAModificationThatIsCarriedOutInPartNamesTheOrderThatItCanceled` in `internal/serve/hlapi`.
 
 ## Attempts to break the fix
 

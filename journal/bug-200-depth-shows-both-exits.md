@@ -5,7 +5,7 @@
 ## How it showed
 
 A developer ran [the thief](thief.md) for 100,000 blocks after the last fixes. In 6 games of 400, a taker got less than the depth had shown: 223,960 lots of 228,825 in one
-(`go test ./lab/thief -seed 1799217840107 -blocks 250`). The thief found nothing else. All six pass with the fix of [bug 143](bug-143-both-exits-fill.md) undone.
+(`go test ./lab/sim/thief -seed 1799217840107 -blocks 250`). The thief found nothing else. All six pass with the fix of [bug 143](bug-143-both-exits-fill.md) undone.
 
 It takes a bracket whose two exits have both fired and rest. Nobody trades at a worse price than its limit, and no balance is wrong.
 
@@ -30,7 +30,7 @@ Each block makes one more pass over the book's list of changes, which was not ti
 
 ## Tests
 
-These tests in `internal/match` fail without the fix:
+These tests in `internal/core/match` fail without the fix:
 
 - `TestTheDepthShowsNoMoreOfABracketThanCouldFill` requires that a taker get exactly what was shown.
 - `TestTheSecondExitIsShownOnceTheFirstCannotEndIt` follows the changes of depth across an undo and a restart.

@@ -26,7 +26,7 @@ The loser of an ID now waits for a block, and is not refused at once. If its ID 
 
 ## Tests
 
-`TestTwoCancelsThatShareIDsBothCancel` and `TestARevocationIsNotStoppedByARequestThatWaitsOnItsID` in `internal/hlapi` fail without the fix.
+`TestTwoCancelsThatShareIDsBothCancel` and `TestARevocationIsNotStoppedByARequestThatWaitsOnItsID` in `internal/serve/hlapi` fail without the fix.
 `TestARequestIsNotToldTheOutcomeOfAnotherWithItsID` had required the refusal, of the very request that then won the ID. It now requires that the winner is told `resting`.
 The tester's script was run again on four validators, and no quote stayed open.
 

@@ -22,7 +22,7 @@ The first copy of a modification that is refused for its age, its key, its accou
 
 ## Tests
 
-`TestARepeatIsReplayedThoughItsFirstOrderWasCancelledOnItsWay` and `TestARepeatOfAModificationWhoseCancelRanAloneIsNotRefused` in `internal/hlapi` fail without the fix.
+`TestARepeatIsReplayedThoughItsFirstOrderWasCancelledOnItsWay` and `TestARepeatOfAModificationWhoseCancelRanAloneIsNotRefused` in `internal/serve/hlapi` fail without the fix.
 The tester's script was run again on four validators, and no repeat got a plain refusal.
 
 ## Attempts to break the fix

@@ -23,7 +23,7 @@ A single `modify` that a block shows to have lost its ID, also to a `noop`, now 
 
 ## Tests
 
-`TestAModifyUnderAUsedIDIsNotSaidToHaveChangedNothing` and `TestABatchThatLostOnlyItsFirstIDIsNotSaidToHaveChangedNothing` in `internal/hlapi` fail without the fix.
+`TestAModifyUnderAUsedIDIsNotSaidToHaveChangedNothing` and `TestABatchThatLostOnlyItsFirstIDIsNotSaidToHaveChangedNothing` in `internal/serve/hlapi` fail without the fix.
 The tester's script was run again on four validators, and the answer spoke of the old order.
 
 ## Attempts to break the fix

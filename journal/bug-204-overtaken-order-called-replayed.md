@@ -21,7 +21,7 @@ Such a batch costs a search of the history. Beyond 50 searches a second, or if i
 
 ## Tests
 
-`TestAnOrderThatACancelOvertookIsNotCalledReplayedInABatch` in `internal/hlapi` fails without the fix. The tester's script was run again on four validators, and the order was `unknown_outcome`.
+`TestAnOrderThatACancelOvertookIsNotCalledReplayedInABatch` in `internal/serve/hlapi` fails without the fix. The tester's script was run again on four validators, and the order was `unknown_outcome`.
 
 ## Attempts to break the fix
 

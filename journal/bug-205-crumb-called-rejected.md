@@ -20,7 +20,7 @@ An order that is dropped on arrival, as for its margin, is now always `rejected`
 
 ## Tests
 
-`TestOnlyAnOrderThatWasDroppedOnArrivalIsRejected` in `internal/hlapi` fails without the fix. The tester's script was run again on four validators, and the crumb was `canceled`.
+`TestOnlyAnOrderThatWasDroppedOnArrivalIsRejected` in `internal/serve/hlapi` fails without the fix. The tester's script was run again on four validators, and the crumb was `canceled`.
 
 ## Attempts to break the fix
 

@@ -24,7 +24,7 @@ None.
 
 ## Tests
 
-`TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft` in `internal/hlapi` fails without the fix. The matcher's model checks the size of each cut.
+`TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft` in `internal/serve/hlapi` fails without the fix. The matcher's model checks the size of each cut.
 
 ## Attempts to break the fix
 

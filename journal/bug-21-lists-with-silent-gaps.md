@@ -14,7 +14,7 @@ A gap counted only if the request had a start other than 0, and snapshots never 
 
 ## Fix
 
-Every list and snapshot goes through `checkCovered` (`internal/hlapi/coverage.go`). It refuses if a missed span overlaps the time that the reply covers, or if the index lacks a block that the node had when the question came.
+Every list and snapshot goes through `checkCovered` (`internal/serve/hlapi/coverage.go`). It refuses if a missed span overlaps the time that the reply covers, or if the index lacks a block that the node had when the question came.
 A snapshot is tried before its subscription is acknowledged, so a refusal leaves the socket's other subscriptions alone. A fill that may have been a slice is a gap in that account's slices alone.
 The feed sends no candle that spans a gap. A gap is forgotten once all that it could have held would have been pruned.
 
@@ -24,7 +24,7 @@ A node with a gap refuses these lists until it has fetched the gap from its peer
 
 ## Tests
 
-In `internal/hlapi`: `TestAListFromTimeZeroIsWholeOrFails`, `TestAListFromAStartTimeOfZeroIsWholeOrRefused`, `TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap`,
+In `internal/serve/hlapi`: `TestAListFromTimeZeroIsWholeOrFails`, `TestAListFromAStartTimeOfZeroIsWholeOrRefused`, `TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap`,
 `TestTheHistoryOfOrdersDoesNotLeaveOutAFilledOrderInSilence`, `TestHistoricalOrdersDoesNotSilentlySkipARestart`, `TestSliceFillsByTimeAreWholeOrRefusedAfterAJump`, `TestACandleThatSpansAGapIsNotSent` and `TestASnapshotThatIsRefusedLeavesTheSocketOpen`.
 `TestHyperliquidHistoryHasNoSilentHoleAfterAStateSync` in `internal/node`. On real processes, the case `history-from-zero` of `audit/storm/reproduce.mjs`.
 

@@ -24,8 +24,8 @@ A single failed `fsync` of the log now stops the validator, though the next migh
 
 ## Tests
 
-`TestAValidatorThatCannotWriteItsLogStops` in `internal/engine` fails without the fix. `TestEachFailureOfTheWriteAheadLogIsReportedInTheLog`
-in `internal/engine/comet` makes CometBFT log each of the three lines.
+`TestAValidatorThatCannotWriteItsLogStops` in `internal/consensus/engine` fails without the fix. `TestEachFailureOfTheWriteAheadLogIsReportedInTheLog`
+in `internal/consensus/engine/comet` makes CometBFT log each of the three lines.
 The tester's script was run again for 20 tries, and trading resumed within 5 s of each.
 
 ## Attempts to break the fix

@@ -25,7 +25,7 @@ If a modification comes over 30 s late, and a `noop` with a later nonce has come
 
 ## Tests
 
-`TestAModificationThatANoopVoidedCancelsNothingHoweverLateItComes` in `internal/match` fails without the fix, and the model has the rule. With the fix, the tester's script leaves the old order open.
+`TestAModificationThatANoopVoidedCancelsNothingHoweverLateItComes` in `internal/core/match` fails without the fix, and the model has the rule. With the fix, the tester's script leaves the old order open.
 
 ## Attempts to break the fix
 

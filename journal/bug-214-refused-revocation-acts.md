@@ -23,7 +23,7 @@ Its sender waits, and a copy may act until the nonce window has passed.
 
 ## Tests
 
-`TestARevocationBeyondTheRateIsNotRefusedAndThenCarriedOut` in `internal/match` fails without the fix, and the model has the rule. With the fix, the tester's script finds one outcome.
+`TestARevocationBeyondTheRateIsNotRefusedAndThenCarriedOut` in `internal/core/match` fails without the fix, and the model has the rule. With the fix, the tester's script finds one outcome.
 `TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate` looked for the refusal. It now checks that exactly as many actions are answered as the rate allows.
 
 ## Attempts to break the fix

@@ -24,7 +24,7 @@ An unused record that an older binary made names no key, and is believed as befo
 
 ## Tests
 
-`TestANewRecordVouchesOnlyForTheKeyThatItWasMadeFor` in `internal/engine` and `TestTheRecordOfANewKeyNamesThatKey` in `internal/config` each fail without their half of the fix.
+`TestANewRecordVouchesOnlyForTheKeyThatItWasMadeFor` in `internal/consensus/engine` and `TestTheRecordOfANewKeyNamesThatKey` in `internal/node/config` each fail without their half of the fix.
 The tester's script was run again: the three waited, and nothing was withdrawn twice.
 
 ## Attempts to break the fix
@@ -38,4 +38,4 @@ A tester who did not write the fix found no hole. On four real validators, with 
   and would be believed in a folder that is put together by hand. That was not run.
 
 Both tests fail with the fix undone. But no test of the fix covered the remote signer's part, and a build without that part paid the $900 twice.
-`TestTheSignerTakesANewRecordOfAnotherKeyForLost` in `internal/remotesigner` was added, and fails without it.
+`TestTheSignerTakesANewRecordOfAnotherKeyForLost` in `internal/consensus/remotesigner` was added, and fails without it.

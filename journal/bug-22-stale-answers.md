@@ -16,7 +16,7 @@ Being current was a lease of 4 s, and commits did not wait for it to run out. Th
 ## Fix
 
 No lease can be right, so answers no longer rest on one. After a question arrives, the validator asks all the others for the highest block that they have precommitted.
-It answers once a quorum is no further on than its own ledger and, for the book, its own book (`internal/readindex`). A quorum is needed, and not a third, so that one of
+It answers once a quorum is no further on than its own ledger and, for the book, its own book (`internal/serve/readindex`). A quorum is needed, and not a third, so that one of
 a newer block's precommitters is both asked and honest. Questions that arrive together share one poll.
 
 An observer asks all its upstreams that are up for that height, and waits for the highest. Those that are not its source of blocks have 500 ms, and must show that block's commit (`follow/withheld.go`).
@@ -40,8 +40,8 @@ Every upstream of an observer now polls for its questions, and not only its sour
 
 ## Tests
 
-`TestACutOffValidatorDoesNotCallACancelledOrderOpen` in `internal/node`, and all of `internal/readindex`. `TestLiarsAloneCannotKeepACutOffValidatorCurrent` and
-`TestAValidatorThatComesBackIsNotCurrentWhileItLacksAProvenBlock` in `internal/signguard`. `TestAnObserverThatWasPausedWithItsClockDoesNotAnswerAsCurrent` and `withheld_test.go` in `internal/follow`.
+`TestACutOffValidatorDoesNotCallACancelledOrderOpen` in `internal/node`, and all of `internal/serve/readindex`. `TestLiarsAloneCannotKeepACutOffValidatorCurrent` and
+`TestAValidatorThatComesBackIsNotCurrentWhileItLacksAProvenBlock` in `internal/consensus/signguard`. `TestAnObserverThatWasPausedWithItsClockDoesNotAnswerAsCurrent` and `withheld_test.go` in `internal/serve/follow`.
 The storm no longer allows an answer any age.
 
 ## Attempts to break the fix

@@ -23,7 +23,7 @@ The wait that remains in other cases is [bug 221](bug-221-finished-orders-wait-f
 
 ## Tests
 
-`TestOrdersThatFilledComeBackAfterAJumpOverHours` in `internal/history` failed before. With the tester's script, the validator now lists all 731 such orders after 75 s, with no restart. After 10 s it listed 301, which by reading is bug 221's minute.
+`TestOrdersThatFilledComeBackAfterAJumpOverHours` in `internal/store/history` failed before. With the tester's script, the validator now lists all 731 such orders after 75 s, with no restart. After 10 s it listed 301, which by reading is bug 221's minute.
 
 ## Attempts to break the fix
 

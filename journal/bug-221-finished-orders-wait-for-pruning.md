@@ -28,7 +28,7 @@ The gap is never mended, even if `keep_outcomes` is raised later. It is noted fo
 
 ## Tests
 
-`TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger` in `internal/history` fails without the fix. The three tests after it cover a restart and a rebuild, outcomes that come after the endings, and the bound on the list.
+`TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger` in `internal/store/history` fails without the fix. The three tests after it cover a restart and a rebuild, outcomes that come after the endings, and the bound on the list.
 
 On four real validators with `keep_outcomes` at 10 s and `history.keep_unfilled` at an hour, one disk was replaced. Before the fix that validator listed 46 of 80 finished orders that had a fill, and no more 25 s after it was ready.
 With the fix it listed all 80 after 5 s, and after a restart, and named the gap.

@@ -36,7 +36,7 @@ A new disk now waits for a peer that is down if enough others vouch for finished
 
 ## Tests
 
-`TestFinishedOrdersThatPruningPeersVouchForAreFetched` in `internal/recovery` fails without the fix. With the tester's script, 74 of 74 finished orders were listed after both disks had been replaced.
+`TestFinishedOrdersThatPruningPeersVouchForAreFetched` in `internal/catchup/recovery` fails without the fix. With the tester's script, 74 of 74 finished orders were listed after both disks had been replaced.
 `TestFinishedOrdersThatOnePeerKeepsAreFetched` is the expected failure, and `TestFinishedOrdersThatTooFewVouchForAreReported` tests the warning's source.
 
 ## Attempts to break the fix

@@ -34,7 +34,7 @@ Three changes hold on every host, and leave it further from starving:
 - A lane remembers its last 16 linked batches side by side, so an advert's tips are nearly all found without a lookup.
 
 **The lab had a fault too.** Its relays ran ahead of the validators only where Linux shares the processors among sessions, which it does not in a control group. With that taken away on a full machine,
-the links were late by a median of 234 ms, and the other figures were close to CI's too. Each relay now asks for a higher priority (`favour` in `lab/link/fleet.go`), which needs root. No limit, workload or seed changed.
+the links were late by a median of 234 ms, and the other figures were close to CI's too. Each relay now asks for a higher priority (`favour` in `lab/run/link/fleet.go`), which needs root. No limit, workload or seed changed.
 The lab also ends its output with the promises that broke.
 
 ## What the runs showed
@@ -68,7 +68,7 @@ A question whose poll was lost twice waits up to a second for the next, where it
 ## Tests
 
 - `make faults` on 16 cores (`taskset -c 0-15 make faults`) is the case that showed it. It is not in CI in that form.
-- `TestAStarvedValidatorDoesNotPutLostTurnsDownToLiars` and `TestGossipHurriesOnlyBeforeACarefulProposersTurn` in `internal/conduct`, and those of `internal/gossip/starved_test.go`.
+- `TestAStarvedValidatorDoesNotPutLostTurnsDownToLiars` and `TestGossipHurriesOnlyBeforeACarefulProposersTurn` in `internal/consensus/conduct`, and those of `internal/orders/gossip/starved_test.go`.
 - `TestAQuestionThatWaitsOnlyForItsBlockAsksNoMore`, `TestUnansweredPollsAreRepeatedLessAndLessOften` and `TestALostAnswerIsAskedForAgainThoughALiarHasGivenAnIndex`.
 - `TestTheUpcomingProposersLeaveOutThoseWhoArePassedOver` and `TestABatchIsLackedUntilItIsLinkedAndOnceItHasGone` check the two new lookups.
 

@@ -22,7 +22,7 @@ That of bug 202, now for every modification.
 
 ## Tests
 
-`TestARepeatOfAModificationOfAnExitIsNotRefused` in `internal/hlapi` fails without the fix. The tester's script was run again, and gave `unknown_outcome` in all four of its cases.
+`TestARepeatOfAModificationOfAnExitIsNotRefused` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and gave `unknown_outcome` in all four of its cases.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ A client that does not know `signedSz` sees the order's amount go down while it 
 
 ## Tests
 
-`TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft` in `internal/hlapi` fails without the fix. The tester's script was run again, and ccxt gave the true `filled` and `remaining`.
+`TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and ccxt gave the true `filled` and `remaining`.
 
 ## Attempts to break the fix
 

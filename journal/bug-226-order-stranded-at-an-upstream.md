@@ -45,7 +45,7 @@ After all upstreams have been down, every order that still waits is sent again. 
 
 ## Tests
 
-`TestAnOrderIsSentAgainIfItsUpstreamGoesDownLongAfterItWasCutOff` in `internal/follow` fails without the fix. The script was run again, and lost none of 9,202 received orders under five kinds of fault.
+`TestAnOrderIsSentAgainIfItsUpstreamGoesDownLongAfterItWasCutOff` in `internal/serve/follow` fails without the fix. The script was run again, and lost none of 9,202 received orders under five kinds of fault.
 `TestTheNewOrderOfAReplacementOutlastsItsUpstream` fails without the second fix. `TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting` fails without the third, and `room_test.go` has its other cases.
 `TestAnOrderIsSentAgainIfAllUpstreamsGoDownAndItsOwnComesBackFirst` fails without the fourth.
 

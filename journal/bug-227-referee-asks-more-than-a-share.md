@@ -17,7 +17,7 @@ The referee's bound differed from the rule in three ways. It took the room to be
 
 ## Fix
 
-`usedItsOwnShare` in `lab/thief/access.go` works out the room from the block's body, and the reserve as the rule does. It excuses a stop only if its account has less of that left
+`usedItsOwnShare` in `lab/sim/thief/access.go` works out the room from the block's body, and the reserve as the rule does. It excuses a stop only if its account has less of that left
 than the two steps of one fill.
 
 ## Cost

@@ -28,7 +28,7 @@ The rules of the book changed, so all validators must change together. An accoun
 
 ## Tests
 
-In `internal/match`, `TestNoopsOfOtherNoncesDoNotVoidALateModification` fails without the fix, and the model has the rule. `TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn` guards the fix of bug 213.
+In `internal/core/match`, `TestNoopsOfOtherNoncesDoNotVoidALateModification` fails without the fix, and the model has the rule. `TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn` guards the fix of bug 213.
 `TestManyNoopsOfOtherNoncesDoNotVoidALateModification` is an expected failure.
 
 ## Attempts to break the fix

@@ -23,7 +23,7 @@ The rules of the book changed, so all validators must change together. In a bloc
 
 ## Tests
 
-`TestAModificationByAWalletThatABlockCannotNoteIsNotDroppedAndThenCarriedOut` in `internal/match` fails without the fix.
+`TestAModificationByAWalletThatABlockCannotNoteIsNotDroppedAndThenCarriedOut` in `internal/core/match` fails without the fix.
 
 ## Attempts to break the fix
 

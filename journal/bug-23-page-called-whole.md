@@ -26,7 +26,7 @@ A reply may have a whole block's fills beyond its 2,000. None of this was measur
 
 ## Tests
 
-`TestAPageThatEndsAfterTheValidatorsNewestBlockIsNotCalledWhole`, `TestEveryFillOfABusyBlockCanBeListedByTime` and `TestAListWhoseEndHasPassedWaitsForABlockBeyondIt` in `internal/hlapi`.
+`TestAPageThatEndsAfterTheValidatorsNewestBlockIsNotCalledWhole`, `TestEveryFillOfABusyBlockCanBeListedByTime` and `TestAListWhoseEndHasPassedWaitsForABlockBeyondIt` in `internal/serve/hlapi`.
 On real processes, the case `closed-range` of `audit/storm/reproduce.mjs`.
 
 ## Attempts to break the fix

@@ -22,7 +22,7 @@ None.
 
 ## Tests
 
-`TestAQuestionIsRefusedSoonAfterTheQuorumIsGivenUp` in `internal/readindex` fails without the fix. `TestAClientsCancelsGetThrough` is unchanged, and passes again.
+`TestAQuestionIsRefusedSoonAfterTheQuorumIsGivenUp` in `internal/serve/readindex` fails without the fix. `TestAClientsCancelsGetThrough` is unchanged, and passes again.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ While a node's clock is behind the chain, it keeps outcomes longer by as much, a
 
 ## Tests
 
-`TestOutcomesThatWereWrittenWithTheClockBehindTheChainAreKept` in `internal/archive` fails without the fix. The tester's script was run again, and the validator kept what the control kept.
+`TestOutcomesThatWereWrittenWithTheClockBehindTheChainAreKept` in `internal/store/archive` fails without the fix. The tester's script was run again, and the validator kept what the control kept.
 That tester wrote the fix.
 
 ## Attempts to break the fix

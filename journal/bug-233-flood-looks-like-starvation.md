@@ -33,7 +33,7 @@ None was measured. Some kernels count a part of the interrupts as the validator'
 
 ## Tests
 
-`TestAValidatorThatWaitsOnlyForItsOwnThreadsIsNotStarved` in `internal/gossip` fails without the fix.
+`TestAValidatorThatWaitsOnlyForItsOwnThreadsIsNotStarved` in `internal/orders/gossip` fails without the fix.
 So do `TestTheKernelsWorkOnPacketsDoesNotStarveAValidator` and `TestASlowReadingDoesNotStarveAValidator`, each without its part of the second.
 `TestABurstBesideAModestProgramDoesNotStarveAValidator` is an expected failure.
 

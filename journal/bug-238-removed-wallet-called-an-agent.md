@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-`TestARemovedWalletIsNotCalledAnAgent` in `internal/hlapi` fails without the fix. The tester's script was run again, and both the removed and the expired wallet were `missing`.
+`TestARemovedWalletIsNotCalledAnAgent` in `internal/serve/hlapi` fails without the fix. The tester's script was run again, and both the removed and the expired wallet were `missing`.
 
 ## Attempts to break the fix
 

@@ -29,7 +29,7 @@ Only transactions are taken. If the copy lacks a block's record or its finished 
 ## Tests
 
 `TestARestoredArchiveTakesAwayNoBlockThatWasJumpedOver` in `internal/node` gets the block once from peers, and once from the replaced archive with no peer running. Both fail without the fix.
-`TestOnlyABlocksOwnTxsAreSalvaged` in `internal/archive` has an old archive with missing and wrong transactions.
+`TestOnlyABlocksOwnTxsAreSalvaged` in `internal/store/archive` has an old archive with missing and wrong transactions.
 
 The tester's two scripts were run again, once each. The first found nothing missing. In the second all four validators served every block whole, but for the 41 newest, whose transactions were on no disk.
 

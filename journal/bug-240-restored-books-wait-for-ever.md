@@ -27,7 +27,7 @@ The archive has one more key, which an older binary ignores. A `data/replaced-*`
 
 ## Tests
 
-`TestTradingResumesAfterARestoreWhileAValidatorIsDown` in `internal/node` fails without the fix. `TestABookWaitsForNobodyWhoIsDownForARestoredBlock` in `internal/gossip` holds the rule.
+`TestTradingResumesAfterARestoreWhileAValidatorIsDown` in `internal/node` fails without the fix. `TestABookWaitsForNobodyWhoIsDownForARestoredBlock` in `internal/orders/gossip` holds the rule.
 The tester's script was run again once, and traded 26 s after the go-ahead.
 
 ## Attempts to break the fix

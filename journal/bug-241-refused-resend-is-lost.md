@@ -22,7 +22,7 @@ Each refusal delays the order by 1.5 to 3 s. The load of the further offers was 
 
 ## Tests
 
-`TestAnOrderThatTheSecondUpstreamRefusesGoesToTheThird` in `internal/follow` fails with that rule taken out.
+`TestAnOrderThatTheSecondUpstreamRefusesGoesToTheThird` in `internal/serve/follow` fails with that rule taken out.
 The tester's script lost none of 1,144 received orders in two runs with that fix, and none of 1,244 in two more with the fix of [bug 242](bug-242-resent-out-of-order.md) as well.
 
 ## Attempts to break the fix

@@ -31,7 +31,7 @@ An order that a shunned upstream has dropped can now be placed late, where it wa
 
 ## Tests
 
-`TestEnvelopesAreSentAgainInTheOrderInWhichTheyCame` in `internal/follow` fails without the sorting, and `TestANewOrderDoesNotOvertakeThoseThatAnotherUpstreamHas` without the rule.
+`TestEnvelopesAreSentAgainInTheOrderInWhichTheyCame` in `internal/serve/follow` fails without the sorting, and `TestANewOrderDoesNotOvertakeThoseThatAnotherUpstreamHas` without the rule.
 `TestAnOrderThatTheNextUpstreamRefusesIsNotOvertaken` is the expected failure. The tester's script found every account in order in three runs. Just before the fix, it found 5 of 12 out of order.
 
 In a second case, 12 accounts each sent an envelope every 150 ms while an upstream was cut off and then killed. Before the fix 3 accounts were out of order in one run, and after it none in three.

@@ -25,7 +25,7 @@ One more write of the ledger for each pause of over 2 s, and none at the normal 
 
 ## Tests
 
-- `TestTheLastBlocksAreSavedOnlyOnceBlocksStopComing` and `TestAStalledWriteInAHaltDoesNotDelayTheNextBlock` in `internal/archive`.
+- `TestTheLastBlocksAreSavedOnlyOnceBlocksStopComing` and `TestAStalledWriteInAHaltDoesNotDelayTheNextBlock` in `internal/store/archive`.
 - `TestTheArchiveOfARunningNodeHasTheLastBlockOfAHaltedChain` in `internal/node`, for a validator and an observer. These three fail without the write.
 - `TestTheGuideRestoresAllOfAValidatorsCopy` in `cmd/halyard` runs the new step on three disks, and `TestTheOperatingGuide` runs it under load.
 

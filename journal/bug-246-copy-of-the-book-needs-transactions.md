@@ -29,12 +29,12 @@ An archive has the steps of only its last 2,048 blocks that are not empty, and n
 That takes a second loss of disks before the next anchor, or an anchor that is more than 2,048 such blocks old. The first has been shown on real processes, below, and breaks P92. The second is known only by reading.
 
 A fix needs peers to pass on steps, which is a new kind of item in the protocol. A header commits to a block's whole body and not to its step, so a false step would show only once it had been matched. That has not been tried.
-`TestACopyIsOfUseToAnAskerThatLacksAStep` in `internal/recovery` is the expected failure.
+`TestACopyIsOfUseToAnAskerThatLacksAStep` in `internal/catchup/recovery` is the expected failure.
 
 ## Tests
 
-`TestACopyNeedsNoTransactions` in `internal/recovery` and `TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator` in `internal/node` fail without the fix.
-`TestFalseStepsGiveNoBook` fails without the check of the last ledger. `TestTheStepOfOneBlockIsFoundInMemoryAndOnDisk` is in `internal/archive`.
+`TestACopyNeedsNoTransactions` in `internal/catchup/recovery` and `TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator` in `internal/node` fail without the fix.
+`TestFalseStepsGiveNoBook` fails without the check of the last ledger. `TestTheStepOfOneBlockIsFoundInMemoryAndOnDisk` is in `internal/store/archive`.
 In the tester's script, 20 of 20 orders now rest after 12 s.
 
 ## Attempts to break the fix

@@ -25,7 +25,7 @@ Heights that a validator had already noted as sought are not sought again.
 
 ## Tests
 
-`TestTheDepthOfABlockWithNoOutcomesIsFetchedBesideALiar` and `TestABlockWithNoOutcomesThatComesLateGetsItsDepth` in `internal/recovery` fail without the fix.
+`TestTheDepthOfABlockWithNoOutcomesIsFetchedBesideALiar` and `TestABlockWithNoOutcomesThatComesLateGetsItsDepth` in `internal/catchup/recovery` fail without the fix.
 In the tester's script, none of the 40 heights is refused now.
 
 ## Attempts to break the fix

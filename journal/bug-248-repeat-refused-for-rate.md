@@ -23,7 +23,7 @@ A new order still gets `rate_limited`. A new action that history cannot find, su
 
 ## Tests
 
-`TestARepeatIsNotPlainlyRefusedForItsAccountsRate` in `internal/hlapi` fails without the fix. The tester's script was run again. The repeat got `unknown_outcome`, and new orders `rate_limited`.
+`TestARepeatIsNotPlainlyRefusedForItsAccountsRate` in `internal/serve/hlapi` fails without the fix. The tester's script was run again. The repeat got `unknown_outcome`, and new orders `rate_limited`.
 
 ## Attempts to break the fix
 

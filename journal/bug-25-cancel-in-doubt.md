@@ -24,7 +24,7 @@ In a long halt an observer holds up to 65,536 envelopes, or 32 MiB, as was its b
 
 ## Tests
 
-`TestACancelInDoubtIsSentAgainHoweverTheSecondUpstreamFailed` and `TestACancelOutlastsALongHaltAndTheRestartOfItsOnlyUpstream` in `internal/follow`.
+`TestACancelInDoubtIsSentAgainHoweverTheSecondUpstreamFailed` and `TestACancelOutlastsALongHaltAndTheRestartOfItsOnlyUpstream` in `internal/serve/follow`.
 
 ## Attempts to break the fix
 

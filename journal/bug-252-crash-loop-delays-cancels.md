@@ -17,7 +17,7 @@ So a new cancel waited one block for each uncommitted incarnation that peers hel
 ## Fix
 
 Before it sends the first batch of an incarnation, a validator writes that incarnation's number to `data/incarnation`. Its next run reads the number.
-While the ledger has reached neither that incarnation nor the present one, whole incarnations may be waiting (`internal/gossip/restarts.go`).
+While the ledger has reached neither that incarnation nor the present one, whole incarnations may be waiting (`internal/orders/gossip/restarts.go`).
 The gate then takes cancels as before, but answers `unknown_outcome`, so that the trader sends them to another validator too.
 
 After one restart the ledger is already in the last run's incarnation, so no answer changes. The rule rests on the validator's own disk and on committed blocks, and takes no peer's word.
@@ -45,8 +45,8 @@ It was not kept, because it changes the first answers of every validator after e
 
 ## Tests
 
-`TestAValidatorKnowsThatItsLaneWaitsAfterASecondRestartInAHalt` in `internal/node` and `TestCancelsThatWaitBehindRestartsAreCarriedButNotCalledReceived` in `internal/gate` fail without the fix.
-`TestALaneWaitsBehindRestartsUntilTheLedgerReachesTheLastRunOrThisOne` in `internal/gossip` shows when the doubt ends.
+`TestAValidatorKnowsThatItsLaneWaitsAfterASecondRestartInAHalt` in `internal/node` and `TestCancelsThatWaitBehindRestartsAreCarriedButNotCalledReceived` in `internal/orders/gate` fail without the fix.
+`TestALaneWaitsBehindRestartsUntilTheLedgerReachesTheLastRunOrThisOne` in `internal/orders/gossip` shows when the doubt ends.
 
 The tester's case was run 14 times after the fix, with 14 or 40 restarts. In 12 the answer was `unknown_outcome`. That case does not send the cancel again, and in five of those 12 a taker filled the quote.
 In the other two the answer was `received`, and the quote was cancelled. In six more runs the maker did send the cancel to another validator, and the quote was cancelled in all six.

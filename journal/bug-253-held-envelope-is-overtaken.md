@@ -41,7 +41,7 @@ The machine was busy with other work, so the latencies say little. In one run ea
 
 ## Tests
 
-`TestATrialAfterAFailoverKeepsAnAccountsEnvelopesInOrder` in `internal/admission` fails without the fix.
+`TestATrialAfterAFailoverKeepsAnAccountsEnvelopesInOrder` in `internal/orders/admission` fails without the fix.
 `TestASecondFailoverKeepsAnAccountsEnvelopesInOrder`, `TestALiarThatEchoesALaneCannotReorderAnAccountsEnvelopes` and `TestAnAccountThatStopsSendingCopiesIsStillCarriedInOrder` are the expected failures.
 
 The case that first showed the bug had every account in order in four runs. Just before the fix, 6 and 3 of the 12 were out of order in two runs.

@@ -32,7 +32,7 @@ In an overload, the observer may keep up to half of its room for cancels in use 
 
 ## Tests
 
-`TestAnOrderIsNotSentAgainWithoutItsCancel` in `internal/follow` fails without either part of the fix. Two tests beside it fail without the bounds on time and on room.
+`TestAnOrderIsNotSentAgainWithoutItsCancel` in `internal/serve/follow` fails without either part of the fix. Two tests beside it fail without the bounds on time and on room.
 `TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting` is the expected failure.
 The script was run again with the seller, and the observer noticed the restart in eight runs. In each, all 64 orders were cancelled and none filled. For the runs in which it did not notice, see [bug 255](bug-255-quick-restart-of-an-upstream.md).
 

@@ -23,7 +23,7 @@ After such a restart the upstream is passed over for another half second. The li
 
 ## Tests
 
-`TestAnOrderIsSentAgainIfItsUpstreamIsRestartedBetweenTwoPolls` in `internal/follow` fails without either end's part.
+`TestAnOrderIsSentAgainIfItsUpstreamIsRestartedBetweenTwoPolls` in `internal/serve/follow` fails without either end's part.
 The script was run again with the pause, twice with two upstreams and twice with one. Each time the observer logged the restart, and lost nothing. Nor did it in eight runs without the pause.
 
 The tester who found this wrote the fix.

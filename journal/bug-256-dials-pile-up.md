@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A developer ran `make test` on a machine with a load of over twice its cores. Two tests of `internal/gossip` gave up after a minute of waiting for their validators to connect, and a third of waiting for an order.
+A developer ran `make test` on a machine with a load of over twice its cores. Two tests of `internal/orders/gossip` gave up after a minute of waiting for their validators to connect, and a third of waiting for an order.
 That package runs about 30 networks at once. Given one busy core and the race detector, 29 of its tests failed to connect, though they used over two minutes of processor time.
 It has not been seen with validators as separate processes.
 

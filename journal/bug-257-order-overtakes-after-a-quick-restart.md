@@ -23,4 +23,4 @@ That changes the link at both ends, and the bug was found too late to try it.
 
 ## Tests
 
-`TestANewOrderDoesNotOvertakeOneThatARestartedUpstreamHasLost` in `internal/follow` is the expected failure.
+`TestANewOrderDoesNotOvertakeOneThatARestartedUpstreamHasLost` in `internal/serve/follow` is the expected failure.

@@ -23,7 +23,7 @@ The HTTP status of this case is 504 in place of 503, and Hyperliquid's API no lo
 
 ## Tests
 
-`TestATraderWhoIsToldThatItsNewOrderWasShedDoesNotGetItTwice` and `TestAShedModificationIsCalledUnknownAndNamesItsNewOrder` in `internal/hlapi`.
+`TestATraderWhoIsToldThatItsNewOrderWasShedDoesNotGetItTwice` and `TestAShedModificationIsCalledUnknownAndNamesItsNewOrder` in `internal/serve/hlapi`.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ The first subscriber may get the events of a few blocks from just before it subs
 
 ## Tests
 
-`TestAnOrderThatIsOpenAfterSubscribingEndsOnTheSocket` and `TestTheFirstSubscriberGetsWhatTheBookHasYetToFollow` in `internal/hlapi`. The first passes with either half of the fix, and the second needs the feed's.
+`TestAnOrderThatIsOpenAfterSubscribingEndsOnTheSocket` and `TestTheFirstSubscriberGetsWhatTheBookHasYetToFollow` in `internal/serve/hlapi`. The first passes with either half of the fix, and the second needs the feed's.
 
 ## Attempts to break the fix
 

@@ -22,7 +22,7 @@ None beyond the notes of such a block, which are part of what the ledger's root 
 
 ## Tests
 
-`TestFundingThatWasNotPaidIsNotListedAtTheLastRate` in `internal/hlapi`.
+`TestFundingThatWasNotPaidIsNotListedAtTheLastRate` in `internal/serve/hlapi`.
 
 ## Attempts to break the fix
 

@@ -34,8 +34,8 @@ A node that has jumped over a payment sets `partialFunding` from then on, so two
 
 ## Tests
 
-`TestTheValueOfATWAPIsNotEstimated`, `TestAMergedLevelHasAllItsPrices` and `TestTotalsAreOfAllTimeOrLeftOut` in `internal/hlapi`, with `TestFundingOfAllTimeOutlivesAnEmptiedAccount`
-and `TestFundingOfAllTimeSaysThatItLacksAPayment`. `TestTotalsOfFundingSurviveACrashButNotAMissedPayment` in `internal/history`.
+`TestTheValueOfATWAPIsNotEstimated`, `TestAMergedLevelHasAllItsPrices` and `TestTotalsAreOfAllTimeOrLeftOut` in `internal/serve/hlapi`, with `TestFundingOfAllTimeOutlivesAnEmptiedAccount`
+and `TestFundingOfAllTimeSaysThatItLacksAPayment`. `TestTotalsOfFundingSurviveACrashButNotAMissedPayment` in `internal/store/history`.
 
 ## Attempts to break the fix
 

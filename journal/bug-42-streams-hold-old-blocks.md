@@ -25,7 +25,7 @@ One address's streams catch up on one core. A block of several pages is filtered
 
 ## Tests
 
-`TestStreamsThatAreNotReadDoNotEachHoldAnOldBlock` and `TestOneAddressReadsOldBlocksOneAtATime` in `internal/api`.
+`TestStreamsThatAreNotReadDoNotEachHoldAnOldBlock` and `TestOneAddressReadsOldBlocksOneAtATime` in `internal/serve/api`.
 
 ## Attempts to break the fix
 

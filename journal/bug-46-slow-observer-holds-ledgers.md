@@ -22,7 +22,7 @@ None for an honest observer, which fetches one ledger at a time.
 
 ## Tests
 
-`TestADownstreamThatReadsSlowlyHoldsFewOldLedgers` in `internal/follow`.
+`TestADownstreamThatReadsSlowlyHoldsFewOldLedgers` in `internal/serve/follow`.
 
 ## Attempts to break the fix
 

@@ -16,7 +16,7 @@ It also prunes only upwards from the base of its store, which a jump moves past 
 ## Fix
 
 The age of evidence in CometBFT's parameters is one block. Halyard checks evidence itself, and needs no old header for that.
-A jump records the span that it leaves behind, and each pruning deletes up to 256 of those blocks once they are older than `keep_blocks` (`internal/engine/prune.go`).
+A jump records the span that it leaves behind, and each pruning deletes up to 256 of those blocks once they are older than `keep_blocks` (`internal/consensus/engine/prune.go`).
 
 ## Cost
 

@@ -25,8 +25,8 @@ One synced write at a start. A validator that is killed in the middle of three r
 
 ## Tests
 
-`TestABugEndsTheStreamAndNotTheValidator` in `internal/api`. `TestABugInTheFeedEndsItsSocketsAndNotTheValidator` and `TestABugInReadingABlockCostsItsAnswersAndTheHistoryButNotTheValidator` in `internal/hlapi`.
-`TestALogWhoseReplayNeverFinishesIsSetAside` and `TestAReplayThatFinishesStartsTheCountAgain` in `internal/engine/wal`. No test hangs a real engine.
+`TestABugEndsTheStreamAndNotTheValidator` in `internal/serve/api`. `TestABugInTheFeedEndsItsSocketsAndNotTheValidator` and `TestABugInReadingABlockCostsItsAnswersAndTheHistoryButNotTheValidator` in `internal/serve/hlapi`.
+`TestALogWhoseReplayNeverFinishesIsSetAside` and `TestAReplayThatFinishesStartsTheCountAgain` in `internal/consensus/engine/wal`. No test hangs a real engine.
 
 ## Attempts to break the fix
 

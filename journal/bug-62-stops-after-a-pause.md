@@ -28,7 +28,7 @@ An entry that fills in part in that time loses its rest, even if it could have r
 
 ## Tests
 
-`TestAPauseOfTheChainDoesNotHandAStopToAFarBid` and `TestAnEmptyBookAfterCancelOnlyBlocksDoesNotEndATWAP`. The model, `lab/checker`, the audit and the thief have the rule.
+`TestAPauseOfTheChainDoesNotHandAStopToAFarBid` and `TestAnEmptyBookAfterCancelOnlyBlocksDoesNotEndATWAP`. The model, `lab/judge/checker`, the audit and the thief have the rule.
 With the limit taken out, the thief finds the bug within its 16 games with ambushes.
 
 ## Attempts to break the fix

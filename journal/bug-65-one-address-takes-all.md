@@ -14,7 +14,7 @@ The door limited an address's connections and calls, but the bounds behind it di
 
 ## Fix
 
-The door names the address to everything behind it (`internal/api/share.go`). A `Bound` gives one address an eighth: of the bytes, followed accounts, subscriptions, topics, sockets' queues and actions that wait for a block.
+The door names the address to everything behind it (`internal/serve/api/share.go`). A `Bound` gives one address an eighth: of the bytes, followed accounts, subscriptions, topics, sockets' queues and actions that wait for a block.
 An address has one turn at a time, and its other queries wait in a line of its own, so addresses are served in rotation. Exempt addresses, such as a proxy's, are held only to the totals.
 A message of over 32 KiB on a stream or a session must arrive within 30 s, as any other request must.
 
@@ -25,8 +25,8 @@ Listing an account of 200,000 orders still holds the book for 0.1 s. Not measure
 
 ## Tests
 
-`TestOneAddressCannotKeepAllTurnsForQueriesBusy`, `TestOneAddressCannotHoldTheWholeBudgetOfBytes`, `TestACallThatStopsHalfwayThroughALargeMessageIsDropped` and `TestOneAddressCannotFollowAllTheAccountsThatMayBeFollowed` in `internal/api`.
-`TestOneAddressCannotTakeAllSubscriptions` in `internal/hlapi`.
+`TestOneAddressCannotKeepAllTurnsForQueriesBusy`, `TestOneAddressCannotHoldTheWholeBudgetOfBytes`, `TestACallThatStopsHalfwayThroughALargeMessageIsDropped` and `TestOneAddressCannotFollowAllTheAccountsThatMayBeFollowed` in `internal/serve/api`.
+`TestOneAddressCannotTakeAllSubscriptions` in `internal/serve/hlapi`.
 
 ## Attempts to break the fix
 

@@ -23,7 +23,7 @@ About 5 MB for the set, which holds at least the last 65,536 such envelopes.
 
 ## Tests
 
-`TestCopiesOfOneEnvelopeDoNotSpendAnAccountsAllowance` and `TestCopiesOfAShedEnvelopeDoNotSpendAnAccountsAllowance` in `internal/gate`.
+`TestCopiesOfOneEnvelopeDoNotSpendAnAccountsAllowance` and `TestCopiesOfAShedEnvelopeDoNotSpendAnAccountsAllowance` in `internal/orders/gate`.
 
 ## Attempts to break the fix
 

@@ -36,7 +36,7 @@ A trader who lost everything has no account a day later, and its next deposit op
 ## Tests
 
 `TestADollarOfEquityHoldsLittleOfTheBooksMemory`, `TestAnAccountThatIsKeptForEverCostsAtLeastADollar`, `TestALiquidationDoesNotPassAnAccountsLastDollarToAFriend` and `TestAnAccountThatAGapLeavesEmptyIsClosedWithinADay`.
-The ledger's model has both rules. `lab/checker` and the thief have the first, and without it the thief finds the bug in 2 of 48 games.
+The ledger's model has both rules. `lab/judge/checker` and the thief have the first, and without it the thief finds the bug in 2 of 48 games.
 
 ## Attempts to break the fix
 

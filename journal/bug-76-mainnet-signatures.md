@@ -24,7 +24,7 @@ Every stock client needs one more setting. A genesis that already lists the main
 
 ## Tests
 
-`TestAPaymentSignedForHyperliquidsMainnetIsNotMadeHere` and `TestWhoeverSignsForMainnetIsToldWhatToChange` in `internal/hlapi`. All of `compat/` now signs for testnet.
+`TestAPaymentSignedForHyperliquidsMainnetIsNotMadeHere` and `TestWhoeverSignsForMainnetIsToldWhatToChange` in `internal/serve/hlapi`. All of `compat/` now signs for testnet.
 
 ## Attempts to break the fix
 

@@ -70,7 +70,7 @@ None to the validator. No run of 60 validators was part of this change.
 
 Each of these violations passed the checker as it was before.
 
-- `TestTradingTakesBlocksInWhichAnOrderCanFill` and `TestTheUsualPaceMustReturnAndLast`, in `lab/checker`.
+- `TestTradingTakesBlocksInWhichAnOrderCanFill` and `TestTheUsualPaceMustReturnAndLast`, in `lab/judge/checker`.
 - The corruptions "a disk that was lost long ago" in `TestEveryCorruptionIsCaught`.
 - In the audit's `TestACorruptRecordBreaksItsPromise`: two refusals of a cancel, two answers that are a second old, and a reset for disks that were lost long ago.
 

@@ -6,7 +6,7 @@
 
 It was found by our review of the fault tests.
 
-Runs with new seeds on a busy machine failed though no promise was broken. Two tests in `internal/engine` could skip themselves, and one hung when it failed.
+Runs with new seeds on a busy machine failed though no promise was broken. Two tests in `internal/consensus/engine` could skip themselves, and one hung when it failed.
 
 ## Cause
 
@@ -30,7 +30,7 @@ Runs with new seeds on a busy machine failed though no promise was broken. Two t
 
 The audit was run again through a single observer that loses its disk (seed 90131), and kept every promise that it exercised.
 
-The other tests of `internal/engine` still time out if sixteen of them share one core. Their patience is 90 s, and was left so.
+The other tests of `internal/consensus/engine` still time out if sixteen of them share one core. Their patience is 90 s, and was left so.
 The one failure of `TestNoDoubleVotesLeaveNoLastingCost` was never seen again, so that load caused it is likely and not proven.
 
 ## Cost

@@ -14,7 +14,7 @@ None was synced. The keys were, but not their folders.
 
 ## Fix
 
-Every command writes through `internal/durable`: a draft, a sync, a rename, and a sync of the folder and of any parent that is new. So does the devnet's faucet.
+Every command writes through `internal/base/durable`: a draft, a sync, a rename, and a sync of the folder and of any parent that is new. So does the devnet's faucet.
 A file that is replaced keeps its mode, and a link stays a link.
 
 ## Cost
@@ -28,4 +28,4 @@ The receipt then verified, and the homes passed `check`.
 
 ## Attempts to break the fix
 
-The power was cut again 20 s after the commands, on a real ext4: no file was empty, and the receipt verified. A search for other writes that bypass `internal/durable` found no command that reports success before a sync.
+The power was cut again 20 s after the commands, on a real ext4: no file was empty, and the receipt verified. A search for other writes that bypass `internal/base/durable` found no command that reports success before a sync.

@@ -16,7 +16,7 @@ Only a book can work them out, from the block's batches, and it did so after the
 
 ## Fix
 
-A witness syncs a block's outcomes, with their orders' terms and the changes of depth, in its archive before it signs (`internal/archive/witnessed.go`).
+A witness syncs a block's outcomes, with their orders' terms and the changes of depth, in its archive before it signs (`internal/store/archive/witnessed.go`).
 Every committed block has an honest witness, so its outcomes are on a disk before it commits.
 
 They are stored by height and header. If the block commits and the book is late or lost, they are shown as if a peer had sent them, and peers can fetch them.
@@ -36,7 +36,7 @@ from 456 ms (455 to 464) to 475 (468 to 499), and p99 from 656 (656 to 667) to 6
 ## Tests
 
 - `TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost` failed, and passes.
-- `internal/archive/witnessed_test.go`: two power cuts, rival blocks, a jump, and the bound.
+- `internal/store/archive/witnessed_test.go`: two power cuts, rival blocks, a jump, and the bound.
 - The case that found it, `lost-outcomes`, lost nothing in twenty rounds.
 - The simulator no longer excuses lost outcomes when only saved books were lost.
 

@@ -24,7 +24,7 @@ A socket gets no book, price or account state while its node works through old b
 
 ## Tests
 
-`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` and `TestASocketIsShownTheBookOfABlockThatWasSlowToCommit` in `internal/hlapi`.
+`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` and `TestASocketIsShownTheBookOfABlockThatWasSlowToCommit` in `internal/serve/hlapi`.
 
 ## Attempts to break the fix
 

@@ -28,4 +28,4 @@ Any client that asks about many accounts one after another is slowed as the lab 
 
 ## Tests
 
-`TestAccountsAreCollectedSoonThoughEachAnswerWaitsForAQuorum` and `TestAccountsAreSampledAsOftenThoughEachAnswerWaitsForAQuorum` in `lab/network`.
+`TestAccountsAreCollectedSoonThoughEachAnswerWaitsForAQuorum` and `TestAccountsAreSampledAsOftenThoughEachAnswerWaitsForAQuorum` in `lab/run/network`.

@@ -30,7 +30,7 @@ A jump begins half a second later. No format or message has changed.
 
 ## Tests
 
-`TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump` in `internal/recovery`, in virtual time. Without the fix two of its cases find no ledger in ten minutes. The test that first showed the bug is unchanged, and passed 24 runs of 24 on the same busy cores.
+`TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump` in `internal/catchup/recovery`, in virtual time. Without the fix two of its cases find no ledger in ten minutes. The test that first showed the bug is unchanged, and passed 24 runs of 24 on the same busy cores.
 
 ## Attempts to break the fix
 

@@ -20,7 +20,7 @@ An honest upstream that alone is slow loses its share of the observer's orders f
 
 ## Tests
 
-`TestAnUpstreamThatIsSlowWithOrdersIsShunnedIfAnotherIsNot` in `internal/follow`.
+`TestAnUpstreamThatIsSlowWithOrdersIsShunnedIfAnotherIsNot` in `internal/serve/follow`.
 
 ## Attempts to break the fix
 

@@ -303,14 +303,14 @@ These are the changes that came with bugs 13, 27, 35, 62 to 64, 68 to 70, 74, 79
 
 | Test | Change | Verdict |
 |---|---|---|
-| `lab/checker`'s `checkReplacement` | A quote's replacement may be placed after the block that ended the old order | The old rule was wrong after bug 69, but the new one was too loose. It passed the replacement of an open guard, and one placed after a rival had met the book and been dropped. Both fail again, though no doctored record tries them |
+| `lab/judge/checker`'s `checkReplacement` | A quote's replacement may be placed after the block that ended the old order | The old rule was wrong after bug 69, but the new one was too loose. It passed the replacement of an open guard, and one placed after a rival had met the book and been dropped. Both fail again, though no doctored record tries them |
 | `TestStopsThatUseEveryStepDoNotDelayASlice` | The slice now fills | Right, but nothing showed any more that the stops use every step. Now one of them must be left armed |
 | The script `twap` | The same | Right, but it had lost the case of a slice that finds no room and keeps its turn. That is back |
 | `TestAPaymentDoesNotEndTheOrdersOf…`, both | A stranger's payment is refused | Right, but no payment was made at all. The holder now pays, and the orders must stay |
 | `TestAgreesWithModel`, and the matcher's model | New rules, with the bounds on deferred work at their real values | As strict as before. The model has no deferred work, so `TestDeferredWorkIsDoneAndDeadOrdersNeverFill` now also has a voter check each block, and stacks one on it |
 | Three tests of wallets in `ledger` | The holder pays, and not a third party | They had asserted bug 27. As strict, and the gate must now refuse a poorer wallet too |
-| `lab/checker`, the audit and the thief, on reopening | Triggers wait near the index, and last slices wait | The old rules allowed bug 62. Each new excuse ends with the 5 s of reopening, and the lab and the thief now fail a far fill. The audit does not look for one |
-| The ledger's model, `lab/checker` and the thief, on margin | The greater of the usual margin and the way back | They follow the rule exactly |
+| `lab/judge/checker`, the audit and the thief, on reopening | Triggers wait near the index, and last slices wait | The old rules allowed bug 62. Each new excuse ends with the 5 s of reopening, and the lab and the thief now fail a far fill. The audit does not look for one |
+| The ledger's model, `lab/judge/checker` and the thief, on margin | The greater of the usual margin and the way back | They follow the rule exactly |
 | The scripts `attacks`, `audit-index-spike`, `risk` and `shared-room` | Recorded again | Two thefts that paid are now refused. The three other margins that moved are each the way back. `shared-room` has another bound and the same output |
 | `TestHistoryAddsUpToTheLedger`, `TestCollateralStaysPositiveWhenTheBalanceDoesNot` | No volatility margin in their genesis | They stand. Neither tests margin, and with it neither reaches the state that it does test. The seed and the assertions are the same |
 | `TestABidThatFullBlocksShieldDoesNotSetFunding` | Its seller has $1,000 | It stands. A rich seller now gets through, and then no bid is shielded |
@@ -429,7 +429,7 @@ Somebody who wrote none of these changes read each against [the rules](../docs/t
 | Excuse | What else it let through | Now |
 |---|---|---|
 | The thief: a stop of a pool with a stale position may wait (aee038c) | A stop that is not reduce-only, one of an isolated position, and one that had a quote at the index or better | All three are breaches. It still takes the worst price within the stop's limit, and the initial margin, for the pool's need |
-| `lab/checker`: the same (aee038c) | Any cross exit, however small the stale position and however rich the pool | [The fourth look](#a-fourth-look) found the same, and mended it |
+| `lab/judge/checker`: the same (aee038c) | Any cross exit, however small the stale position and however rich the pool | [The fourth look](#a-fourth-look) found the same, and mended it |
 | The thief: a probe may lose crumbs after 1,024 fills (aee038c) | Any order at all that got `block_full`, so also large false depth | The order must be under $1,000, and its owner have under $250 for each order and no more than the prober |
 | The thief: a stop may wait once its account has had its share (fb4cf15) | The account's ordinary orders counted as its stops' share, and rich ordinary takers made that share smaller | Only triggers' trades and their owners count. It also valued them at the last block's prices, which was wrong: in seed 1799165000039 a crash took a third of an account's equity, and so of its share. It now uses this block's |
 | The audit: a crumb may be dropped behind 48 filled orders (3b6df99) | An order of a well backed account, and one behind 48 takers or 48 worse orders | The 48 must be orders that may rest, at its price or better, and its owner must have under $250 for each order. A new test has each case |
@@ -445,7 +445,7 @@ but **looser in one case**: it reads equity after the block, so an account that 
 and a replacement in the same block overtakes it and so [has no place in its bracket](../docs/trading.md#exits), which breaks neither P56 nor P58.
 Somebody who did not write the change (f92b198), which adds a stop for a third of that position, read it without running it and found that the script was at fault,
 and that every check, every random draw and the cases of the planted bugs in exits, triggers and replacements remain.
-The new stop alone can now meet that count, so a pass **no longer shows that a replacement filled in its predecessor's bracket**, though such a fill is still checked, and `internal/match`'s rule tests show that a replacement takes that place.
+The new stop alone can now meet that count, so a pass **no longer shows that a replacement filled in its predecessor's bracket**, though such a fill is still checked, and `internal/core/match`'s rule tests show that a replacement takes that place.
 
 ## Slow blocks in the three checkers
 
@@ -497,7 +497,7 @@ A tester who wrote none of them read them.
 
 | Change | Finding |
 |---|---|
-| The model, `lab/checker`, `audit/check`, the storm and the thief expect the book to reopen after a gap of over 1.5 s ([bug 146](bug-146-stop-after-a-short-halt.md)) | Each has the rule's limit, written out and not imported, and takes the gap from the blocks' times. For 5 s after such a gap they excuse a stop that waits, and forbid one to end for want of quotes. That is as strict as the rule. With the rule taken out, the thief's games fail |
+| The model, `lab/judge/checker`, `audit/check`, the storm and the thief expect the book to reopen after a gap of over 1.5 s ([bug 146](bug-146-stop-after-a-short-halt.md)) | Each has the rule's limit, written out and not imported, and takes the gap from the blocks' times. For 5 s after such a gap they excuse a stop that waits, and forbid one to end for want of quotes. That is as strict as the rule. With the rule taken out, the thief's games fail |
 | Seven in eight of the thief's gaps of 60 s are 1.5 s, in games with halts | **No assertion is looser, but the games differ.** In 36 games before and after, stops were reached 1,943 and 4,687 times, of which 745 and 3,381 waited for quotes. Shields fell from 70 to 29, and walls from 10 to 8. Games of lower seeds keep their gaps |
 | Seed 40,000,007 of the thief, which [once showed false depth](fourth-money-review.md#the-seeded-search), plays another game | It no longer guards that defect, and its test's comment no longer says so. Each finding of that review has a test of its own |
 | The model has the rules of bugs [140](bug-140-expired-replacement-ends-a-stop.md) and [143](bug-143-both-exits-fill.md) | Only those rules were added. No comparison, seed or workload changed |
@@ -583,7 +583,7 @@ A tester who wrote none of them read them.
 
 | Change | Finding |
 |---|---|
-| `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` must now pass, and asks for a record in place of a block | As strict. It fails if a record needs its transactions. That a peer asks for the new item, and stores it, is tested in `internal/recovery` |
+| `TestFillsCanBeGivenToAPeerWithoutTheirBlocksTxs` must now pass, and asks for a record in place of a block | As strict. It fails if a record needs its transactions. That a peer asks for the new item, and stores it, is tested in `internal/catchup/recovery` |
 | `newPast` is split, and the callers of `DecodeBlock` name the part | As strict. No assertion, limit or workload changed |
 
 ## The change for bug 199
@@ -610,7 +610,7 @@ A tester who wrote none of them read them.
 
 | Change | Finding |
 |---|---|
-| The engine's test app has a hook at each commit, and the harness of `internal/engine/comet` notes the log's failures | As strict. Only the new tests use them. No assertion, limit, timing, workload or seed changed |
+| The engine's test app has a hook at each commit, and the harness of `internal/consensus/engine/comet` notes the log's failures | As strict. Only the new tests use them. No assertion, limit, timing, workload or seed changed |
 
 ## The changes for bugs 184, 200, 213 and 214
 
@@ -733,7 +733,7 @@ A tester who did not write it read it. It adds three tests, and changes no exist
 
 ## The turn of gossip's tests in the Makefile (bug 256)
 
-A tester who did not write the change read it, and the commands that `make -n test` prints. `internal/gossip` is run exactly once, and has no packages below it.
+A tester who did not write the change read it, and the commands that `make -n test` prints. `internal/orders/gossip` is run exactly once, and has no packages below it.
 It has the race detector, the same time limit and the same list of slow tests to skip, and a failure still stops `make`. It gains `-count 1`, so no cached result counts.
 
 Every assertion is as strict. But the tests no longer compete with other packages for processors, and that accidental load is what found bug 256.

@@ -1,7 +1,7 @@
 # A report for CometBFT's maintainers
 
 > **Send this privately, through the channel in CometBFT's `SECURITY.md`, before this repository is made public.** It has not been
-> sent. Other chains may have these defects. The tests in `internal/engine`, the lab's `reencode` lie and
+> sent. Other chains may have these defects. The tests in `internal/consensus/engine`, the lab's `reencode` lie and
 > [the design entry](block-intake.md) give the attacks away too, so removing this file is not enough.
 
 **Version:** v0.40.1, unmodified. Line numbers are of that release. We have not looked at other releases, and do not know whether

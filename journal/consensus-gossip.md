@@ -23,7 +23,7 @@ guard against double signing, whose quorums were then of a validator's neighbour
 60 processes on one shared 32-core machine (load average under 9), no added delay, no exchange on top, `GOMAXPROCS=2`,
 a `Propose` that takes 500 ms, 16 blocks, one run a row. CPU is for all 60 together.
 
-    GOMAXPROCS=2 go test ./internal/engine -run '^$' -bench Block -benchtime 16x -validators 60 [-degree 20] [-kib 1024]
+    GOMAXPROCS=2 go test ./internal/consensus/engine -run '^$' -bench Block -benchtime 16x -validators 60 [-degree 20] [-kib 1024]
 
 | Gossip | Block | Core-seconds a block | Median gap, ms | Longest, ms |
 |---|---|---|---|---|

@@ -25,7 +25,7 @@ ratio of equity to maintenance margin, and so widened the limit. [The rule](../d
 validators were right.
 
 The checker had used the limit at the block's end. It now uses the limit with which each position's turn ended. The same record then had no violation.
-`lab/checker/liquidation_test.go` shows that a bid one tick beyond that limit may be passed over, and that one at the limit may not.
+`lab/judge/checker/liquidation_test.go` shows that a bid one tick beyond that limit may be passed over, and that one at the limit may not.
 
 ## Seeds 101 to 120, at 92763af
 

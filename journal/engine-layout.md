@@ -21,7 +21,7 @@ The snapshot for `skip.Decide` is gathered whole, where the old code stopped at 
 for each decision. The bare engine was timed before and after the first four changes, alternately, eight runs each, on a busy machine
 (load average over 50 on 32 cores):
 
-    GOMAXPROCS=2 go test ./internal/engine -run '^$' -bench 'Block$' -benchtime 48x -validators 16 -down 5 -pace 100ms
+    GOMAXPROCS=2 go test ./internal/consensus/engine -run '^$' -bench 'Block$' -benchtime 48x -validators 16 -down 5 -pace 100ms
 
 | | Core-seconds a block | Median gap between blocks, ms |
 |---|---|---|

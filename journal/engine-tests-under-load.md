@@ -1,6 +1,6 @@
 # Why the engine's tests timed out on a busy machine
 
-One run of `go test -race ./internal/engine` on a very busy machine had 13 tests time out. The question was whether that hid a stall.
+One run of `go test -race ./internal/consensus/engine` on a very busy machine had 13 tests time out. The question was whether that hid a stall.
 
 | Networks at once, on three shared cores | Limit on each wait | Failed |
 |---|---|---|

@@ -54,7 +54,7 @@ several brackets on one position; as it is, the two exits of one bracket can tog
 A resting order's record has not grown: two spare bytes hold its link and position, and a bracket's ID is stored with the evidence of only those
 orders that have one. The index follows from the orders, so undo and restore rebuild it.
 
-`go test ./internal/match -run none -bench 'Follow/3M$' -benchtime 20x` matches one second of the peak, which has no exits, on 3 million resting
+`go test ./internal/core/match -run none -bench 'Follow/3M$' -benchtime 20x` matches one second of the peak, which has no exits, on 3 million resting
 orders. We ran it eight times on one core for the code before and after, side by side, on a machine with far more work than cores.
 
 | | Before | After |

@@ -31,7 +31,7 @@ Three things came up while building it:
 - **The capacity would have been wrong either way.** Counting the cheap work inflates it. Leaving that work out deflates it, since matching still uses the CPU.
   The work is counted, together with the time that verifying it would have taken.
 
-`go test ./internal/gossip -run '^$' -bench Trailing -cpu 4` gives the CPU for one envelope, from its arrival to the matcher's input. In three runs a witness
+`go test ./internal/orders/gossip -run '^$' -bench Trailing -cpu 4` gives the CPU for one envelope, from its arrival to the matcher's input. In three runs a witness
 took 7.8 to 8.6 µs, and a laggard 1.1 to 1.5. The benchmark's envelopes share one key, which flatters the witness.
 
 With the bit ignored, `TestTrailingBookStillFindsAVoidBatch` fails. Twenty-four seeds of the random adversary did not notice that planted bug.

@@ -80,7 +80,7 @@ time and cut, and a cut names its batches by hash. A peer's outcomes are hashed 
 | bcaae21: revocation in the matcher's model | Follows the documented rule, and the random traffic reaches it: with either the throttled or the stale case taken out of the matcher, `TestAgreesWithModel` fails. **A gap**: the model shares `Trader.Revokes`, so letting any revocation pass the rate failed nothing. `TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate` now does |
 | 7e6a210: the model's open orders omit `Replaces` | One field fewer, by intent: no API serves it. It must now be 0, and all else is compared as before |
 | aabb6d6: the dead-man reason in the model | Stricter: it requires a reason where there was none |
-| c2d992e: the judge reads fetched outcomes | As strict, but **with an old gap that now mattered**: it compared the archive's cached tree, and not the statements. An archive that dropped a fetched statement passed 6 seeds of 6. The judge now hashes the statements too: that archive fails all 6, and the real one passes 40. No simulated donor lies; `internal/outcomes` tests that |
+| c2d992e: the judge reads fetched outcomes | As strict, but **with an old gap that now mattered**: it compared the archive's cached tree, and not the statements. An archive that dropped a fetched statement passed 6 seeds of 6. The judge now hashes the statements too: that archive fails all 6, and the real one passes 40. No simulated donor lies; `internal/catchup/outcomes` tests that |
 
 ## A second review
 
@@ -114,7 +114,7 @@ By a reader who wrote none of these changes.
 
 ## Folded records, allowances and shards
 
-Every change since 0166a32 to the tests of `ledger`, `match`, `book`, `shard`, `trie` and `protocol/block`, by a reader who wrote none. `lab/checker` did not change.
+Every change since 0166a32 to the tests of `ledger`, `match`, `book`, `shard`, `trie` and `protocol/block`, by a reader who wrote none. `lab/judge/checker` did not change.
 The tightenings are that reader's, and have had no second one. Reading the code also found [two bugs](bugs.md), neither of which could overfill an order or split a vote.
 
 | Change | Verdict |
@@ -131,7 +131,7 @@ The tightenings are that reader's, and have had no second one. Reading the code 
 Before these fixes, all 18 planted bugs in those packages were caught on real validators, and five in the simulator. After them, the matcher's model passed 24 new seeds,
 also under the race detector with the whole book on the heap, where it can see it; the ledger's passed 40,000 new blocks; and 200 seeds of lying witnesses overfilled nothing.
 
-**Not checked from outside:** neither `lab/checker` nor `audit/` states the allowance or the rule for dust. The audit would miss a fill by a key that dust had lost, and
+**Not checked from outside:** neither `lab/judge/checker` nor `audit/` states the allowance or the rule for dust. The audit would miss a fill by a key that dust had lost, and
 would call the honest refusal of one unfair.
 
 ## Drawn turns, rationed checkpoints and the second audit

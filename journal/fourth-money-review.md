@@ -9,7 +9,7 @@ two to end another's order, one to capture another's key, and one answer that th
 
 ## What was found and fixed
 
-The tests are in `internal/match`, but the last is in `internal/api`. Each failed before its fix.
+The tests are in `internal/core/match`, but the last is in `internal/serve/api`. Each failed before its fix.
 
 | Attack | Before | Now | Test |
 |---|---|---|---|
@@ -48,7 +48,7 @@ The matcher's model follows 5. The lab's checker and the audit needed no change.
   reading, and this one showed it with a test. It was fixed afterwards: [such a stop now stays armed for 5 s](reopening.md).
 - **One message still has all of an account's orders tested for margin.** Most of that time went to a sort that looked each order up at every comparison, and it now reads each once.
   With 190,000 orders at scattered prices, a block took 214, 225 and 217 ms before, and 83, 72 and 74 ms after
-  (`go test ./internal/match -run none -bench Retest -benchtime 10x`, alternately, on a machine with more work than cores). The work still grows with the account's orders.
+  (`go test ./internal/core/match -run none -bench Retest -benchtime 10x`, alternately, on a machine with more work than cores). The work still grows with the account's orders.
 
 ## What held
 
@@ -63,7 +63,7 @@ The matcher's model follows 5. The lab's checker and the audit needed no change.
 
 From seed 40,000,000 on, the gang feeds TWAPs of its own, blocks slices with small orders, renews keys within a block, and moves money through a wallet's subaccount.
 Halts and backlogs make about a fifth of the blocks cancel-only. Games of lower seeds keep their moves.
-Each range is `go test ./lab/thief -run NoGang -blocks 100000 -seed N`, which plays 400 games, unless it says otherwise.
+Each range is `go test ./lab/sim/thief -run NoGang -blocks 100000 -seed N`, which plays 400 games, unless it says otherwise.
 
 | Rules | First seeds | Games that failed |
 |---|---|---|

@@ -64,7 +64,7 @@ Gossip was received 1.00 times over in every run.
 - **Fetching takers and their makers ahead in the serial loop,** and copying their accounts in the shards. This was the second try at that; see [placements on several cores](parallel-placements.md).
 - **32 or 64 shards,** so that one shard's work would fit a core's cache. With 64, one run on a busy machine took as much CPU as with 16.
 
-`go test ./internal/match -run none -bench 'Follow/(short|crash)' -cpu 4 -benchtime 40x`, with `GOGC=300` and all eight processes at once, on their own cores. Each row adds to the one above.
+`go test ./internal/core/match -run none -bench 'Follow/(short|crash)' -cpu 4 -benchtime 40x`, with `GOGC=300` and all eight processes at once, on their own cores. Each row adds to the one above.
 
 | Milliseconds a block | Short blocks, median | CPU | Crash day, median | CPU |
 |---|---|---|---|---|

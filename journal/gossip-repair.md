@@ -9,7 +9,7 @@ doubles the traffic into the validator that can least afford it. The workloads d
 
 Both pull what a cut names (backwards by hash) and what peers advertise (forwards from the end of the chain held).
 
-`go test ./internal/gossip -run '^$' -bench Delayed -benchtime 30x -cpu 4`: 4 validators in one process, 6,000 messages/s for
+`go test ./internal/orders/gossip -run '^$' -bench Delayed -benchtime 30x -cpu 4`: 4 validators in one process, 6,000 messages/s for
 15 s, one validator's orders mesh made 3 s slow at the start. One run each, on a shared and busy 32-core Xeon.
 
 | Option | Bytes received for each byte needed |
@@ -26,7 +26,7 @@ A book that trails fetches 16 blocks at once, oldest first. After 20 s cut off a
 3.9 times faster than real time, redialling included (`-bench CatchUp -benchtime 40x -cpu 8`; no matching, no link delay).
 
 Signatures wait up to 10 ms for a pool to form. One costs 33 µs in a pool of 2, 22 µs in 8, 18 µs in 32 and 16 µs in 128
-(`go test ./internal/lane -bench Verify -cpu 1`, parsing included). With 13 validators at 6,000 messages/s that wait took the cost from
+(`go test ./internal/core/lane -bench Verify -cpu 1`, parsing included). With 13 validators at 6,000 messages/s that wait took the cost from
 0.101 to 0.091 cores a validator (two runs each), which is less than I expected. With 4 at 120,000 messages/s it was 0.70 and
 0.85 cores in two runs; in a profile of the first, 91% was decoding and verifying. These runs sign with one trader's key, so they
 flatter the cache of keys, and each validator is spared the envelopes that it publishes itself.

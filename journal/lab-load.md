@@ -66,4 +66,4 @@ liquidations apart.
   refused as `catching_up` or `overloaded` is still not retried, since the format has no such rule.
 - How much moving flattered: in `faults-in-brief.toml` on 7 validators, one run each on a shared machine, the phase with lagging gossip has a cancel
   p50 and p99 of 2.4 and 13.1 s by the format, and 0.6 and 2.4 s with `seek_outcomes`. Fill p99 was 1.8 and 1.6 s.
-- The rest are in the doc comment of `lab/report`.
+- The rest are in the doc comment of `lab/judge/report`.

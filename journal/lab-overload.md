@@ -22,7 +22,7 @@ The workload format now defines accepted messages, useful cancels and excused fi
 
 ## The collector
 
-`go test ./lab/report -run none -bench Overload -benchtime 1x -scale 1` builds the report of a made-up log of that workload, in which three of four requests
+`go test ./lab/judge/report -run none -bench Overload -benchtime 1x -scale 1` builds the report of a made-up log of that workload, in which three of four requests
 are refused during the overload. Each column is one run with `GOMAXPROCS=8`, on a shared machine with a load average near 40. "Before" ran at a lower priority.
 
 | | Before | After |
@@ -46,7 +46,7 @@ because both waited for the engine.
 
 ## The clients
 
-`go test ./lab/play -run none -bench Overload -benchtime 1x` plays a third of the accounts at 600,000 messages a second, against validators that refuse
+`go test ./lab/run/play -run none -bench Overload -benchtime 1x` plays a third of the accounts at 600,000 messages a second, against validators that refuse
 everything. On 3 cores, which those validators shared, it sent 127,000 messages a second before and 157,000 after. Both ran late, by 5.5 s and 3.5 s after 15 s.
 A seventh of the accounts kept up on 3 cores both before and after, so the lateness seen on 8-core machines was not reproduced here.
 

@@ -9,7 +9,7 @@ measure, and a process on the test machine may hold 20,000 descriptors, two for 
 
 ## Two relays, measured
 
-`go test ./lab/link -run '^$' -bench Sixty -benchtime 1x`: 8,000 connections with a 100 ms round trip, 100,000 writes of 150
+`go test ./lab/run/link -run '^$' -bench Sixty -benchtime 1x`: 8,000 connections with a 100 ms round trip, 100,000 writes of 150
 bytes a second for 5 s, over four relay processes. Three runs of each, in turn, on a shared 32-core virtual machine with a
 load average of 7 to 10. CPU includes making the connections. Lateness is as the two ends saw it, in steps of 0.25 ms.
 

@@ -31,7 +31,7 @@ One limit remains. Outcomes do not say where among a block's fills an order was 
 
 ## Each check can fail
 
-There are 21 doctored records in `lab/checker/variety_test.go`, and ten bugs planted in real validators. Each ran for 21 s on four validators.
+There are 21 doctored records in `lab/judge/checker/variety_test.go`, and ten bugs planted in real validators. Each ran for 21 s on four validators.
 
 | Planted bug | Violations of its promise | Others that broke |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** The ledger's scripts and its document have one author, so they can share a mistake. They need a second opinion.
 
-**What was built.** [internal/ledger/model](../internal/ledger/model) is `docs/trading.md` in `math/big` rationals. It was written
+**What was built.** [internal/core/ledger/model](../internal/core/ledger/model) is `docs/trading.md` in `math/big` rationals. It was written
 before reading the ledger's code (4e4ef89), and changed afterwards only where the document was. The document gives every rounding,
 so the test allows no tolerance at all: one of a micro could hide the rounding bugs planted below.
 

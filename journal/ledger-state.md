@@ -4,7 +4,7 @@
 trails, and one or more speculative ones. A peak block changes about 3,000 of 20,000 accounts and 4,000 of 200,000 filled-size records,
 and every block needs a root.
 
-**Choice.** A persistent Merkle crit-bit trie (`internal/trie`). A `State` is five of them and a small head. Speculation is undone by
+**Choice.** A persistent Merkle crit-bit trie (`internal/core/trie`). A `State` is five of them and a small head. Speculation is undone by
 dropping it, readers take no lock, and the disk's write batch is the difference between two versions. Set aside by reasoning, not built:
 a mutable map with an undo log (one height at a time, and a lock for readers), and a balanced tree (its root depends on the order of
 edits, so state sync would have to carry its shape).
@@ -13,7 +13,7 @@ All figures are from a shared 32-core Xeon with SHA instructions, 4 threads, whi
 
 ## Hashing
 
-`go test ./internal/trie -bench PeakBlock -cpu 4`, uniformly random keys, edit and hash, three alternating runs on a nearly idle machine:
+`go test ./internal/core/trie -bench PeakBlock -cpu 4`, uniformly random keys, edit and hash, three alternating runs on a nearly idle machine:
 
 | | 3,000 of 20,000 | 4,000 of 200,000 |
 |---|---|---|
@@ -27,7 +27,7 @@ binaries run in turn showed otherwise. The serial version is one line away and w
 ## Checking a block
 
 A voter takes the block's steps through the same `Draft` as the matcher, and requires the same body and header back. One comparison
-then refuses everything that a list of special cases might forget. `BenchmarkPeakBlock` in `internal/ledger`: 20,000 accounts, 2,400
+then refuses everything that a list of special cases might forget. `BenchmarkPeakBlock` in `internal/core/ledger`: 20,000 accounts, 2,400
 trades between 4,800 separately signed orders, 60 reports; three alternating runs of 8 blocks at a load average of about 30.
 
 | Positions an account | Make | Check, signatures then execution (ca9dc1e) | Check, side by side (kept) |

@@ -27,7 +27,7 @@ That waiver had been the answer to every reason for which honest cuts might be r
 ## What else could fail an honest cut
 
 I found these by reading the code with the waiver gone. Only the first had been reproduced beforehand. Each has a test now, in `liars_test.go`
-of `internal/lane`, `internal/gossip` or `internal/witness`, except where noted.
+of `internal/core/lane`, `internal/orders/gossip` or `internal/orders/witness`, except where noted.
 
 | The lie | Why it worked | What was done |
 |---|---|---|
@@ -75,7 +75,7 @@ After the five rules alone, the logs showed whole turns lost to false loans, whi
 attempt refused for a batch that had been just too young to send with the first refusal. A refusal now sends all that is 300 ms old. One more run
 with that had no refusal, a fill p99 of 2.3 s and a longest wait of 1.8 s.
 
-`make sim` passed 1,000 seeds. With eviction, the fallback and the unconditional check undone (`lab/adversary/testdata/2-clogged-lane.patch`), the
+`make sim` passed 1,000 seeds. With eviction, the fallback and the unconditional check undone (`lab/sim/adversary/testdata/2-clogged-lane.patch`), the
 two tests named above and `TestAnHonestCutCanBeReadWhateverALiarHasSent` fail again. The second of them had stopped being able to fail when
 markets ceased to trade before their first index price. It now reports prices, and ends by showing that its two accounts can trade.
 

@@ -4,7 +4,7 @@
 
 A witness must refuse a proposer that hides a maker's cancels, and must never refuse an honest one for long, whatever lying
 origins do. So every reason for which `Choose` leaves a batch out has to be one that `Judge` can see for itself. The options
-below were settled by reasoning and are checked by the tests of `internal/lane`. None was measured on a network.
+below were settled by reasoning and are checked by the tests of `internal/core/lane`. None was measured on a network.
 
 | Question | Set aside | Chosen |
 |---|---|---|

@@ -22,7 +22,7 @@ part follows the counterparty into its own deleveraging (d228302), and the same 
 
 **What is not solved.** If the winner has already closed and left its position with someone who cannot pay, the fund keeps a debt, and
 nothing is clawed back. In 20,000 random blocks among six accounts, with each market gapping 90% down or ten times up every sixth
-block (`go test ./internal/ledger -run Storms -storms 400 -v`), the fund was in debt after 664. Money was conserved in all of them.
+block (`go test ./internal/core/ledger -run Storms -storms 400 -v`), the fund was in debt after 664. Money was conserved in all of them.
 
 **A grace of five blocks.** Waiting on the book for ever leaves the risk with the fund, and deleveraging at once closes winners when
 quotes are a block away. The cost: by a rough count, `price-jump.toml` has far more size to close than five blocks of 4,096 fills can
@@ -33,7 +33,7 @@ rather than filled. The margin rule, not the band, is what keeps an off-market t
 
 ## 11,000 of 20,000 accounts due at once
 
-`GOMAXPROCS=4 go test ./internal/ledger -run none -bench Crash -benchtime 2x`, on a shared 32-core Xeon at a load average of about 100.
+`GOMAXPROCS=4 go test ./internal/core/ledger -run none -bench Crash -benchtime 2x`, on a shared 32-core Xeon at a load average of about 100.
 Each block also has 2,400 trades. The times are the worst block's, for the ledger alone: a list of signed bids stands in for the book.
 
 | Fall | Book | Blocks until none is due | Make | Check |

@@ -2,7 +2,7 @@
 
 **Problem.** A witness that cannot finish a block makes the proposer try a smaller cut. That does nothing for work that the cut does not
 cause: expiries, triggers, liquidations and what a price move does to the book. Unbounded, any of those could stop trading for good.
-The bounds are in `internal/match/limits.go` and `docs/trading.md`. Those on wide cancels, switches, lost keys and closed positions came later, with bug 35.
+The bounds are in `internal/core/match/limits.go` and `docs/trading.md`. Those on wide cancels, switches, lost keys and closed positions came later, with bug 35.
 
 ## The five-second block
 
@@ -17,7 +17,7 @@ none reopens in the first block. How long the last one takes was not measured.
 
 ## 11,000 of 20,000 accounts due at once
 
-`go test ./internal/match -run none -bench Crash -cpu 4 -benchtime 1x` at 25da9a9, one run each, on a shared 32-core Xeon at a load
+`go test ./internal/core/match -run none -bench Crash -cpu 4 -benchtime 1x` at 25da9a9, one run each, on a shared 32-core Xeon at a load
 average of about 20. Three million orders rest, and a block holds one second of flow. Times are the worst block's; the check includes signatures.
 
 | Fall | Messages a second | Blocks until none is due | Match | Check | Fewest trades in a block | Liquidation and deleveraging fills |

@@ -19,7 +19,7 @@ The commits were not timed one by one on a quiet machine, so no gain below can b
 
 ## Results
 
-`go test ./internal/match -run none -bench Follow -cpu 1 -benchtime 20x` and `-bench Crash -cpu 4 -benchtime 1x`, on an otherwise idle 32-core
+`go test ./internal/core/match -run none -bench Follow -cpu 1 -benchtime 20x` and `-bench Crash -cpu 4 -benchtime 1x`, on an otherwise idle 32-core
 AMD EPYC VM. Old and new ran alternately, three times each, and every run is shown. The rows of one run ran at the same time, as separate
 processes. The 50,000-action row is `Follow/3M` with `-cpu 4 -benchtime 30x` and `rate = 50_000` in `peak.toml`.
 

@@ -38,7 +38,7 @@ Two things I missed at first:
 
 One run each, on a shared 32-core machine with a load average of 20 to 75. Before is the parent of 2adc075.
 
-`go test ./internal/match -run - -bench Wash -benchtime 600x -cpu 4`: two accounts fill 600 blocks, a second apart, with 12,288 trades each.
+`go test ./internal/core/match -run - -bench Wash -benchtime 600x -cpu 4`: two accounts fill 600 blocks, a second apart, with 12,288 trades each.
 
 | | Before | After |
 |---|---|---|

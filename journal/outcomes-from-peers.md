@@ -39,7 +39,7 @@ machine of 32 cores, once each. The load average was 25 to 90. No run broke a pr
   The "never" is an overload as the cut ended, and one run does not show that this change cures it.
 - At 30,000 a second that overload refused cancels in both builds: 5,726 before and 1,024 after.
 
-`go test -bench PeakBlock ./internal/outcomes`, on the same machine, for 35,000 statements in 1.8 MB:
+`go test -bench PeakBlock ./internal/catchup/outcomes`, on the same machine, for 35,000 statements in 1.8 MB:
 
 | | |
 |---|---|

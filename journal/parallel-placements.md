@@ -25,7 +25,7 @@ Only the first two rows change a result. In `peak.toml` about 98% of the orders 
 
 ## Results
 
-`go test ./internal/match -run none -bench 'Follow/(3M$|double-peak|crash-day)' -cpu 4`, which times a match and its commit on 3 million resting orders.
+`go test ./internal/core/match -run none -bench 'Follow/(3M$|double-peak|crash-day)' -cpu 4`, which times a match and its commit on 3 million resting orders.
 a0ad0c6 against 04fe440, alternately, three times each, on an otherwise idle 32-core AMD EPYC VM. The five rows ran at the same time, pinned to their own cores. Every run is shown.
 
 | Milliseconds a block | Median, before | after | CPU, before | after |

@@ -15,7 +15,7 @@ when it was told who was down. Halyard has to find that out for itself.
    purpose. The same restart then gave a longest gap of 2.8 s, on a busier machine.
 3. **Also: a penalty** of 2 minutes for letting a whole timeout run out after asking, and of 10 for a proven lie.
 
-All three are kept, in `internal/conduct`. A validator that is catching up also says so to its peers, which spares the 1 s.
+All three are kept, in `internal/consensus/conduct`. A validator that is catching up also says so to its peers, which spares the 1 s.
 
 ## The wrong guess: that a wrong judgement is harmless
 

@@ -1,7 +1,7 @@
 # Can the history checker fail?
 
 **Problem.** The checker's own tests corrupt a record by hand. That does not show that a real bug leaves such a trace, or that a workload
-reaches it. So [lab/planted](../lab/planted) builds validators with a bug, and runs four of them under an unpatched `halyard-lab run`.
+reaches it. So [lab/judge/planted](../lab/judge/planted) builds validators with a bug, and runs four of them under an unpatched `halyard-lab run`.
 Matcher and voters share each bug, so the network agrees on the wrong answer and only the checker can object.
 
 Patches go in through `go build -overlay`. A build tag or a switch would have put the bugs in the product. They have no line numbers, so

@@ -30,7 +30,7 @@ price stop the start: too few sources, one listed twice, or too few for USDT. Th
 
 ## What is known, and what is not
 
-`go test ./internal/feed` runs a local server for each of the six formats, and takes them through a delisting, a fall of USDT to 80 cents, a
+`go test ./internal/orders/feed` runs a local server for each of the six formats, and takes them through a delisting, a fall of USDT to 80 cents, a
 blocked region and four frozen venues. `TestRunningValidatorsFollowTheirEditedPriceSources` changes the sources of four running processes.
 
 - **No preset has been run against its venue.** The servers were written from the same published examples as the presets, so they share any

@@ -21,7 +21,7 @@ margin, a reduce-only order rested at any size, and the premium was sampled at o
 | Reserve margin for all orders, as Hyperliquid does | A maker in 40 markets would need 80 times the margin for one side, and voters know no resting orders. |
 | Test each side of each market as a whole | Chosen. It is what one taker can sweep, and the book needs only a sum for each account and side. |
 
-My first version tested at the index, and left an expired order until the next block. I took both for harmless. The seeded search in `lab/thief`, which takes the shown depth in a trial
+My first version tested at the index, and left an expired order until the next block. I took both for harmless. The seeded search in `lab/sim/thief`, which takes the shown depth in a trial
 block, failed on both. Now the test counts each order's price and fee, and an order ends with its last block. The search passes 100,000 blocks while allowing
 only [the stated exceptions](../docs/trading.md#what-may-rest).
 
@@ -29,7 +29,7 @@ A reduce-only order is cut to the position rather than dropped, because a take-p
 
 ## The order of the fills
 
-The test first filled a side's orders all at once. `lab/thief` then found two games in 1,600 where that showed an order which could not fill. A long with no
+The test first filled a side's orders all at once. `lab/sim/thief` then found two games in 1,600 where that showed an order which could not fill. A long with no
 spare margin offered lots at 5% under the index, and dearer lots behind them. Together they freed more margin than they cost. But a taker meets the
 cheap offer first, and the ledger tests each fill alone.
 
@@ -44,7 +44,7 @@ The model takes no such shortcut and walks every side, so the random tests check
 
 Working out whether a cancel could spoil a side that had passed showed a second case, which the search had not found. Two offers close a position between them.
 If the first is cancelled, the second leaves a remainder that is held to `min_margin`, and can fail at any size. So a side that reduces a position is also tested when one
-of its orders ends, unless the account could back it at any price. Both cases are in [a script](../internal/match/testdata/rules/backing).
+of its orders ends, unless the account could back it at any price. Both cases are in [a script](../internal/core/match/testdata/rules/backing).
 
 ## Funding
 
@@ -52,13 +52,13 @@ A sample at a secret moment would take its secret from the block, which the prop
 price is through the index, which is one comparison. The price of ignoring young orders is that makers who requote in every block do not move the rate, which leans it toward 0.
 
 The trial first tested only the maker's side of each fill. So a bid far below the band, which may rest but which no taker may reach, could make up the last lots of
-an impact size. `lab/thief` found that with seed 3530258: 280 real lots, and 2 at 70% under the index. Such an order no longer counts.
+an impact size. `lab/sim/thief` found that with seed 3530258: 280 real lots, and 2 at 70% under the index. Such an order no longer counts.
 
 A bound on the orders tried would let 1,024 orders of $1 hide the real ones, so orders under 1/512 of the impact size are passed over untried. Hiding a premium now takes 16,384 real orders through the index.
 
 ## What it costs
 
-`go test ./internal/match -run none -bench Follow/300k -cpu 1 -benchtime 30x`: one second of the peak on one core. Three runs of each, side by side, on a machine with a load of about 36 on 32 cores, so they are rough.
+`go test ./internal/core/match -run none -bench Follow/300k -cpu 1 -benchtime 30x`: one second of the peak on one core. Three runs of each, side by side, on a machine with a load of about 36 on 32 cores, so they are rough.
 
 | | Median block, ms | Bytes for each resting order |
 |---|---|---|

@@ -71,7 +71,7 @@ The cost is that the fund softens little, so **haircuts are the usual result of 
 ## What is not solved
 
 **A wrong index still moves money between holders.** A pair whose hedge ranks behind an honest winner gains that winner's haircut
-(the last case in `internal/ledger/testdata/risk`). A holder can cash a gain while the index is wrong, through a friend, and go bankrupt when it
+(the last case in `internal/core/ledger/testdata/risk`). A holder can cash a gain while the index is wrong, through a friend, and go bankrupt when it
 returns (the last case in `audit-index-spike`). Only the cap bounds these, and the pause only gives people time. We considered keeping open profit
 from paying for slippage, and dropped it: selling to a third account at the index does the same. Smoothing the index, or halting a market that leaps, would help and was not built.
 
@@ -80,7 +80,7 @@ from paying for slippage, and dropped it: selling to a third account at the inde
 Looking for bankrupt pools now comes before the trades, where the search for due pools used to run beside them. So an ordinary block does not
 wait for it: if no lot lost more than its maintenance margin, only the accounts that were already due are looked at.
 
-`GOMAXPROCS=4 go test ./internal/ledger -run none -bench 'PeakBlock|Crash'`, on a shared 32-core machine at a load average of 40 to 55. Peak
+`GOMAXPROCS=4 go test ./internal/core/ledger -run none -bench 'PeakBlock|Crash'`, on a shared 32-core machine at a load average of 40 to 55. Peak
 blocks are the median of six alternating runs, which spread by about 10% either way. The crashes are one run each, with 11,000 of 20,000 accounts due and bids in the book.
 
 | | Before: make, check | After |

@@ -50,7 +50,7 @@ reset, if the only honest witness has lost its disk and some validator stays awa
 ## Evidence
 
 `TestTheBookSurvivesACrashOfItsOnlyHonestWitness` plays the seed's story on four whole validators. Before the change it ended with
-"the book was reset" after 17 s. Now it passes in 2 s. The tests of `internal/cutlog` cut the power. One of them caught a mistake of mine: a lying
+"the book was reset" after 17 s. Now it passes in 2 s. The tests of `internal/store/cutlog` cut the power. One of them caught a mistake of mine: a lying
 proposer's cuts counted against the bound for a moment after they had lost, and pushed out a cut that had committed.
 
 ## The outcomes of the last block

@@ -2,7 +2,7 @@
 
 The rules that [closed the first review's findings](attack-gains.md) were written side by side, in several parts. This review read them afresh
 as a thief with many accounts and one lying validator, and looked hardest where two parts meet. Only a failing test counted as a finding.
-The tests are in `internal/match/robbery_test.go` and in the ledger's scripts.
+The tests are in `internal/core/match/robbery_test.go` and in the ledger's scripts.
 
 ## What was found and fixed
 
@@ -16,7 +16,7 @@ The tests are in `internal/match/robbery_test.go` and in the ledger's scripts.
 | Wash trades fill each block, and so shield a bid 4% over the index | The sample is the highest, 4%. Kept up for an hour, that pays 0.5% of every position, for about $6 a block | The sample is 0 |
 | 500 bids of $20 in each of 40 markets, each from its own large EIP-712 request | Every block takes 154 ms to measure the premium, with no further message | 11 ms: the measure decodes no request |
 
-The last is `go test ./internal/match -run '^$' -bench IdleBlockOver`. Its bids need $100,000 of equity, and must be the best in their markets.
+The last is `go test ./internal/core/match -run '^$' -bench IdleBlockOver`. Its bids need $100,000 of equity, and must be the best in their markets.
 
 ## The spike's profit
 
@@ -39,7 +39,7 @@ code had at first seemed 10% slower; its profile shows the added work at about 0
 
 ## What still pays
 
-The first three are recorded at the end of `internal/ledger/testdata/attacks`. The fourth ends `audit-index-spike`.
+The first three are recorded at the end of `internal/core/ledger/testdata/attacks`. The fourth ends `audit-index-spike`.
 
 - **A spike of 20% or less.** $1,610 became $2,998.80. A lower threshold would raise honest traders' margins in every sharp market.
 - **A stale market whose true price has moved.** A holder may not pay money out, but can lose it to a friend in another market, down to its initial
@@ -58,7 +58,7 @@ These were examined by reading, and gave no idea for a test that would fail:
 - A voter takes the same steps as the matcher after a fill-or-kill is rolled back, and for a trigger that fills over several blocks.
 - Replayed cancels reach only lower IDs. Closing a position finds its exits by an index, and not by going through the account's orders.
 
-With the fixes, `go test ./lab/thief -blocks 100000` passes, and the ledger agrees with its model over 30,000 blocks.
+With the fixes, `go test ./lab/sim/thief -blocks 100000` passes, and the ledger agrees with its model over 30,000 blocks.
 
 ## Suspected, and not tested
 

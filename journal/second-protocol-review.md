@@ -2,7 +2,7 @@
 
 After the first review's defects were mended, the engine had an intake, a new way to handle its log, and new rules for skipping and for locks. This is
 our own review of those changes, not a third party's. The reviewer had written none of them, and read them as someone would who controls 19 of 60
-validators. It covered `internal/engine`, `internal/skip`, `internal/signguard` and `internal/voter`, with the parts of CometBFT v0.40.1 that they use.
+validators. It covered `internal/consensus/engine`, `internal/consensus/skip`, `internal/consensus/signguard` and `internal/orders/voter`, with the parts of CometBFT v0.40.1 that they use.
 It took under an hour, so finding nothing in an area is weak evidence.
 
 It found no way to fork the chain or to make a validator with an intact disk sign twice. It found one permanent halt, one way to exhaust memory, and

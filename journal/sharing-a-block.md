@@ -6,7 +6,7 @@ stays armed. [trading.md](../docs/trading.md#sharing-a-blocks-room) has the rule
 ## The problem
 
 Every bound on a block was first come, first served. $20,800 on deposit kept every stop on the exchange from firing, $1.38 of wash trades ended one for good, and
-$80 kept out a block's top-ups, deposits and revocations. `go test ./internal/match -run Audit` has these attacks.
+$80 kept out a block's top-ups, deposits and revocations. `go test ./internal/core/match -run Audit` has these attacks.
 
 ## Options
 

@@ -4,7 +4,7 @@
 Both rules were in place already, chosen by argument. The cap itself is [now nearly four times as high](#a-higher-cap). This is the measurement of the other choices.
 
 Commit 1c12706 has both alternatives, and 9bcf826 removes them. On the first, run
-`go test ./internal/match -v -run 'TakersAtTheCap|LiquidationsWhileCancelOnly' -experiment 4101`. The tables give the range over seeds 4101 to 4103.
+`go test ./internal/core/match -v -run 'TakersAtTheCap|LiquidationsWhileCancelOnly' -experiment 4101`. The tables give the range over seeds 4101 to 4103.
 
 The experiments play the lab's traffic through the real matcher and ledger, with 300,000 orders resting and 65% of positions long. They count events, so they do not depend
 on the machine. They have no network, and their traders do not react: nobody resends a dropped order, or tops up an account.

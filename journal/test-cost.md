@@ -33,7 +33,7 @@ tests a folder that goes however they end.
 ## The lab's estimate
 
 A validator's disk grows with the messages, and with the number of validators, whose votes and price reports it stores.
-[`room.go`](../lab/network/room.go) is fitted to the runs of 7 and 13 above and to [13 minutes of the peak](validator-cost.md). For `make faults` it gives
+[`room.go`](../lab/run/network/room.go) is fitted to the runs of 7 and 13 above and to [13 minutes of the peak](validator-cost.md). For `make faults` it gives
 5.0 GB, and 1.2 more for the saved books. **That is an extrapolation: 60 were not measured.** `halyard-lab run` refuses to start with less; `join` does not check.
 
 ## Where the time went

@@ -7,7 +7,7 @@ so it agreed with the ledger about each theft. We needed a check that knows what
 
 ## The design
 
-[`lab/thief`](../lab/thief/doc.go) plays short games on the real matcher and voter. A gang of accounts makes random moves, mostly with
+[`lab/sim/thief`](../lab/sim/thief/doc.go) plays short games on the real matcher and voter. A gang of accounts makes random moves, mostly with
 itself, and a referee checks fourteen promises after each block. `make thief` runs it with new seeds.
 
 | Question | Set aside | Chosen, and why |
@@ -25,8 +25,8 @@ so "unaided" means only that it holds no script. The present version needs the n
 
 ```sh
 git worktree add ../old-rules 961dcce && cd ../old-rules
-git checkout 0acf533 -- lab/thief
-go test ./lab/thief -run NoGang -blocks 100000 -seed 1
+git checkout 0acf533 -- lab/sim/thief
+go test ./lab/sim/thief -run NoGang -blocks 100000 -seed 1
 ```
 
 | The review's finding | The promise that broke | Games of 400 |
@@ -55,7 +55,7 @@ For a time it [allowed far more](changed-tests.md#a-second-check).
 ## Two defects that more seeds found
 
 More seeds broke a promise in five games. One was the referee's mistake. The other four came from two defects of the rules, which made
-`make thief` fail about once in 400 games. Both are now fixed. Replay a game with `go test ./lab/thief -run NoGang -blocks 250 -seed N`.
+`make thief` fail about once in 400 games. Both are now fixed. Replay a game with `go test ./lab/sim/thief -run NoGang -blocks 250 -seed N`.
 
 | Seed | What happened | Whose fault |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 After [the second review](second-money-review.md), the ledger and the matcher changed a good deal: settlements came to be planned whole, records of
 orders moved into pages, placements were checked shard by shard, and a block got room for more trades. This review read the rules in
-`internal/ledger`, `internal/margin` and `internal/match`, and the parts of `internal/book` that decide priority, as a thief with many accounts
+`internal/core/ledger`, `internal/core/margin` and `internal/core/match`, and the parts of `internal/core/book` that decide priority, as a thief with many accounts
 and some lying validators. It is our own review, by someone who had written none of that code. Only a failing test counted as a finding.
 
 It found no way to take money, to overfill an order or to jump the queue. It found three ways to end another's stop or other order, one to show
@@ -10,7 +10,7 @@ false depth, and one to have a stranger deleveraged early. All five are fixed. T
 
 ## What was found and fixed
 
-The tests are in `internal/match`.
+The tests are in `internal/core/match`.
 
 | Attack | Before | Now | Test |
 |---|---|---|---|
@@ -71,7 +71,7 @@ These were seen by reading, and have no test:
 
 ## The seeded search
 
-Each range is `go test ./lab/thief -run NoGang -blocks 100000 -seed N`, which plays 400 games.
+Each range is `go test ./lab/sim/thief -run NoGang -blocks 100000 -seed N`, which plays 400 games.
 
 | Rules | The gang | First seeds | Games that failed |
 |---|---|---|---|

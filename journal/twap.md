@@ -42,7 +42,7 @@ Voters now refuse any slice more than a minute after the last was due.
 
 The schedule is kept in the field that holds a stop's trigger price, so no order, record or outcome has grown. A block without TWAPs looks at one empty ladder for each market.
 
-`go test ./internal/match -run none -bench 'Follow/3M$' -benchtime 20x -benchmem` matches one second of the peak, which has no TWAPs, on 3 million resting orders.
+`go test ./internal/core/match -run none -bench 'Follow/3M$' -benchtime 20x -benchmem` matches one second of the peak, which has no TWAPs, on 3 million resting orders.
 We ran it six times on one core for the code before and after, side by side, on a machine with far more work than cores.
 
 | | Before | After |
@@ -55,7 +55,7 @@ The noise is far above any difference, so these times show only that there is no
 
 TWAPs whose limit is never met pay no fee and make work in every block. So slices come after stops, no room is held back for them, and a block looks at 16,384 and takes 4,096 steps at most.
 With 32,768 such TWAPs due in every block, which needs $164,000 on deposit, matching and checking a block took 17 ms, and another trader's slice waited 4 blocks
-(one run of `go test -v ./internal/match -run FloodOfTWAPs`, on a busy machine). The wait grows with the flood, by a block for each 4,096. At $1.3 million it is a minute of
+(one run of `go test -v ./internal/core/match -run FloodOfTWAPs`, on a busy machine). The wait grows with the flood, by a block for each 4,096. At $1.3 million it is a minute of
 one-second blocks, and can make a last slice expire. Sharing the list itself by equity would mean reading all of it in every block.
 [A later review](fourth-money-review.md) found cheaper ways to keep slices out.
 
@@ -63,7 +63,7 @@ one-second blocks, and can make a last slice expire. Sharing the list itself by 
 
 The audit found one fault, in a run of `workloads/audit/one-machine.toml --validators 13 --scale 0.02 --variety 2 --seed 7`. A slice filled another trader's resting entry, whose
 take-profit was due at once. The block's triggers had already fired, so that exit waited a block. It broke `triggers` once in 3,870 cases. The matcher's model had agreed with
-the matcher, since both had the same gap. Such exits now fire after the slices, and the last script in `internal/match/testdata/rules/twap` is that case.
+the matcher, since both had the same gap. Such exits now fire after the slices, and the last script in `internal/core/match/testdata/rules/twap` is that case.
 After the fix, one more run with the same flags kept every promise, with 685 fills of slices for the lab's checker and 173 for the audit.
 
 The other checks found nothing. That says less than it might, since whoever wrote the rules also taught them to each checker.

@@ -19,7 +19,7 @@ The collector, Pebble and decoding, the first suspects, were each under 5%. The 
 ## Memory
 
 **Garbage.** Go lets garbage grow as large as the live heap. But the book and the retained batches have no pointers, so they
-bought gigabytes of headroom for collections that they make no dearer. [Package collector](../internal/collector) sets GOGC so
+bought gigabytes of headroom for collections that they make no dearer. [Package collector](../internal/base/collector) sets GOGC so
 that the headroom is 320 MiB, or the size of what is scanned if that is more.
 
 - A fixed low GOGC would collect small heaps several times as often, for nothing.

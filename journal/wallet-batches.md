@@ -54,7 +54,7 @@ Not built: R's y on the wire would save the square root, about 2 µs, for 32 mor
 
 ## Results
 
-`go test ./internal/lane -run none -bench VerifyWallets -benchtime 131072x` times all of hearing a request: parsing, decoding, hashing and the signature.
+`go test ./internal/core/lane -run none -bench VerifyWallets -benchtime 131072x` times all of hearing a request: parsing, decoding, hashing and the signature.
 The versions ran alternately, three times each, on one core of a quiet AMD EPYC without IFMA. Each run drew new traffic and checked every verdict.
 
 | µs for each request, best to worst run, in a pool of | 32 | 256 | 1,024 |

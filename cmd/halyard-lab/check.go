@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halyard-exchange/halyard/lab/checker"
+	"github.com/halyard-exchange/halyard/lab/judge/checker"
+	"github.com/halyard-exchange/halyard/lab/judge/report"
 	"github.com/halyard-exchange/halyard/lab/record"
-	"github.com/halyard-exchange/halyard/lab/report"
 )
 
 func checkCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halyard-exchange/halyard/lab/network"
-	"github.com/halyard-exchange/halyard/lab/play"
+	"github.com/halyard-exchange/halyard/lab/run/network"
+	"github.com/halyard-exchange/halyard/lab/run/play"
 )
 
 const progressInterval = 5 * time.Second

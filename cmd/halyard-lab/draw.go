@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halyard-exchange/halyard/lab/draw"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/draw"
 )
 
 func drawCommand() *cobra.Command {

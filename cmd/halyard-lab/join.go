@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halyard-exchange/halyard/lab/hosts"
-	"github.com/halyard-exchange/halyard/lab/report"
+	"github.com/halyard-exchange/halyard/lab/judge/report"
+	"github.com/halyard-exchange/halyard/lab/run/hosts"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 

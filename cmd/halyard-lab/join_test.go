@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/judge/report"
 	"github.com/halyard-exchange/halyard/lab/record"
-	"github.com/halyard-exchange/halyard/lab/report"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 

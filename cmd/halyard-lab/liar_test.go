@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/lab/checker"
-	"github.com/halyard-exchange/halyard/lab/report"
+	"github.com/halyard-exchange/halyard/lab/judge/checker"
+	"github.com/halyard-exchange/halyard/lab/judge/report"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halyard-exchange/halyard/lab/link"
+	"github.com/halyard-exchange/halyard/lab/run/link"
 )
 
 func main() {

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/lab/checker"
+	"github.com/halyard-exchange/halyard/lab/judge/checker"
 )
 
 // A network once collapsed 80 s after all its validators had restarted. The run fails unless blocks

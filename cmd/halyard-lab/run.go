@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halyard-exchange/halyard/lab/network"
-	"github.com/halyard-exchange/halyard/lab/play"
+	"github.com/halyard-exchange/halyard/lab/judge/report"
 	"github.com/halyard-exchange/halyard/lab/record"
-	"github.com/halyard-exchange/halyard/lab/report"
+	"github.com/halyard-exchange/halyard/lab/run/network"
+	"github.com/halyard-exchange/halyard/lab/run/play"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 

@@ -22,8 +22,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
 const deployDir = "../../deploy/"

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/devnet/ports"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/health"
-	"github.com/halyard-exchange/halyard/internal/signrecord"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/devnet/ports"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 )
 
 // An ownObserver is one that a user adds to a devnet, with a single command.

@@ -28,9 +28,9 @@ var harmlessNames = map[string][]string{
 
 // excused are the imports of one package that could reach a result, but do not.
 var excused = map[string][]string{
-	"protocol/ecrecover": {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
-	"internal/offheap":   {"syscall"},                                             // maps anonymous memory
-	"protocol/signature": {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
+	"protocol/ecrecover":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
+	"internal/core/offheap": {"syscall"},                                             // maps anonymous memory
+	"protocol/signature":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 }
 
 // A clock, a disk or the consensus engine in the core could make honest validators disagree.

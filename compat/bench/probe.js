@@ -10,7 +10,7 @@ const MEAN_GAP_MS = 50;
 const SYMBOL = "BTC/USDC:USDC";
 const [url, until, limit] = process.argv.slice(2);
 
-const privateKey = `0x${createHash("sha256").update("halyard-lab/crowd/-1").digest("hex")}`; // funded by `crowd init`
+const privateKey = `0x${createHash("sha256").update("halyard-lab/run/crowd/-1").digest("hex")}`; // funded by `crowd init`
 const exchange = new ccxt.hyperliquid({
   walletAddress: new ccxt.hyperliquid().ethGetAddressFromPrivateKey(privateKey),
   privateKey,

@@ -11,8 +11,8 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/web"
 )

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

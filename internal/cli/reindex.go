@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 )
 
 func reindexCommand() *cobra.Command {

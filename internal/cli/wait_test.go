@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
 // The next operator replaces a disk once this wait has ended, and may hold the last copy of what is still to be fetched.

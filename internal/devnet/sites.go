@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/feed"
-	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/devnet/ports"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

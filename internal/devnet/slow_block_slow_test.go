@@ -17,9 +17,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/client"
-	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/feed"
-	"github.com/halyard-exchange/halyard/internal/shard"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"

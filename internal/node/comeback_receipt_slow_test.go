@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/durable"
-	"github.com/halyard-exchange/halyard/internal/engine"
-	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/history"
 )
 
 // The folders in a validator's data folder.

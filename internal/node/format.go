@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/durable"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 

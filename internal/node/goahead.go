@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/durable"
-	"github.com/halyard-exchange/halyard/internal/engine"
-	"github.com/halyard-exchange/halyard/internal/signrecord"
-	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

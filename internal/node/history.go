@@ -7,10 +7,10 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/history"
-	"github.com/halyard-exchange/halyard/internal/ledger"
-	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

@@ -8,14 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/engine"
-	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/replica"
-	"github.com/halyard-exchange/halyard/internal/voter"
-	"github.com/halyard-exchange/halyard/internal/watch"
-	"github.com/halyard-exchange/halyard/internal/witness"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/orders/witness"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

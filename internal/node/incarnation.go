@@ -4,7 +4,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/halyard-exchange/halyard/internal/durable"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 )
 
 // incarnationFile, in the data folder, holds the number of the last incarnation in which this validator sealed a batch.

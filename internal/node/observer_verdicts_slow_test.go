@@ -13,9 +13,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/halyard-exchange/halyard/internal/feed"
-	"github.com/halyard-exchange/halyard/internal/follow"
-	"github.com/halyard-exchange/halyard/internal/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/serve/follow"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"

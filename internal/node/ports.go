@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halyard-exchange/halyard/internal/api"
-	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/remotesigner"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/api"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

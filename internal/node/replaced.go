@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 
-	"github.com/halyard-exchange/halyard/internal/engine/comet"
-	"github.com/halyard-exchange/halyard/internal/engine/wal"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/wal"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 

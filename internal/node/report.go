@@ -4,10 +4,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/census"
-	"github.com/halyard-exchange/halyard/internal/health"
-	"github.com/halyard-exchange/halyard/internal/ledger"
-	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/serve/census"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )

@@ -6,16 +6,16 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/engine"
-	"github.com/halyard-exchange/halyard/internal/follow"
-	"github.com/halyard-exchange/halyard/internal/gossip"
-	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/replica"
-	"github.com/halyard-exchange/halyard/internal/voter"
-	"github.com/halyard-exchange/halyard/internal/watch"
-	"github.com/halyard-exchange/halyard/internal/witness"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/orders/witness"
+	"github.com/halyard-exchange/halyard/internal/serve/follow"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 )
 
 // Taps let a test rig stand between the parts of a validator. Each is optional,

@@ -9,14 +9,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halyard-exchange/halyard/internal/api"
-	"github.com/halyard-exchange/halyard/internal/follow"
-	"github.com/halyard-exchange/halyard/internal/gate"
-	"github.com/halyard-exchange/halyard/internal/lane"
-	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/replica"
-	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/serve/api"
+	"github.com/halyard-exchange/halyard/internal/serve/follow"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

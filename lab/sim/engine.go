@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
-	consensus "github.com/halyard-exchange/halyard/internal/engine"
-	"github.com/halyard-exchange/halyard/internal/skip"
+	consensus "github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

@@ -85,7 +85,7 @@ func (v Variety) specialists() []Account {
 			add(s, 100_000*USD, false)
 			add(s, 100_000*USD, true)
 		}
-		add(BecomesDust, 10_550_000, false) // lab/variety says why
+		add(BecomesDust, 10_550_000, false) // lab/workload/variety says why
 		add(Saves, 1000*USD, false)
 		add(Gambles, 100*USD, false)
 	}

@@ -34,7 +34,7 @@ async function startLab(out: string) {
   return { url, stop: () => lab.kill("SIGINT") && once(lab, "close") };
 }
 
-/** The market with the most trades, and the secret of the account with the most orders in it; see lab/keyring. */
+/** The market with the most trades, and the secret of the account with the most orders in it; see lab/workload/keyring. */
 async function busiest(client: Client) {
   const trades = (await client.query.getDay({})).markets.map((day) => Number(day.trades));
   const market = client.genesis.markets[trades.indexOf(Math.max(...trades))]!;

@@ -23,7 +23,7 @@ func TestEveryEditStillApplies(t *testing.T) {
 	if err := (sources{}).apply(filepath.Join("..", "..", ".."), sizeEdits); err != nil {
 		t.Error("the engine's sizes:", err)
 	}
-	patches, _ := filepath.Glob("../../adversary/testdata/*.patch") // fails only for a bad pattern
+	patches, _ := filepath.Glob("../adversary/testdata/*.patch") // fails only for a bad pattern
 	for _, patch := range patches {
 		edits, err := readPatch(patch)
 		if err == nil {

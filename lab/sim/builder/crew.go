@@ -5,10 +5,10 @@ package main
 // With these edits each match draws its number of goroutines. Their tasks then start in a drawn
 // order, and take turns with each other. Only the race detector's tests overlap tasks in real time.
 var crewEdits = []edit{
-	{"internal/match/match.go", crewFor, crewFor + "\tif true {\n\t\treturn shard.Drawn(maxCrew)\n\t}\n"},
-	{"internal/shard/shard.go", "import (\n", "import (\n\t\"math/rand/v2\"\n\tscheduler \"runtime\"\n"},
-	{"internal/shard/shard.go", crewEach, crewEach + "\tdo = c.shuffled(n, do)\n"},
-	{"internal/shard/shard.go", "type Crew int\n", `type Crew int
+	{"internal/core/match/match.go", crewFor, crewFor + "\tif true {\n\t\treturn shard.Drawn(maxCrew)\n\t}\n"},
+	{"internal/core/shard/shard.go", "import (\n", "import (\n\t\"math/rand/v2\"\n\tscheduler \"runtime\"\n"},
+	{"internal/core/shard/shard.go", crewEach, crewEach + "\tdo = c.shuffled(n, do)\n"},
+	{"internal/core/shard/shard.go", "type Crew int\n", `type Crew int
 
 func Drawn(most int) Crew { return Crew(1 + rand.IntN(most)) }
 

@@ -3,51 +3,51 @@ package main
 // plants are bugs that the simulator must catch; see "make sim-plants".
 var plants = map[string][]edit{
 	// The book.
-	"cancel-forgets-a-late-order":     {{"internal/match/cancel.go", "\tswitch c := r.claim(t, target); {", "\tswitch c := granted; {"}},
-	"mass-cancel-forgets-late-orders": {{"internal/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
-	"replay-is-a-new-order":           {{"internal/match/precheck.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
-	"stop-outlives-its-position":      {{"internal/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
-	"shards-depend-on-their-order": {{"internal/match/cancel.go", "\tr.precheckAt(d)\n", `
+	"cancel-forgets-a-late-order":     {{"internal/core/match/cancel.go", "\tswitch c := r.claim(t, target); {", "\tswitch c := granted; {"}},
+	"mass-cancel-forgets-late-orders": {{"internal/core/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
+	"replay-is-a-new-order":           {{"internal/core/match/precheck.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
+	"stop-outlives-its-position":      {{"internal/core/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
+	"shards-depend-on-their-order": {{"internal/core/match/cancel.go", "\tr.precheckAt(d)\n", `
 	r.precheckAt(d)
 	r.evicted++
 	for _, t := range d.roster {
 		r.book.SetDeadline(t.Account, book.KeyExpiry, r.time+unit.Time(r.evicted)*unit.Second)
 	}
 `}},
-	"undo-leaves-sizes":    {{"internal/book/undo.go", "\t\t\tb.setLeft(d, c.order, rec.Left+c.by)\n", ""}},
-	"reset-keeps-the-book": {{"internal/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
+	"undo-leaves-sizes":    {{"internal/core/book/undo.go", "\t\t\tb.setLeft(d, c.order, rec.Left+c.by)\n", ""}},
+	"reset-keeps-the-book": {{"internal/orders/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
 
 	// The ledger and its disk.
-	"fees-vanish":          {{"internal/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
-	"save-is-not-synced":   {{"internal/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
-	"cancel-only-for-35-s": {{"internal/budget/cancelonly.go", "protecting || m.resumed != 0\n", "protecting || m.resumed != 0 || now < unit.TimeOf(g.Time)+35*unit.Second\n"}},
-	"verdict-is-reused":    {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
+	"fees-vanish":          {{"internal/core/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
+	"save-is-not-synced":   {{"internal/store/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
+	"cancel-only-for-35-s": {{"internal/core/budget/cancelonly.go", "protecting || m.resumed != 0\n", "protecting || m.resumed != 0 || now < unit.TimeOf(g.Time)+35*unit.Second\n"}},
+	"verdict-is-reused":    {{"internal/orders/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
 	"f-witnesses-suffice":  {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
 	// The saved book.
-	"cuts-are-not-synced": {{"internal/cutlog/file.go", "l.buffer.Flush(), out.Sync(), out.Close()", "l.buffer.Flush(), out.Close()"}},
+	"cuts-are-not-synced": {{"internal/store/cutlog/file.go", "l.buffer.Flush(), out.Sync(), out.Close()", "l.buffer.Flush(), out.Close()"}},
 
 	// The witness round.
 	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitSigned(ctx, header.Hash())", "true"}},
 
 	// Recovery.
-	"chunks-are-not-checked": {{"internal/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
+	"chunks-are-not-checked": {{"internal/catchup/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
 	"one-voucher-suffices": {
-		{"internal/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"},
-		{"internal/recovery/seeker.go", "offers.signedIn(heard)", "offers"},
+		{"internal/catchup/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"},
+		{"internal/catchup/recovery/seeker.go", "offers.signedIn(heard)", "offers"},
 	},
 	"f+1-can-reset": {
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
-		{"internal/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
-		{"internal/recovery/seeker.go", "without >= s.validators.Quorum()", "without >= s.validators.OneHonest()"},
-		{"internal/recovery/seeker.go", "overdue && !mayGetCopy", "(overdue || offers.hopeless()) && (true || mayGetCopy)"},
+		{"internal/catchup/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
+		{"internal/catchup/recovery/seeker.go", "without >= s.validators.Quorum()", "without >= s.validators.OneHonest()"},
+		{"internal/catchup/recovery/seeker.go", "overdue && !mayGetCopy", "(overdue || offers.hopeless()) && (true || mayGetCopy)"},
 	},
-	"nobody-asks-for-a-reset": {{"internal/recovery/seeker.go", "\t\t\ts.resets.sign(state)\n", "\t\t\t_ = state\n"}},
+	"nobody-asks-for-a-reset": {{"internal/catchup/recovery/seeker.go", "\t\t\ts.resets.sign(state)\n", "\t\t\t_ = state\n"}},
 
 	// Gossip.
 	"gaps-are-not-pulled": {
-		{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"},
-		{"internal/gossip/repair.go", "if r.holdsUpBooks(gap) {", "if false {"},
+		{"internal/orders/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"},
+		{"internal/orders/gossip/repair.go", "if r.holdsUpBooks(gap) {", "if false {"},
 	},
-	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "= g.doubt.forgotten(height, c, validators, now)", "= c.past >= validators.Quorum() && g.doubt.forgotten(height, c, validators, now)"}},
+	"lost-batches-are-awaited-for-ever": {{"internal/orders/gossip/forgotten.go", "= g.doubt.forgotten(height, c, validators, now)", "= c.past >= validators.Quorum() && g.doubt.forgotten(height, c, validators, now)"}},
 }

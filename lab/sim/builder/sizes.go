@@ -4,11 +4,11 @@ package main
 // through relays. Its blocks are a few kilobytes, so honest validators would otherwise do neither.
 // They also have books saved often, since a seed is over in a few hundred blocks, and let a match take time.
 var sizeEdits = []edit{
-	{"internal/replica/watcher.go", "\tresult := run(parent, in)\n", "\tSimulatedMatch(parent)\n\tresult := run(parent, in)\n"},
-	{"internal/replica/watcher.go", "// A trial is a", "var SimulatedMatch = func(*ledger.State) {}\n\n// A trial is a"},
-	{"internal/replica/disk.go", "periodBlocks     = 64", "periodBlocks     = 32"},
-	{"internal/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
-	{"internal/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},
-	{"internal/engine/direct.go", "> maxDirectBytes\n", "> SimulatedMaxDirectBytes\n"},
-	{"internal/engine/direct.go", "// direct wraps", "var SimulatedMaxDirectBytes int64 = maxDirectBytes\n\n// direct wraps"},
+	{"internal/orders/replica/watcher.go", "\tresult := run(parent, in)\n", "\tSimulatedMatch(parent)\n\tresult := run(parent, in)\n"},
+	{"internal/orders/replica/watcher.go", "// A trial is a", "var SimulatedMatch = func(*ledger.State) {}\n\n// A trial is a"},
+	{"internal/orders/replica/disk.go", "periodBlocks     = 64", "periodBlocks     = 32"},
+	{"internal/consensus/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
+	{"internal/consensus/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},
+	{"internal/consensus/engine/direct.go", "> maxDirectBytes\n", "> SimulatedMaxDirectBytes\n"},
+	{"internal/consensus/engine/direct.go", "// direct wraps", "var SimulatedMaxDirectBytes int64 = maxDirectBytes\n\n// direct wraps"},
 }

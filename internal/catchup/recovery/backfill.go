@@ -1,0 +1,551 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// lookEvery is how often a node that lacks nothing looks for what its book has skipped since.
+	lookEvery = 250 * time.Millisecond
+	// askAgainAfter is when peers are asked again for a block or a receipt that none of them had.
+	askAgainAfter = 30 * time.Second
+	// slowPage is the time from which a peer must rest after a page.
+	slowPage = time.Second
+	// noteEvery is how many items lie between two notes on the disk of how far a part has been sought.
+	noteEvery = 1024
+	// maxLooked bounds how many heights are looked at in the archive before the other parts have a turn.
+	maxLooked = 4096
+)
+
+// Verify checks a block's commit; see engine.Engine.Verify.
+type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
+
+// Backfill fetches all that this node should keep and has missed, newest first and in the background, and serves
+// the same to others. That is every part of the blocks that a jump passed over, and what its book has skipped.
+//
+// Most parts are proved by their block's commit, so any one peer will do as their source. The terms of orders come
+// from the book, and no header commits to them. As with the book itself, they are believed once validators with over
+// a third of the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
+type Backfill struct {
+	*pager
+	// Salvage, if set, fills gaps from this node's own disk. It runs before any peer is asked, or is told what is here.
+	Salvage func(context.Context) error
+
+	peers      int
+	loaded     voter.Head // the ledger that was on the disk at the start
+	verify     Verify
+	restsUntil []time.Time // by peer
+	searches   []*search   // each depends only on those before it
+	status     *watch.Value[BackfillStatus]
+
+	askAgainAfter time.Duration // the constant, except in tests
+}
+
+// BackfillStatus says what a node still lacks. Each entry is the newest such item of its part.
+type BackfillStatus struct {
+	Begun    bool        // The archive has been looked through once.
+	LookedTo unit.Height // Every part has been sought up to this.
+	Fetching []Lack      // Some peer may have these.
+	Gone     []Lack      // Every peer has said that it lacks these.
+	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
+	// too few peers have them. It is 0 if there has been none since the start.
+	Unvouched unit.Height
+}
+
+// IsUnfinished reports whether a node may still have something to fetch, if its book began at that height.
+func (s BackfillStatus) IsUnfinished(bookBegan unit.Height) bool {
+	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0
+}
+
+// A Lack is one item that is not in the archive.
+type Lack struct {
+	Part   archive.Part
+	Number uint64
+}
+
+// A search finds the missing items of one part. It goes in passes, each down through the numbers that are new.
+type search struct {
+	part archive.Part
+	turn int // whose it is to be asked
+
+	soughtTo uint64 // The passes that have ended came up to this.
+	top      uint64 // of the pass in hand
+	next     uint64 // The pass has come down to this.
+	toNote   uint64 // An earlier soughtTo. It is noted on the disk late, so that the items are surely there first.
+	givenUp  uint64 // the greatest height whose item was needed and could not be had
+
+	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
+	answers map[uint64]map[unit.Validator]unit.Hash
+	// lackers has, for endings, the peers that have said that they lack an item. They may still know its hash.
+	lackers   map[uint64]map[unit.Validator]bool
+	goneSince time.Time               // zero unless no peer has the next item, and it is one that is never given up
+	asked     map[unit.Validator]bool // about the next item, whether or not they have answered
+	sweep     *sweep                  // nil unless every peer has been asked about that item in vain
+}
+
+var searchOrder = []archive.Part{archive.Receipts, archive.Blocks, archive.Records, archive.Statements, archive.Terms, archive.Endings}
+
+// NewBackfill registers its messages with the meshes, which must not have started.
+func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers int) *Backfill {
+	b := &Backfill{pager: newPager(cfg, a, txs, peers), peers: peers, loaded: cfg.Head.Load(), status: watch.New(BackfillStatus{})}
+	b.askAgainAfter = askAgainAfter
+	b.restsUntil = make([]time.Time, peers)
+	isObserver := int(cfg.Self) >= peers
+	for _, part := range searchOrder {
+		if isObserver && needsVouching(part) {
+			continue
+		}
+		b.searches = append(b.searches, &search{
+			part: part, turn: rand.IntN(peers),
+			answers: map[uint64]map[unit.Validator]unit.Hash{}, asked: map[unit.Validator]bool{},
+			lackers: map[uint64]map[unit.Validator]bool{},
+		})
+	}
+	return b
+}
+
+func comesFromTheBook(part archive.Part) bool {
+	return part == archive.Statements || needsVouching(part)
+}
+
+func needsVouching(part archive.Part) bool { return part == archive.Terms || part == archive.Endings }
+
+func neverGivenUp(part archive.Part) bool { return part == archive.Receipts || part == archive.Blocks }
+
+// Status is safe for concurrent use.
+func (b *Backfill) Status() BackfillStatus { return b.status.Load() }
+
+// Fill works until ctx ends or the disk fails.
+func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
+	b.verify = verify
+	if err := b.archive.MakeGapOfLacking(ctx, b.lacksTxs); err != nil {
+		return err
+	}
+	if b.Salvage != nil {
+		if err := b.Salvage(ctx); err != nil {
+			return err
+		}
+	}
+	for _, s := range b.searches {
+		s.soughtTo, err = b.archive.SoughtTo(s.part)
+		if err != nil {
+			return err
+		}
+		s.top, s.next, s.toNote = s.soughtTo, s.soughtTo, s.soughtTo
+	}
+	b.serving.Store(true)
+	defer b.serving.Store(false)
+	for ctx.Err() == nil {
+		// Later blocks bring their own receipts, and the book may yet follow them.
+		due, err := b.look(b.loaded.State.Withdrawals(), max(b.loaded.Height, b.archive.BookHeight()))
+		if err != nil {
+			return err
+		}
+		if len(due) == 0 {
+			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
+		}
+		for _, s := range due {
+			if err := b.ask(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (b *Backfill) lacksTxs(h unit.Height) bool {
+	_, err := b.txs(h)
+	return errors.Is(err, archive.ErrNoTxs) || refusal.CodeOf(err) == refusal.NotKept
+}
+
+// look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
+func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
+	status := BackfillStatus{Begun: true}
+	last := uint64(lastHeight)
+	awaitsBlocks := false
+	var goneUpTo uint64
+	for _, s := range b.searches {
+		var ready bool
+		switch s.part {
+		case archive.Receipts:
+			ready, err = b.lookForReceipt(s, lastWithdrawal)
+		case archive.Blocks:
+			ready, err = b.lookForBlock(s)
+			awaitsBlocks = ready && s.sweep == nil
+			goneUpTo = s.goneUpTo()
+		case archive.Records:
+			ready, err = b.lookForRecords(s, goneUpTo)
+		default:
+			ready, err = b.lookThroughHeights(s, last, awaitsBlocks)
+			last = s.soughtTo // The next part follows behind this one, which it builds on.
+		}
+		if err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
+		maps.DeleteFunc(s.lackers, func(number uint64, _ map[unit.Validator]bool) bool { return number > s.next })
+		switch {
+		case s.part == archive.Records && !s.goneSince.IsZero(): // Their blocks are listed as gone.
+		case s.isSweeping():
+			status.Fetching = append(status.Fetching, Lack{s.part, s.sweep.highest()})
+		case !s.goneSince.IsZero():
+			status.Gone = append(status.Gone, Lack{s.part, s.next})
+		case s.next > s.soughtTo:
+			status.Fetching = append(status.Fetching, Lack{s.part, s.next})
+		}
+		if s.part == archive.Endings && unit.Height(s.givenUp) >= b.archive.KeptFrom() {
+			status.Unvouched = unit.Height(s.givenUp)
+		}
+		if ready {
+			due = append(due, s)
+		}
+	}
+	status.LookedTo = unit.Height(last) // A pass that has just ended may have begun well below lastHeight.
+	b.status.Store(status)
+	return due, nil
+}
+
+func (b *Backfill) lookForReceipt(s *search, last uint64) (ready bool, err error) {
+	if s.top < last {
+		s.top, s.next = last, last
+	}
+	if s.next <= s.soughtTo {
+		return false, nil
+	}
+	lacking, err := b.archive.LackingReceipt(s.soughtTo+1, s.next)
+	if err != nil {
+		return false, err
+	}
+	if lacking == 0 {
+		s.soughtTo = s.top
+		s.forgetFailures()
+		return false, b.archive.SetSoughtTo(s.part, s.top)
+	}
+	return b.insistOn(s, lacking), nil
+}
+
+func (b *Backfill) lookForBlock(s *search) (ready bool, err error) {
+	gap, found, err := b.archive.Gap()
+	if err != nil {
+		return false, err
+	}
+	if !found {
+		if s.next > 0 {
+			b.Logger.Info("fetched the blocks that were jumped over")
+		}
+		s.soughtTo, s.next = 0, 0
+		s.forgetFailures()
+		return false, nil
+	}
+	s.soughtTo = uint64(max(gap.From, b.archive.KeptFrom()) - 1)
+	return b.insistOn(s, uint64(gap.To)), nil
+}
+
+// insistOn makes an item the next, and reports whether to ask for it now. If no peer has it, all are asked again later.
+func (b *Backfill) insistOn(s *search, number uint64) bool {
+	if s.next != number {
+		s.next = number
+		s.forgetFailures()
+	}
+	isGone := b.hopeless(s, number)
+	if s.sweep == nil && (isGone || b.hasAskedInVain(s)) {
+		b.beginSweep(s, number-1)
+	}
+	if isGone {
+		clear(s.answers)
+		s.goneSince = time.Now()
+	}
+	return s.isSweeping() || b.mayAskForNext(s)
+}
+
+// forgetFailures is called once a search has got the item on which it insisted.
+func (s *search) forgetFailures() {
+	s.goneSince = time.Time{}
+	s.sweep = nil
+	clear(s.asked)
+}
+
+func (b *Backfill) mayAskForNext(s *search) bool {
+	if s.part == archive.Records {
+		return false // That search is nothing but sweeps.
+	}
+	return s.goneSince.IsZero() || time.Since(s.goneSince) > b.askAgainAfter
+}
+
+// hasAskedInVain reports whether some peer lacks a search's next item, and no other has given it in its turn.
+func (b *Backfill) hasAskedInVain(s *search) bool {
+	for peer := range unit.Validator(b.peers) {
+		if peer != b.Self && !s.asked[peer] {
+			return false
+		}
+	}
+	return len(s.answers[s.next]) > 0
+}
+
+// lookThroughHeights passes over the items that are here, are not needed or cannot be had.
+func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool) (ready bool, err error) {
+	if s.next <= s.soughtTo && last > s.soughtTo {
+		s.top, s.next = last, last
+	}
+	for looked := 0; s.next > s.soughtTo; looked++ {
+		if looked == maxLooked {
+			return false, nil
+		}
+		need, err := b.needOf(s.part, unit.Height(s.next))
+		switch {
+		case err != nil:
+			return false, err
+		case need == lacksRecord && awaitsBlocks:
+			return false, nil
+		case need == lacksRecord:
+			s.next, err = b.belowGap(s.next)
+			if err != nil {
+				return false, err
+			}
+		case need == tooOld:
+			s.next = s.soughtTo
+		case need == lacksItem && !b.hopeless(s, s.next):
+			return true, nil
+		case need == lacksItem:
+			s.givenUp = max(s.givenUp, s.next)
+			s.next--
+		default:
+			s.next--
+		}
+	}
+	s.soughtTo = s.top
+	if s.soughtTo >= s.toNote+noteEvery {
+		err = b.archive.SetSoughtTo(s.part, s.toNote)
+		s.toNote = s.soughtTo
+	}
+	return false, err
+}
+
+// belowGap is the next height to look at below a block that has no record, or 0 if that block has been pruned.
+// It is just below the block's gap, unless the gap has records lower down.
+func (b *Backfill) belowGap(height uint64) (uint64, error) {
+	gap, found, err := b.archive.GapUpTo(unit.Height(height))
+	if err != nil || !found || uint64(gap.To) < height {
+		return 0, err
+	}
+	recorded, err := b.archive.LastHeld(archive.Records, height-1)
+	return max(uint64(gap.From)-1, recorded), err
+}
+
+// A need is how one height stands, for a part that comes from the book.
+type need uint8
+
+const (
+	nothingToFetch need = iota
+	lacksItem
+	lacksRecord // So it is not known whether the block has an item.
+	tooOld      // to be kept, as are all below it
+)
+
+func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
+	if h < b.archive.KeptFrom() {
+		return tooOld, nil
+	}
+	held, err := b.archive.Holds(part, h)
+	if held || err != nil {
+		return nothingToFetch, err
+	}
+	record, err := b.archive.Block(h)
+	if _, notKept := errors.AsType[*archive.NotKeptError](err); notKept {
+		return lacksRecord, nil
+	} else if errors.Is(err, archive.ErrNotYet) { // The disk has outcomes of blocks that are still to be applied again.
+		return nothingToFetch, nil
+	} else if err != nil {
+		return nothingToFetch, err
+	}
+	switch {
+	case b.isTooOld(part, record):
+		return tooOld, nil
+	case !hasItem(part, record):
+		return nothingToFetch, nil
+	case part == archive.Terms && b.lacksOutcomes(record):
+		return nothingToFetch, nil // Terms are of no use without their outcomes, which nobody had.
+	}
+	return lacksItem, nil
+}
+
+func (b *Backfill) lacksOutcomes(record *archive.Record) bool {
+	return record.Header.Statements.Count > 0 && !b.archive.HasOutcomes(record.Height)
+}
+
+// hasItem reports whether a block has anything to fetch of a part that comes from the book.
+// Changes of depth come with the terms, and the header of a block with no outcomes does not rule them out.
+func hasItem(part archive.Part, record *archive.Record) bool {
+	if part == archive.Terms {
+		return !record.NeedsNoBook()
+	}
+	return record.Header.Statements.Count > 0
+}
+
+// isTooOld reports whether a block's item of a part that comes from the book is no longer to be kept.
+func (b *Backfill) isTooOld(part archive.Part, record *archive.Record) bool {
+	age := (b.Head.Load().State.Time() - record.Time).Duration()
+	return part != archive.Endings && age > b.archive.KeepOutcomes()
+}
+
+// ask puts a search's question to the peer whose turn it is, and stores what is true of the answer.
+func (b *Backfill) ask(ctx context.Context, s *search) error {
+	if s.isSweeping() {
+		// The two take turns, since a silent peer can make either last for ever.
+		s.sweep.wentLast = !s.sweep.wentLast || !b.mayAskForNext(s)
+		if s.sweep.wentLast {
+			return b.sweep(ctx, s)
+		}
+	}
+	peer, found := b.nextPeer(s, time.Now())
+	if !found {
+		return watch.Sleep(ctx, pageGap)
+	}
+	_, vouched := b.vouchedHash(s, s.next)
+	g := getPage{Part: s.part, Hashes: needsVouching(s.part) && !vouched, From: s.soughtTo + 1, To: s.next}
+	began := time.Now()
+	items, answered := b.fetch(ctx, peer, g)
+	b.restIfSlow(peer, began, time.Now())
+	s.asked[peer] = true
+	if !answered {
+		return nil
+	}
+	items = items[:min(uint64(len(items)), g.To-g.From+1)]
+	if len(items) == 0 {
+		return nil // The peer cannot tell yet, and is asked again in its turn.
+	}
+	for i, item := range items {
+		number := g.To - uint64(i)
+		switch {
+		case g.Hashes:
+			s.hear(peer, number, item)
+		case len(item) == 0:
+			s.hearOfLack(peer, number)
+		}
+	}
+	if g.Hashes {
+		return nil
+	}
+	err := b.store(s, s.next, items)
+	if errors.Is(err, errFalseHistory) {
+		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
+		s.hear(peer, s.next, nil)
+		return nil
+	}
+	return err
+}
+
+// nextPeer moves a search's turn on to a peer that is not resting.
+func (b *Backfill) nextPeer(s *search, now time.Time) (unit.Validator, bool) {
+	for range b.peers {
+		s.turn = (s.turn + 1) % b.peers
+		if s.turn != int(b.Self) && !now.Before(b.restsUntil[s.turn]) {
+			return unit.Validator(s.turn), true
+		}
+	}
+	return 0, false
+}
+
+// restIfSlow leaves a slow peer out for long enough to give each of the others as much time as it took.
+// So liars that stall get no more than their share of the time, however long they make a page last.
+func (b *Backfill) restIfSlow(peer unit.Validator, began, ended time.Time) {
+	if took := ended.Sub(began); took > slowPage {
+		b.restsUntil[peer] = ended.Add(took * time.Duration(max(b.peers-2, 0)))
+	}
+}
+
+// hear notes the hash that a peer has given for an item. Anything else means that it lacks the item.
+func (s *search) hear(peer unit.Validator, number uint64, answer []byte) {
+	if neverGivenUp(s.part) && number != s.next {
+		return
+	}
+	if s.answers[number] == nil {
+		s.answers[number] = map[unit.Validator]unit.Hash{}
+	}
+	var hash unit.Hash
+	if len(answer) == len(hash) {
+		hash = unit.Hash(answer)
+	}
+	s.answers[number][peer] = hash
+}
+
+// hearOfLack notes that a peer lacks an item. One that has pruned a block's endings still vouches for their hash.
+func (s *search) hearOfLack(peer unit.Validator, number uint64) {
+	if s.part != archive.Endings {
+		s.hear(peer, number, nil)
+		return
+	}
+	if s.lackers[number] == nil {
+		s.lackers[number] = map[unit.Validator]bool{}
+	}
+	s.lackers[number][peer] = true
+}
+
+// mayAnyGive reports whether some peer may have the item with that hash.
+func (b *Backfill) mayAnyGive(s *search, number uint64, hash unit.Hash) bool {
+	for peer := range unit.Validator(b.peers) {
+		answer, heard := s.answers[number][peer]
+		lacksIt := s.lackers[number][peer] || heard && answer != hash
+		if peer != b.Self && !lacksIt {
+			return true
+		}
+	}
+	return false
+}
+
+// vouchedHash is the hash of an item that an honest validator is known to have given.
+func (b *Backfill) vouchedHash(s *search, number uint64) (unit.Hash, bool) {
+	if !needsVouching(s.part) {
+		return unit.Hash{}, false
+	}
+	hash, power := b.likeliest(s.answers[number])
+	return hash, power >= b.Genesis.Validators.OneHonest()
+}
+
+// likeliest returns the hash that the most power has given.
+func (b *Backfill) likeliest(answers map[unit.Validator]unit.Hash) (best unit.Hash, most int64) {
+	powers := map[unit.Hash]int64{}
+	for peer, hash := range answers {
+		if hash == (unit.Hash{}) {
+			continue
+		}
+		powers[hash] += b.Genesis.Validators[peer].Power
+		if powers[hash] > most {
+			best, most = hash, powers[hash]
+		}
+	}
+	return best, most
+}
+
+// hopeless reports whether an item cannot be had, whatever the peers that have not answered would say.
+func (b *Backfill) hopeless(s *search, number uint64) bool {
+	if hash, vouched := b.vouchedHash(s, number); vouched {
+		return !b.mayAnyGive(s, number, hash)
+	}
+	answers := s.answers[number]
+	var unheard []unit.Validator
+	for peer := range unit.Validator(b.peers) {
+		if _, heard := answers[peer]; !heard && peer != b.Self {
+			unheard = append(unheard, peer)
+		}
+	}
+	if !needsVouching(s.part) {
+		return len(unheard) == 0
+	}
+	_, power := b.likeliest(answers)
+	for _, peer := range unheard {
+		power += b.Genesis.Validators[peer].Power
+	}
+	return power < b.Genesis.Validators.OneHonest()
+}

@@ -1,0 +1,351 @@
+package recovery
+
+// This file writes and reads a copy, which is a book in a form that needs nobody's word: an anchor, and the batches of
+// every block since. Its reader checks the anchor's signatures, and matches those blocks again. It takes their cuts
+// from its own chain, so a donor chooses nothing, and each match must give the block's header.
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A copy is a series of sections, each after its length: the certificate, the ledger, the book unless it is
+// empty, and then the batches of each block that has a cut. These bound the sections.
+const (
+	maxCertificateBytes = 128 << 10
+	maxLedgerBytes      = maxLedgerChunks * chunkBytes
+	maxBatchesBytes     = bytesPerWork * int64(lane.MaxBlockWork)
+)
+
+const (
+	// bytesPerWork is twice what a unit of a batch's work can take.
+	bytesPerWork = 2 * 128
+	// An anchor's ledger is given the time for ledgerShrinkage times the present one. A larger one must come faster.
+	ledgerShrinkage = 4
+	// maxCopyBlocks bounds the blocks with a cut since an anchor: three periods of anchors with 12 million orders, and some to spare.
+	maxCopyBlocks = 16384
+)
+
+var errNoBlock = errors.New("a block is not here")
+
+// A Blocks gives the transactions of a block of this validator's own chain.
+type Blocks func(unit.Height) ([][]byte, error)
+
+// stepsBetween yields the steps of the blocks after from and up to to that are not empty.
+func (c Config) stepsBetween(from, to unit.Height) iter.Seq2[*archive.Step, error] {
+	return func(yield func(*archive.Step, error) bool) {
+		for height := from + 1; height <= to; height++ {
+			step, err := c.stepAt(height)
+			if step == nil && err == nil {
+				continue
+			}
+			if !yield(step, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// stepAt gives the header, cut and usage of a block of this validator's own chain, or nil if the block is empty.
+func (c Config) stepAt(height unit.Height) (*archive.Step, error) {
+	step, err := c.Blocks.stepAt(height)
+	// After a restore from an archive, nobody may have the transactions of the newest blocks.
+	if errors.Is(err, errNoBlock) && c.SavedStep != nil {
+		saved, savedErr := c.SavedStep(height)
+		if savedErr != nil {
+			return nil, fmt.Errorf("%w; %w", err, savedErr)
+		}
+		step, err = saved, nil
+	}
+	if step != nil && step.Header.Reset {
+		return nil, fmt.Errorf("block %d has reset the book since the anchor", height)
+	}
+	return step, err
+}
+
+// stepAt takes a step from a block's transactions. They do not name the proposer, which a copy does not need.
+func (txsOf Blocks) stepAt(height unit.Height) (*archive.Step, error) {
+	txs, err := txsOf(height)
+	if err != nil {
+		return nil, fmt.Errorf("%w: block %d: %w", errNoBlock, height, err)
+	}
+	b, err := block.Decode(txs)
+	if b == nil || err != nil {
+		return nil, err
+	}
+	return &archive.Step{Header: b.Header, Cut: b.Body.Cut, Usage: b.Body.Usage}, nil
+}
+
+// rootAfter is the root that the ledger had after the block of that height.
+func (c Config) rootAfter(height unit.Height, head voter.Head) (unit.Hash, error) {
+	for step, err := range c.stepsBetween(height, head.Height) {
+		if err != nil {
+			return unit.Hash{}, err
+		}
+		return step.Header.Parent, nil
+	}
+	return head.State.Root(), nil
+}
+
+// writeCopy writes the book as it is after the head.
+func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) error {
+	encodedLedger, err := os.ReadFile(cfg.Anchors.path(anchor.Height, ledgerSuffix))
+	if err != nil {
+		return err
+	}
+	state, err := loadLedger(encodedLedger, cfg.Genesis)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeSection(w, anchor.Append(nil)), writeSection(w, encodedLedger)); err != nil {
+		return err
+	}
+	if anchor.Chunks.Count > 0 {
+		if err := writeFileSection(w, cfg.Anchors.path(anchor.Height, bookSuffix)); err != nil {
+			return err
+		}
+	}
+	from := state.Cut()
+	for step, err := range cfg.stepsBetween(anchor.Height, head.Height) {
+		if err != nil {
+			return err
+		}
+		raws := pick(cfg.Anchors.cuts.Load(step.Header.Height), from, step.Cut)
+		if _, err := lane.Link(from, step.Cut, raws); err != nil {
+			return fmt.Errorf("block %d: %w", step.Header.Height, err)
+		}
+		var section []byte
+		for _, raw := range raws {
+			section = wire.AppendBytes(section, raw)
+		}
+		if err := writeSection(w, section); err != nil {
+			return err
+		}
+		from = step.Cut
+	}
+	return nil
+}
+
+// pick is those of the batches that lie between two cuts, by origin and then by number.
+func pick(batches []*lane.Batch, from, to block.Cut) (raws [][]byte) {
+	byHash := map[unit.Hash]*lane.Batch{}
+	for _, b := range batches {
+		byHash[b.Hash] = b
+	}
+	for origin, tip := range slices.Backward(to) {
+		for b := byHash[tip.Hash]; b != nil && from[origin].Before(b.Tip()); b = byHash[b.Parent().Hash] {
+			raws = append(raws, b.Raw)
+		}
+	}
+	slices.Reverse(raws)
+	return raws
+}
+
+func writeSection(w io.Writer, section []byte) error {
+	if _, err := w.Write(binary.AppendUvarint(nil, uint64(len(section)))); err != nil {
+		return err
+	}
+	_, err := w.Write(section)
+	return err
+}
+
+func writeFileSection(w io.Writer, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if _, err := w.Write(binary.AppendUvarint(nil, uint64(info.Size()))); err != nil {
+		return err
+	}
+	_, err = io.CopyN(w, file, info.Size())
+	return err
+}
+
+// nextSection must be read to its end before the one after.
+func nextSection(r *bufio.Reader, limit int64) (*io.LimitedReader, error) {
+	length, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	if length > uint64(limit) {
+		return nil, fmt.Errorf("a section of %d bytes, where %d is the most", length, limit)
+	}
+	return &io.LimitedReader{R: r, N: int64(length)}, nil
+}
+
+func readSection(r *bufio.Reader, limit int64) ([]byte, error) {
+	section, err := nextSection(r, limit)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(section)
+}
+
+// readCopy gives the book after the head, and keeps the copy's anchor and batches as this validator's own. It is safe on
+// hostile bytes, and fails at the first section that is false.
+func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, error) {
+	r := &copyReader{bufio.NewReader(from), cfg}
+	anchor, anchorState, err := r.anchor(head)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := cfg.Anchors.inherit(anchor)
+	if err != nil {
+		return nil, err
+	}
+	defer kept.close()
+	matcher, err := r.book(anchor.Chunks, anchorState, kept.book)
+	if err != nil {
+		return nil, err
+	}
+	state := anchorState
+	for step, err := range cfg.stepsBetween(anchor.Height, head.Height) {
+		if err != nil {
+			return nil, err
+		}
+		state, err = r.matchAgain(matcher, state, step)
+		if err != nil {
+			return nil, fmt.Errorf("block %d: %w", step.Header.Height, err)
+		}
+	}
+	// Saved steps may have come with another node's archive, of which only the newest ledger was checked against a commit.
+	if state.Root() != head.State.Root() {
+		return nil, errors.New("its blocks do not lead to this chain's ledger")
+	}
+	return matcher, kept.commit(anchorState)
+}
+
+// A copyReader reads the sections of a copy, in their order.
+type copyReader struct {
+	from *bufio.Reader
+	cfg  Config
+}
+
+// certificate reads the first section, and checks its signatures.
+func (r *copyReader) certificate(head voter.Head) (*certified, error) {
+	encoded, err := readSection(r.from, maxCertificateBytes)
+	if err != nil {
+		return nil, err
+	}
+	anchor, err := wire.Decode[certified](encoded)
+	if err != nil {
+		return nil, err
+	}
+	empty := anchor.Chunks.Count == 0
+	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.Genesis)) {
+		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
+	}
+	return anchor, nil
+}
+
+// anchor reads the certificate and the ledger.
+func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) {
+	anchor, err := r.certificate(head)
+	if err != nil {
+		return nil, nil, err
+	}
+	root, err := r.cfg.rootAfter(anchor.Height, head)
+	if err != nil {
+		return nil, nil, err
+	}
+	section, err := nextSection(r.from, maxLedgerBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := ReadLedgerWithRoot(section, r.cfg.Genesis, root)
+	return anchor, state, err
+}
+
+// book writes the anchor's book to kept. It restores nothing until all the bytes have proved to be those that were signed.
+func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (*match.Matcher, error) {
+	if signed.Count == 0 {
+		if !replica.StartsEmpty(state) {
+			return nil, errors.New("its anchor's book was not empty")
+		}
+		return match.New(r.cfg.Genesis), nil
+	}
+	section, err := nextSection(r.from, int64(signed.Count)*chunkBytes)
+	if err != nil {
+		return nil, err
+	}
+	chunks := &chunker{file: kept}
+	written, err := io.Copy(chunks, section)
+	if err := errors.Join(err, chunks.finish()); err != nil {
+		return nil, err
+	}
+	if block.ListOf(chunks.tree()) != signed {
+		return nil, errors.New("its anchor's book is not the one that was signed")
+	}
+	return match.Restore(r.cfg.Genesis, io.NewSectionReader(kept.file, 0, written))
+}
+
+// matchAgain reads a block's batches, applies them to the book, saves them, and returns the ledger after the block.
+func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, step *archive.Step) (*ledger.State, error) {
+	section, err := readSection(r.from, maxBatchesBytes)
+	if err != nil {
+		return nil, err
+	}
+	batches, err := batchesIn(section, parent.Cut(), step.Cut)
+	if err != nil {
+		return nil, err
+	}
+	span := spanOf(parent.Genesis(), batches, step.Usage)
+	result := matcher.Run(parent, replica.InputOf(step.Header.Height, step.Header.Time, step.Cut, span))
+	if result.Header != step.Header {
+		return nil, errors.New("the match gives another header")
+	}
+	matcher.Commit()
+	return result.State, r.cfg.Anchors.cuts.Save(step.Header.Height, step.Cut, batches)
+}
+
+// batchesIn decodes a section, which must have exactly the batches between two cuts.
+func batchesIn(section []byte, from, to block.Cut) ([]*lane.Batch, error) {
+	var raws [][]byte
+	list := wire.NewReader(section)
+	for len(list.Rest()) > 0 && list.Err() == nil && len(raws) < int(lane.MaxBlockWork) {
+		raws = append(raws, list.Bytes(len(section)))
+	}
+	if err := list.Close(); err != nil {
+		return nil, err
+	}
+	return lane.Link(from, to, raws)
+}
+
+// spanOf checks signatures only in the lanes for which the block's witnesses do not vouch.
+func spanOf(g *genesis.Genesis, batches []*lane.Batch, usage []block.Usage) lane.Span {
+	checked := make([]lane.Checked, len(batches))
+	var doubted []*lane.Checked
+	for i, b := range batches {
+		checked[i] = lane.Checked{Batch: b, Verdict: lane.Vouched}
+		vouched := int(b.Origin) < len(usage) && usage[b.Origin].Sound
+		if !vouched {
+			doubted = append(doubted, &checked[i])
+		}
+	}
+	if len(doubted) > 0 {
+		lane.Verify(g, nil, doubted)
+	}
+	return lane.Merge(checked, len(g.Validators))
+}

@@ -1,0 +1,129 @@
+package recovery
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// donor writes checkpoints for the peers that want one, and serves them.
+type donor struct {
+	*shelf
+
+	mu     sync.Mutex
+	ration *ration // has each validator twice: for itself, and for its observers
+}
+
+func newDonor(cfg Config) *donor {
+	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(2 * len(cfg.Genesis.Validators))}
+}
+
+func (d *donor) onWant(from unit.Validator, w *want) {
+	d.mu.Lock()
+	d.ration.ask(from, *w, d.Head.Load().Height, time.Now())
+	d.mu.Unlock()
+	d.offer(from)
+}
+
+// offer sends the signatures too, which the asker keeps with its book as the anchor.
+func (d *donor) offer(to unit.Validator) {
+	d.attest(to)
+	at := d.Replica.Position.Load()
+	o := offer{at.HasBook || at.Restoring, d.checkpoints()}
+	d.Control.Send(int(to), mesh.KindOffer, o.Append(nil))
+}
+
+// run writes no height that the ledger passed while it was busy, syncing or without a
+// book. The others have long been by it, and a book that is catching up would meet many.
+func (d *donor) run(ctx context.Context, syncing func() bool) error {
+	defer d.close()
+	for passed := unit.Height(0); ctx.Err() == nil; {
+		at, moved := d.Replica.Position.Watch()
+		if syncing() {
+			passed = d.Head.Load().Height
+		} else if height, askers := d.due(at, passed); askers != nil {
+			d.donate(ctx, height, askers)
+			passed = d.Head.Load().Height
+			continue
+		}
+		select {
+		case <-moved:
+			if !at.HasBook {
+				passed = d.Head.Load().Height
+			}
+		case <-time.After(keepUnused):
+		case <-ctx.Done():
+		}
+		d.restock(nil)
+	}
+	return ctx.Err()
+}
+
+// due is the checkpoint to write now, if anybody is due one. It looks a block ahead,
+// so that the replica has notice and matches nothing that it would have to undo.
+func (d *donor) due(at replica.Position, passed unit.Height) (height unit.Height, askers []unit.Validator) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ration.stalled = d.Head.Load().Idle >= stalledAfter
+	for height = max(at.Height, passed+1); at.HasBook && height <= at.Height+1; height++ {
+		if askers = d.ration.grant(height, at.Book.Orders, time.Now()); askers != nil {
+			break
+		}
+	}
+	return height, askers
+}
+
+// donate writes a checkpoint, and then offers it unasked: those who wanted it may
+// be fetching it already, from the first f+1 to offer it, of whom f may be liars.
+func (d *donor) donate(ctx context.Context, height unit.Height, askers []unit.Validator) {
+	began := time.Now()
+	s, err := d.write(height, func(w io.Writer) error { return d.Replica.WriteCheckpoint(ctx, height, w) })
+	if err != nil {
+		if ctx.Err() == nil {
+			d.Logger.Warn("could not write a checkpoint of the book", "height", height, "err", err)
+		}
+		return
+	}
+	d.Logger.Info("wrote a checkpoint of the book for a peer", "height", height, "chunks", s.tree.Len(), "took", time.Since(began), "askers", askers)
+	d.restock(s)
+	for v := range unit.Validator(len(d.Genesis.Validators)) {
+		if d.askedSince(v, began.Add(-askLife)) {
+			d.offer(v)
+		}
+		if d.askedSince(d.observersOf(v), began.Add(-askLife)) {
+			d.attest(v)
+		}
+	}
+}
+
+func (d *donor) askedSince(v unit.Validator, t time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.ration.askers[v].heard.After(t)
+}
+
+// askingPower is the power of the validators that are asking for a book.
+func (d *donor) askingPower() int64 {
+	return d.powerAsking(func(*asker) bool { return true })
+}
+
+// powerAskingAfter is the power of those that are asking for a book, and cannot use a checkpoint as old as that height.
+func (d *donor) powerAskingAfter(height unit.Height) int64 {
+	return d.powerAsking(func(a *asker) bool { return a.from > height })
+}
+
+func (d *donor) powerAsking(counts func(*asker) bool) (power int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for v := range d.Genesis.Validators {
+		if a := &d.ration.askers[v]; a.asking(time.Now()) && counts(a) {
+			power += d.Genesis.Validators[v].Power
+		}
+	}
+	return power
+}

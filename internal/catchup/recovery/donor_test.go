@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// noLanes will do for a chain of empty blocks.
+type noLanes struct{ replica.Lanes }
+
+func (noLanes) Followed(unit.Height, block.Cut) {}
+
+func (noLanes) Matched(unit.Work, time.Duration) {}
+
+func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement, []unit.Market) {}
+
+func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, unit.Market))) func(unit.Time) {
+	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+	return func(unit.Time) {}
+}
+
+// A peer asks all along. The donor's ledger is syncing until height 20.
+func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g, quiet, out := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler), outlet{sent: map[int]int{}}
+		state, head := ledger.New(g), watch.New(voter.Head{})
+		publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
+		book := replica.New(replica.Config{Lanes: noLanes{}, Publish: publish, Logger: quiet}, 0, state)
+		d := newDonor(Config{Genesis: g, Key: testkit.ValidatorKey(0), Control: out, Head: head, Replica: book, Dir: t.TempDir(), Logger: quiet})
+		go book.Follow(t.Context())
+		go d.run(t.Context(), func() bool { return head.Load().Height <= 20 })
+
+		const blocks = 30
+		for height := range unit.Height(blocks) {
+			d.onWant(1, &want{})
+			time.Sleep(100 * time.Millisecond)
+			head.Store(voter.Head{Height: height + 1})
+			book.Committed(height+1, 0, nil, state)
+			synctest.Wait()
+		}
+		var written []unit.Height
+		for _, c := range d.checkpoints() {
+			written = append(written, c.Height)
+		}
+		if !slices.Equal(written, []unit.Height{22, 24}) || out.sent[1] != blocks+2 || len(out.sent) != 1 {
+			t.Errorf("wrote heights %v, and sent offers %v", written, out.sent)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+// Package recovery gets from peers what a validator has lost: its book (Service),
+// a recent ledger (Ledgers), and all that it keeps of the blocks before that (Backfill).
+//
+// A validator with no book, or one far behind, keeps asking its peers. They write a
+// checkpoint at the next of the heights that all of them agree to use, and
+// offer its Merkle root. A root that f+1 offer is an honest one, and each chunk
+// is checked against it on arrival, so liars cost only time. While nobody
+// asks, nobody writes a checkpoint, and whoever asks often waits longer (ration).
+//
+// If too few books are left for that, trading stops, and one of them gives a copy
+// that proves itself (anchor.go). If none can, the validator signs that
+// it has none and can get none. A quorum of those lets a proposer reset the
+// book. A validator with a book signs only if trading has stopped, and
+// nobody can take that book from it; see despair.go.
+package recovery
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Config connects a Service.
+type Config struct {
+	Genesis *genesis.Genesis
+	Self    unit.Validator
+	Key     ed25519.PrivateKey
+	// Chunks hold orders, so they travel with the orders. All else is control.
+	Control, Orders mesh.Network
+	Head            *watch.Value[voter.Head]
+	Replica         *replica.Replica
+	Dir             string // for checkpoints, which do not outlive the process
+	Logger          *slog.Logger
+
+	// Only a Service needs these.
+	Anchors *AnchorFolder
+	Blocks  Blocks
+	Abstain func(bool) // stops this validator witnessing, or lets it go on
+	// SavedStep stands in for a block whose transactions are not here; see archive.Archive.Step. It may be nil.
+	SavedStep func(unit.Height) (*archive.Step, error)
+
+	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
+}
+
+// Service is both sides of recovery: it seeks a book, and it helps those who do.
+type Service struct {
+	*resets
+	donor    *donor
+	seeker   *seeker
+	agent    *agent
+	anchorer *anchorer
+	copies   *copyDonor
+}
+
+// New registers recovery's messages with the meshes, which must not have started.
+func New(cfg Config) *Service {
+	resets := newResets(cfg)
+	s := &Service{resets: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
+	s.agent = newAgent(s.donor)
+	s.seeker.agent = s.agent
+	s.anchorer = newAnchorer(cfg)
+	s.copies = newCopyDonor(cfg)
+	s.seeker.copies = newCopySeeker(cfg)
+	cfg.Control.Handle(mesh.KindAnchor, mesh.Decoded(s.anchorer.onAnchor))
+	cfg.Control.Handle(mesh.KindCopyOffer, mesh.Decoded(s.seeker.copies.onCopyOffer))
+	cfg.Control.Handle(mesh.KindCopyGet, mesh.Decoded(s.copies.onGet))
+	cfg.Orders.Handle(mesh.KindCopyChunk, mesh.Decoded(s.seeker.copies.onChunk))
+	cfg.Control.Handle(mesh.KindObserverWant, mesh.Decoded(s.donor.onObserverWant))
+	cfg.Control.Handle(mesh.KindAttestation, mesh.Decoded(s.agent.onAttestations))
+	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.onWant))
+	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.onOffer))
+	cfg.Control.Handle(mesh.KindCertified, s.seeker.certified.onCertified)
+	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.onGet))
+	cfg.Orders.Handle(mesh.KindChunk, mesh.Decoded(s.seeker.onChunk))
+	cfg.Control.Handle(mesh.KindBookless, mesh.Decoded(resets.onBookless))
+	return s
+}
+
+func (s *Service) onWant(from unit.Validator, w *want) {
+	s.copies.onWant(from) // first, so that the asker never takes this validator's book for one that it cannot have
+	s.donor.onWant(from, w)
+}
+
+// Run works until ctx ends. syncing reports whether the ledger may be well behind the chain.
+func (s *Service) Run(ctx context.Context, syncing func() bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.donor.run(ctx, syncing) })
+	group.Go(func() error { return s.seeker.run(ctx, syncing) })
+	holding := &holder{seeker: s.seeker, agent: s.agent, copies: s.copies}
+	group.Go(func() error { return holding.run(ctx, syncing) })
+	group.Go(func() error { return s.anchorer.run(ctx) })
+	group.Go(func() error { return s.anchorer.gather(ctx) })
+	group.Go(func() error { return s.anchorer.anchorEmptyBooks(ctx) })
+	return group.Wait()
+}
+
+// Fetched is how many chunks of a book have come, of how many. Both are 0 unless one is coming.
+func (s *Service) Fetched() (done, total uint32) {
+	if done, total := s.seeker.copies.fetched(); total > 0 {
+		return done, total
+	}
+	return s.seeker.fetched()
+}

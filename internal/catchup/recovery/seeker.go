@@ -1,0 +1,228 @@
+package recovery
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// askEvery is how often a validator with no book asks its peers.
+	askEvery = 500 * time.Millisecond
+	// leapAfter is the lag beyond which a checkpoint replaces a book that is not
+	// catching up. The old book is kept until the new one is whole.
+	leapAfter = 20 * time.Second
+	// Every peer writes a checkpoint for whoever asks. So that a machine which cannot
+	// keep up does not drag the others behind too, a book must last for firstRest
+	// before it is replaced, and twice as long each time that it has to be.
+	firstRest, longestRest = 30 * time.Second, 16 * time.Minute
+)
+
+// seeker finds a book whenever the replica has none, or one that is far behind.
+type seeker struct {
+	*finder
+	certified *certifiedOffers
+	copies    *copySeeker // nil for an observer, as agent and resets are
+	agent     *agent
+	resets    *resets
+	rest      rest
+	trend     trend
+}
+
+func newSeeker(cfg Config, resets *resets) *seeker {
+	return &seeker{finder: newFinder(cfg, mesh.KindGet), certified: newCertifiedOffers(cfg.Genesis), resets: resets}
+}
+
+// A rest is the time after a checkpoint in which its book is not given up for lagging.
+type rest struct {
+	until time.Time
+	span  time.Duration
+}
+
+func (r *rest) begin(now time.Time) {
+	if r.span = min(2*r.span, longestRest); now.Sub(r.until) > r.span {
+		r.span = firstRest // the last book lasted well
+	}
+	r.until = now.Add(r.span)
+}
+
+func (s *seeker) run(ctx context.Context, syncing func() bool) error {
+	for ctx.Err() == nil {
+		if !s.needed() {
+			awhile, cancel := context.WithTimeout(ctx, askEvery)
+			_, _ = s.Replica.Position.Await(awhile, func(p replica.Position) bool { return !p.HasBook && !p.Restoring })
+			cancel()
+			continue
+		}
+		if s.Replica.Position.Load().HasBook {
+			s.Logger.Info("the book is far behind: asking peers for a checkpoint")
+		} else {
+			s.Logger.Info("no book: asking peers for a checkpoint")
+		}
+		if err := s.seek(ctx, syncing); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// needed reports whether to seek a checkpoint. The seeker calls it about twice a second, and so watches the lag.
+func (s *seeker) needed() bool {
+	if at := s.Replica.Position.Load(); !at.HasBook {
+		s.trend = trend{}
+		return !at.Restoring
+	}
+	lag, now := s.Replica.Lag(), time.Now()
+	s.trend.observe(lag, now)
+	return lag > leapAfter && !s.trend.catchingUp && now.After(s.rest.until)
+}
+
+// seek returns once there is a recent book, however that came about. The
+// ledger goes first: votes need it, and a checkpoint would only age meanwhile.
+func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
+	defer s.copies.stop()
+	for waiting := (despair{}); s.needed(); {
+		if !syncing() {
+			s.ask()
+		}
+		if err := watch.Sleep(ctx, askEvery); err != nil {
+			return err
+		}
+		offers := s.survey()
+		if s.tryCheckpoint(ctx, offers) {
+			waiting = despair{}
+			continue
+		}
+		state := s.Head.Load().State
+		overdue := waiting.enough(offers, time.Now()) && !s.certified.hasPutOff()
+		mayGetCopy := s.copies.seek(ctx, overdue, s.keepAsking)
+		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
+			s.resets.sign(state)
+		} else if s.copies.isFetching() {
+			s.repeatConsent()
+		}
+	}
+	return nil
+}
+
+// tryCheckpoint fetches a checkpoint that f+1 have signed, and prefers one that they also offer.
+// It reports whether there was one to try.
+func (s *seeker) tryCheckpoint(ctx context.Context, offers survey) bool {
+	heard := s.agent.signatures()
+	if best, donors := offers.signedIn(heard).best(s.Replica.CanAdopt); donors != nil {
+		signed, _ := heard.certificate(best, s.Genesis.Validators)
+		s.adopt(ctx, &signed, donors)
+		return true
+	}
+	best, donors := s.certified.newest(offers, s.Replica.CanAdopt)
+	if donors == nil {
+		return false
+	}
+	adopted := s.adopt(ctx, &best, donors)
+	if !adopted {
+		s.certified.failed()
+	}
+	return true
+}
+
+// keepAsking is called while a book is being rebuilt from a copy, which may yet prove false. Otherwise liars could
+// keep every seeker busy, and no honest holder would see the need for a copy.
+func (s *seeker) keepAsking() {
+	s.ask()
+	s.repeatConsent()
+}
+
+// repeatConsent is called while a copy is being tried. A mere offer of one takes back no consent to a reset, or liars
+// could keep one validator after another busy, and no quorum would consent at one time.
+func (s *seeker) repeatConsent() {
+	if !s.Replica.Position.Load().HasBook {
+		s.resets.repeat(s.Head.Load().State)
+	}
+}
+
+// ask leaves out the peers whose chunks could not arrive, so that they write none.
+func (s *seeker) ask() {
+	s.agent.expectAnswers()
+	w := want{s.Replica.AdoptsFrom()}
+	for v := range s.Genesis.Validators {
+		if time.Since(s.Orders.LastHeard(v)) < offerLife {
+			s.Control.Send(v, mesh.KindWant, w.Append(nil))
+		}
+	}
+}
+
+func (s *seeker) adopt(ctx context.Context, c *certified, donors []unit.Validator) (adopted bool) {
+	began := time.Now()
+	if err := s.fetch(ctx, c.checkpoint, donors, func(r io.Reader) error { return s.adoptAsAnchor(c, r) }); err != nil {
+		s.Logger.Warn("could not fetch a checkpoint", "height", c.Height, "err", err)
+		return false
+	}
+	s.rest.begin(time.Now())
+	s.Logger.Info("recovered the book", "height", c.Height, "chunks", c.Chunks.Count, "took", time.Since(began))
+	return true
+}
+
+// survey is what each validator that answered says that it has.
+type survey struct {
+	validators genesis.Validators
+	offers     map[unit.Validator]*offer
+}
+
+// signedIn leaves out the checkpoints that those who offer them have not signed.
+func (s survey) signedIn(heard signatures) survey {
+	offers := map[unit.Validator]*offer{}
+	for v, o := range s.offers {
+		offers[v] = &offer{HasBook: o.HasBook}
+		for _, c := range o.Checkpoints {
+			if _, signed := heard.of(v, c); signed {
+				offers[v].Checkpoints = append(offers[v].Checkpoints, c)
+			}
+		}
+	}
+	return survey{s.validators, offers}
+}
+
+// best is the newest usable checkpoint for which f+1 vouch, and who they are.
+func (s survey) best(usable func(unit.Height) bool) (best checkpoint, donors []unit.Validator) {
+	vouchers, power := map[checkpoint][]unit.Validator{}, map[checkpoint]int64{}
+	for _, v := range slices.Sorted(maps.Keys(s.offers)) {
+		for _, c := range s.offers[v].Checkpoints {
+			if !slices.Contains(vouchers[c], v) {
+				vouchers[c], power[c] = append(vouchers[c], v), power[c]+s.validators[v].Power
+			}
+		}
+	}
+	for c, vs := range vouchers {
+		if power[c] >= s.validators.OneHonest() && c.Height > best.Height && usable(c.Height) {
+			best, donors = c, vs
+		}
+	}
+	return best, donors
+}
+
+// hopeless reports whether a quorum say that they have no book, which leaves
+// too few to vouch for a checkpoint.
+func (s survey) hopeless() bool {
+	_, without := s.books()
+	return without >= s.validators.Quorum()
+}
+
+// books is the power of those who say that they have a book, and of those who say that they have none.
+func (s survey) books() (with, without int64) {
+	for v, o := range s.offers {
+		if o.HasBook {
+			with += s.validators[v].Power
+		} else {
+			without += s.validators[v].Power
+		}
+	}
+	return with, without
+}

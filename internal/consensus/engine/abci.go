@@ -1,0 +1,147 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+)
+
+// abciApp presents an App to CometBFT.
+type abciApp struct {
+	abci.BaseApplication
+	engine *Engine
+	app    App
+}
+
+func (a *abciApp) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	height, root := a.app.Last()
+	return &abci.ResponseInfo{LastBlockHeight: int64(height), LastBlockAppHash: root[:]}, nil
+}
+
+func (a *abciApp) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	_, root := a.app.Last()
+	return &abci.ResponseInitChain{AppHash: root[:]}, nil
+}
+
+func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	cfg := a.engine.cfg
+	round := a.engine.schedule.position().round
+	at := position{req.Height, round}
+	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(a.engine.failedBefore(at)))
+	defer cancel()
+	able := a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
+	if !able || a.engine.skips(at) || a.engine.lacksLockedBlock(at) {
+		if able {
+			cfg.Monitor.OwnTurnSkipped()
+		}
+		a.engine.signer.declined.Store(&at)
+		return &abci.ResponsePrepareProposal{}, nil
+	}
+	ctx, stop := a.engine.untilDeserted(ctx, at)
+	defer stop()
+	txs := a.app.Propose(ctx, uint64(req.Height), round)
+	if len(txs) == 0 && a.engine.isDeserted(at) {
+		a.engine.signer.declined.Store(&at)
+	}
+	if size(txs) > cfg.MaxBlockBytes || len(txs) > intake.MaxTxs || types.ToTxs(txs).Validate(req.MaxTxBytes) != nil {
+		cfg.Logger.Error("proposing an empty block in place of an oversized one", "height", req.Height, "bytes", size(txs))
+		txs = nil
+	}
+	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+}
+
+// tooLateToPropose spares the app a block that nobody will vote on, and so spares
+// a restart or a laggard the wait for it: we signed at p before a crash, or the
+// others have decided its height.
+func (e *Engine) tooLateToPropose(p position) bool {
+	return !p.after(e.signer.last()) || e.seen.overtaken(p.height)
+}
+
+func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	a.engine.sendOwnBlock()
+	if w := a.engine.waiting.Load(); w != nil {
+		w.arrived.Store(true)
+	}
+	if err := a.check(req); err != nil {
+		a.engine.cfg.Logger.Warn("rejecting a proposed block", "height", req.Height, "proposer", a.engine.roster.index(req.ProposerAddress), "err", err)
+		if !errors.Is(err, errAuthorUnknown) {
+			a.engine.reportInvalid(err)
+		}
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	a.engine.keepCandidate()
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (a *abciApp) check(req *abci.RequestProcessProposal) error {
+	if got, limit := size(req.Txs), a.engine.cfg.MaxBlockBytes; got > limit {
+		return fmt.Errorf("its %d bytes exceed the limit of %d", got, limit)
+	}
+	if err := a.engine.checkAuthor(req.Hash, req.ProposerAddress); err != nil {
+		return err
+	}
+	return a.app.Check(uint64(req.Height), req.Txs)
+}
+
+func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	root, err := a.apply(req)
+	if err != nil {
+		return nil, a.engine.abort(fmt.Errorf("applying block %d: %w", req.Height, err))
+	}
+	return &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(len(req.Txs)), AppHash: root[:]}, nil
+}
+
+func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (root [32]byte, err error) {
+	e := a.engine
+	meta := e.stores.blocks.LoadBlockMeta(req.Height)
+	if meta == nil {
+		return root, ErrNoBlock
+	}
+	d, err := e.decided(&meta.Header, req.Txs)
+	if err != nil {
+		return root, err
+	}
+	if e.replaying() {
+		return a.app.Apply(d)
+	}
+	d.IsFromEarlierRound = e.schedule.hasLeftTurnOf(d.Proposer, position{req.Height, d.Round})
+	e.schedule.reach(position{height: req.Height + 1})
+	e.poll.reach(req.Height + 1)
+	if root, err = a.app.Apply(d); err == nil {
+		voted, _ := sm.MedianTime(e.stores.blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
+		if isInherited(voted, meta.Header.Time) {
+			voted = time.Time{} // The block is then no evidence either way, and the peers' answers decide.
+		}
+		e.poll.applied(req.Height, voted)
+	}
+	return root, err
+}
+
+func (a *abciApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if err := a.app.Commit(); err != nil {
+		return nil, a.engine.abort(fmt.Errorf("committing: %w", err))
+	}
+	retainHeight, err := a.engine.prune()
+	if err != nil {
+		return nil, a.engine.abort(fmt.Errorf("pruning: %w", err))
+	}
+	return &abci.ResponseCommit{RetainHeight: retainHeight}, nil
+}
+
+// replaying reports whether Start is still feeding stored blocks to the app.
+func (e *Engine) replaying() bool { return e.schedule == nil }
+
+func size(txs [][]byte) (bytes int64) {
+	for _, tx := range txs {
+		bytes += int64(len(tx))
+	}
+	return bytes
+}

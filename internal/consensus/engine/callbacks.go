@@ -1,0 +1,153 @@
+package engine
+
+// This file is where CometBFT calls the engine, other than as an app (abci.go) or a signer (signer.go). What makes
+// these calls possible is in package comet.
+
+import (
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+)
+
+// onTimeoutWanted receives every timeout that CometBFT wants to set. Since each round begins with one, they also
+// tell the schedule where consensus is.
+func (e *Engine) onTimeoutWanted(timeout comet.Timeout) {
+	at := position{timeout.Height, timeout.Round}
+	e.schedule.reach(at)
+	e.direct.noteRound(at, time.Now())
+	failed := e.failedBefore(at)
+	if failed > 0 {
+		e.direct.noteFailure(time.Now())
+	}
+	durations := e.cfg.consensus()
+	switch timeout.Step {
+	case cstypes.RoundStepNewHeight:
+		e.beginHeight(timeout)
+	case cstypes.RoundStepPropose:
+		e.beginRound(timeout, newWait(at, failed, durations.Propose(failed), time.Now()), failed)
+	case cstypes.RoundStepPrevoteWait:
+		timeout.Set(e.voteTimeout(at, durations.Prevote(failed)))
+	case cstypes.RoundStepPrecommitWait:
+		e.forwardPolkaIfRoundFails(at)
+		if e.skips(at) {
+			timeout.Set(0)
+		} else {
+			timeout.Set(e.voteTimeout(at, durations.Precommit(failed)))
+		}
+	default:
+		timeout.Set(timeout.Duration)
+	}
+}
+
+// onIdle is called from the consensus goroutine between messages.
+func (e *Engine) onIdle() {
+	// If a height's block is already waiting, CometBFT goes straight to the prevote, and beginRound is not called.
+	// A peer that restarts must still be told that this height is open, or it would never be cleared to vote in it.
+	round := comet.RoundState(e.state)
+	e.seen.open(round.Height, round.Votes)
+
+	// A proposer usually sends its block as it prevotes. If it has lost the polka that its proposal cites, CometBFT
+	// prevotes only at the timeout, which would be too late for the others.
+	if round.Step == cstypes.RoundStepPropose {
+		e.sendOwnBlock()
+	}
+	if round.Step == cstypes.RoundStepPrevote {
+		e.leavePrevoteStep(position{round.Height, round.Round})
+	}
+	e.noteStep(round)
+	e.noteCollecting()
+	e.reviewHeld()
+	e.reviewUnsaved()
+}
+
+// beginHeight readies the way out of a height's first round. CometBFT does not call for beginRound if the round's
+// block is whole before the height's first timeout has run out.
+//
+// At a start that timeout is set after the log's replay, which may have begun this round or a later one.
+func (e *Engine) beginHeight(timeout comet.Timeout) {
+	at := position{timeout.Height, timeout.Round}
+	x := e.exit.Load()
+	lacksExit := x == nil || at.after(x.at)
+	if lacksExit {
+		e.exit.Store(newExit(timeout, 0))
+	}
+	// No wait is configured here. CometBFT subtracts two readings of the wall clock, so if that has stepped back
+	// since the commit, it asks for a wait as long as the step.
+	timeout.Set(0)
+}
+
+// newExit returns the way out of a timeout's round.
+func newExit(timeout comet.Timeout, failed int32) *exit {
+	return &exit{
+		at:        position{timeout.Height, timeout.Round},
+		failed:    failed,
+		precommit: func() { timeout.Fire(cstypes.RoundStepPrevoteWait) },
+		leave:     func() { timeout.Fire(cstypes.RoundStepPrecommitWait) },
+	}
+}
+
+// beginRound readies the way out of a round, in case it is skipped, and begins to wait for its proposal.
+func (e *Engine) beginRound(timeout comet.Timeout, w *wait, failed int32) {
+	e.seen.open(timeout.Height, comet.RoundState(e.state).Votes)
+	e.attendToLocks(w.at)
+	e.exit.Store(newExit(timeout, failed))
+	e.waiting.Store(w)
+	e.awaitProposal(w, func() { timeout.Fire(cstypes.RoundStepPropose) })
+}
+
+// proposed returns the round's signed proposal and its block. It is only for the consensus goroutine.
+func (e *Engine) proposed() (*cmtproto.Proposal, *cmtproto.Block) {
+	round := comet.RoundState(e.state)
+	if round.Proposal == nil || !round.ProposalBlock.HashesTo(round.Proposal.BlockID.Hash) {
+		return nil, nil
+	}
+	block, err := round.ProposalBlock.ToProto()
+	if err != nil {
+		return nil, nil
+	}
+	return round.Proposal.ToProto(), block
+}
+
+// sendOwnBlock sends this validator's proposal, if it has just made one. It is only for the consensus goroutine.
+func (e *Engine) sendOwnBlock() {
+	round := comet.RoundState(e.state)
+	if round.Proposal == nil || round.ProposalBlock == nil {
+		return
+	}
+	parts := round.ProposalBlockParts
+	whole := parts.HasHeader(round.Proposal.BlockID.PartSetHeader) && parts.IsComplete()
+	if whole && e.schedule.proposer(position{round.Proposal.Height, round.Proposal.Round}) == e.self {
+		e.direct.sendBlock(round.Proposal, round.ProposalBlock.Txs, parts)
+	}
+}
+
+// abort reports a fatal error met in a callback, and returns it for CometBFT.
+func (e *Engine) abort(err error) error {
+	e.fail(err)
+	return err
+}
+
+// votingReactor is what the switch knows as the consensus reactor. It wraps direct, and any Tap around that.
+type votingReactor struct {
+	p2p.Reactor
+	engine *Engine
+}
+
+func (r *votingReactor) Receive(m p2p.Envelope) {
+	e := r.engine
+	e.seen.note(e.indexes[m.Src.ID()], m, e.schedule.proposer)
+	comet.MendFirstStep(m)
+	r.Reactor.Receive(m)
+}
+
+// Stop would wait for ever for a consensus goroutine that never started.
+func (r *votingReactor) Stop() error {
+	if !r.engine.running.Load() {
+		return nil
+	}
+	return r.Reactor.Stop()
+}

@@ -1,0 +1,159 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+)
+
+// Commits checks that the validators decided a block. It needs no running engine, so an observer uses it too.
+// It is safe for concurrent use, and on hostile bytes.
+type Commits struct {
+	chainID    string
+	validators *types.ValidatorSet
+	roster     roster
+}
+
+// NewCommits trusts the validators of a genesis.
+func NewCommits(chainID string, validators []Validator) *Commits {
+	members := make([]*types.Validator, len(validators))
+	for i, v := range validators {
+		members[i] = types.NewValidator(cmted25519.PubKey(v.PubKey), v.Power)
+	}
+	set := comet.SharedSet(types.NewValidatorSet(members))
+	return &Commits{chainID: chainID, validators: set, roster: newRoster(validators)}
+}
+
+// Verify checks the Commit of a Decided that a peer supplied. It returns the
+// block without its txs, and their Merkle root.
+func (c *Commits) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
+	signed, err := c.checkHeader(commit)
+	if err != nil {
+		return d, nil, err
+	}
+	d, err = c.decidedBy(signed, nil)
+	return d, signed.DataHash, err
+}
+
+// Proven is a decided block, with what else its commit proves.
+type Proven struct {
+	Decided
+	// Voted is the median time of the votes that decided it.
+	Voted time.Time
+	// VotedIsInherited says that Voted tells nothing of when they were cast. See isInherited.
+	VotedIsInherited bool
+	// RootBefore is the app's root after the block before.
+	RootBefore []byte
+}
+
+// Prove checks the Commit and the Txs of a Decided that a peer supplied.
+func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
+	signed, err := c.checkHeader(commit)
+	if err != nil {
+		return Proven{}, err
+	}
+	if !bytes.Equal(types.ToTxs(txs).Hash(), signed.DataHash) {
+		return Proven{}, errors.New("its commit is for other transactions")
+	}
+	voted, err := sm.MedianTime(signed.Commit, c.validators)
+	if err != nil {
+		return Proven{}, err
+	}
+	d, err := c.decidedBy(signed, txs)
+	return Proven{Decided: d, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: signed.AppHash}, err
+}
+
+// isInherited reports whether the median time of a block's votes comes from the block, and not from the voters' clocks.
+// CometBFT dates a vote at least a millisecond after its block, and dates a block by the votes for the one before.
+// So once enough clocks have been ahead, all later votes carry their date until it has come.
+func isInherited(voted, blockTime time.Time) bool {
+	return !voted.After(blockTime.Add(time.Millisecond))
+}
+
+func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err error) {
+	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(c.validators.Size()) {
+		return signed, errors.New("an oversized signed header") // Decoding it could take forty times its size.
+	}
+	var encoded cmtproto.SignedHeader
+	if err := encoded.Unmarshal(commit); err != nil || encoded.Header == nil {
+		return signed, errors.New("a malformed signed header")
+	}
+	header, err := types.HeaderFromProto(encoded.Header)
+	if err != nil {
+		return signed, err
+	}
+	signed.Header = &header
+	if signed.Commit, err = c.checkCommit(encoded.Commit); err != nil {
+		return signed, err
+	}
+	return signed, signed.ValidateBasic(c.chainID)
+}
+
+// checkCommit verifies that a quorum precommitted a block. Since the validators
+// never change, it needs no other block.
+func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, err error) {
+	err = catch(func() error {
+		if commit, err = types.CommitFromProto(encoded); err != nil {
+			return err
+		}
+		if err := c.validators.VerifyCommit(c.chainID, commit.BlockID, commit.Height, commit); err != nil {
+			return err
+		}
+		for i, sig := range commit.Signatures { // the signatures do not cover these
+			if sig.BlockIDFlag != types.BlockIDFlagAbsent && !slices.Equal(sig.ValidatorAddress, c.validators.Validators[i].Address) {
+				return errors.New("a signature names the wrong validator")
+			}
+		}
+		return nil
+	})
+	return commit, err
+}
+
+// isPolka reports whether the signatures in the form of a commit are a quorum's prevotes for its block.
+func (c *Commits) isPolka(encoded *cmtproto.Commit) bool {
+	var power int64
+	for _, vote := range c.validPrevotes(encoded) {
+		power += c.validators.Validators[vote.ValidatorIndex].VotingPower
+	}
+	return 3*power > 2*c.validators.TotalVotingPower()
+}
+
+// validPrevotes returns those of the signatures in the form of a commit that are true prevotes for its block.
+func (c *Commits) validPrevotes(encoded *cmtproto.Commit) (votes []*cmtproto.Vote) {
+	polka, err := types.CommitFromProto(encoded)
+	if err != nil || !polka.BlockID.IsComplete() || polka.Size() != c.validators.Size() {
+		return nil
+	}
+	for i, validator := range c.validators.Validators {
+		if polka.Signatures[i].BlockIDFlag != types.BlockIDFlagCommit {
+			continue
+		}
+		vote := polka.GetVote(int32(i)).ToProto()
+		vote.Type = cmtproto.PrevoteType
+		vote.ValidatorAddress = validator.Address // The signature does not cover it.
+		if validator.PubKey.VerifySignature(types.VoteSignBytes(c.chainID, vote), vote.Signature) {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+func (c *Commits) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, error) {
+	signed, err := header.ToProto().Marshal()
+	return Decided{
+		Height:   uint64(header.Height),
+		Round:    header.Commit.Round,
+		Proposer: c.roster.index(header.ProposerAddress),
+		Time:     header.Time,
+		Txs:      txs,
+		Commit:   signed,
+	}, err
+}

@@ -1,0 +1,293 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+)
+
+// Defaults for the fields of Config that may be left zero.
+const (
+	DefaultProposeTimeout = 3 * time.Second
+	DefaultMaxBlockBytes  = 16 << 20
+)
+
+const (
+	// framingBytes is the room in a block for the length prefixes of its txs.
+	framingBytes = 64 << 10
+	// blockBytesLimit keeps a block with all its overheads under CometBFT's 100 MiB.
+	blockBytesLimit = 96 << 20
+)
+
+// A Validator is a member of the fixed validator set.
+type Validator struct {
+	PubKey ed25519.PublicKey
+	Power  int64
+	// NodeKey, if set, authenticates its connections in place of PubKey.
+	NodeKey ed25519.PublicKey
+}
+
+func (v Validator) nodeKey() ed25519.PublicKey {
+	if v.NodeKey == nil {
+		return v.PubKey
+	}
+	return v.NodeKey
+}
+
+// A Peer is another validator and the host:port at which to reach its engine.
+type Peer struct {
+	Index   int
+	Address string
+}
+
+// Config describes one validator's engine. ChainID, GenesisTime, Validators, Turns and
+// MaxBlockBytes must be the same on every validator.
+type Config struct {
+	Dir         string // holds the blocks and the write-ahead log
+	ChainID     string
+	GenesisTime time.Time
+	Validators  []Validator        // in genesis order, which numbers them
+	Key         ed25519.PrivateKey // authenticates connections
+	Listen      string             // host:port
+
+	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.
+	Record string
+
+	// Turns lists every validator once, in the order in which those of equal power propose.
+	Turns []int
+
+	// Votes and proposals are signed by Remote if it is set, else with
+	// ConsensusKey, else with Key.
+	Remote       RemoteSigner
+	ConsensusKey ed25519.PrivateKey
+
+	// Peers lists every other validator. Of each pair, the one with the lower index dials.
+	Peers []Peer
+
+	// ProposeTimeout is how long round 0 waits for a block. It must cover
+	// App.Propose and the block's journey. Later rounds wait longer.
+	ProposeTimeout time.Duration
+	// MaxBlockBytes bounds the total size of a block's txs.
+	MaxBlockBytes int64
+	// KeepBlocks is how many of the newest blocks to keep; 0 keeps all.
+	KeepBlocks uint64
+	Logger     *slog.Logger
+
+	// LostChain says that this validator once held blocks and has lost them. It
+	// then never signs at the first height, so that no number of such validators
+	// can begin the chain anew.
+	LostChain bool
+
+	// ProveLast, if set, returns the Commit of the app's last block and the number of its txs, having checked that the
+	// block gives the app's root. It is called only if the engine's stores lack that block; see restore.go.
+	ProveLast func() (commit []byte, txs int, err error)
+	// LacksBlocks must be set with ProveLast. It is called before the engine goes on from that block. The stores may
+	// then lack any earlier block: the newest, those that they once jumped over, and those that damage has taken.
+	LacksBlocks func() error
+
+	// Absent, if set, reports that a validator is known to be down, so that its
+	// turn to propose is not waited for. A wrong answer costs only time. It is
+	// called from several goroutines and must not block.
+	Absent func(validator int) bool
+	// Monitor, if set, hears how validators behave, and can have further proposers skipped.
+	Monitor Monitor
+	// Recall, if set, returns the transaction with that SHA-256 hash if the app has
+	// it or comes to have it before ctx ends, and else nil. See sketch.
+	Recall func(ctx context.Context, hash [32]byte) []byte
+	// sketchPatience, if set by a test, stands in for the constant of that name.
+	sketchPatience time.Duration
+	// Backs, if set, reports whether the app needs no other validator's word for a block, or comes to need none
+	// before ctx ends. It is called from several goroutines, also with a ctx that has ended. See backing.go.
+	Backs func(ctx context.Context, txs [][]byte) bool
+	// Saves, if set, is like Backs, but reports whether the data that a block names is safe on disk.
+	// TwoHonest is the power whose prevotes show that instead. See saved.go.
+	Saves     func(ctx context.Context, txs [][]byte) bool
+	TwoHonest int64
+	// Premature, if set, reports that a block is dated too far ahead of this validator's clock. It is called from
+	// several goroutines and must not block. See backing.go.
+	Premature func(txs [][]byte) bool
+	// Tap, if set, stands between consensus and the peers.
+	Tap Tap
+}
+
+// A Tap wraps the reactor that sends and receives votes and blocks. It is for test rigs.
+type Tap func(p2p.Reactor) p2p.Reactor
+
+func (c Config) withDefaults() Config {
+	if c.Record == "" {
+		c.Record = filepath.Join(c.Dir, signrecord.FileName)
+	}
+	if c.ProposeTimeout == 0 {
+		c.ProposeTimeout = DefaultProposeTimeout
+	}
+	if c.MaxBlockBytes == 0 {
+		c.MaxBlockBytes = DefaultMaxBlockBytes
+	}
+	if c.ConsensusKey == nil {
+		c.ConsensusKey = c.Key
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Monitor == nil {
+		c.Monitor = trusting{}
+	}
+	if c.Backs == nil {
+		c.Backs = func(context.Context, [][]byte) bool { return true }
+	}
+	if c.Saves == nil {
+		c.Saves = func(context.Context, [][]byte) bool { return true }
+	}
+	if c.Premature == nil {
+		c.Premature = func([][]byte) bool { return false }
+	}
+	if c.Absent == nil {
+		c.Absent = func(int) bool { return false }
+	}
+	return c
+}
+
+// check validates c and returns the index of the validator that owns c.Key.
+func (c Config) check() (self int, err error) {
+	switch {
+	case c.Dir == "":
+		return 0, errors.New("no data folder")
+	case c.GenesisTime.IsZero():
+		return 0, errors.New("no genesis time")
+	case len(c.Key) != ed25519.PrivateKeySize:
+		return 0, errors.New("the key is not an ed25519 private key")
+	case c.ProposeTimeout < 0:
+		return 0, fmt.Errorf("propose timeout %v is negative", c.ProposeTimeout)
+	case c.MaxBlockBytes < 0 || c.MaxBlockBytes > blockBytesLimit:
+		return 0, fmt.Errorf("block size %d is outside 1 to %d bytes", c.MaxBlockBytes, blockBytesLimit)
+	}
+	if err := checkValidators(c.Validators); err != nil {
+		return 0, err
+	}
+	if err := checkTurns(c.Turns, len(c.Validators)); err != nil {
+		return 0, err
+	}
+	public := c.Key.Public().(ed25519.PublicKey)
+	self = slices.IndexFunc(c.Validators, func(v Validator) bool { return bytes.Equal(v.nodeKey(), public) })
+	if self < 0 {
+		return 0, fmt.Errorf("key %x is not among the validators", public)
+	}
+	if c.Remote == nil && !c.Validators[self].PubKey.Equal(c.ConsensusKey.Public()) {
+		return 0, fmt.Errorf("there is neither a remote signer nor the consensus key of validator %d", self)
+	}
+	listed := map[int]bool{self: true}
+	for _, p := range c.Peers {
+		if p.Index < 0 || p.Index >= len(c.Validators) || listed[p.Index] {
+			return 0, fmt.Errorf("peer %d is unknown, repeated or this validator itself", p.Index)
+		}
+		listed[p.Index] = true
+	}
+	if len(listed) != len(c.Validators) {
+		return 0, fmt.Errorf("%d of the %d other validators are listed as peers", len(c.Peers), len(c.Validators)-1)
+	}
+	return self, nil
+}
+
+func checkValidators(validators []Validator) error {
+	seen := map[string]bool{}
+	var total int64
+	for i, v := range validators {
+		switch {
+		case len(v.PubKey) != ed25519.PublicKeySize || seen[string(v.PubKey)]:
+			return fmt.Errorf("validator %d has a malformed or repeated key", i)
+		case v.Power <= 0 || v.Power > types.MaxTotalVotingPower-total:
+			return fmt.Errorf("validator %d has a voting power of %d, which is out of range", i, v.Power)
+		}
+		seen[string(v.PubKey)] = true
+		total += v.Power
+	}
+	return nil
+}
+
+func checkTurns(turns []int, validators int) error {
+	for v := range validators {
+		if len(turns) != validators || !slices.Contains(turns, v) {
+			return fmt.Errorf("the turns %v do not list each of %d validators once", turns, validators)
+		}
+	}
+	return nil
+}
+
+func (c Config) peerPowers(self int) signguard.PeerPowers {
+	powers := make([]int64, len(c.Validators))
+	for i, v := range c.Validators {
+		powers[i] = v.Power
+	}
+	return signguard.NewPeerPowers(powers, self)
+}
+
+// wireBlockBytes is the size limit of a whole block, as CometBFT counts it.
+func (c Config) wireBlockBytes() int64 {
+	return c.MaxBlockBytes + framingBytes + intake.MaxEvidenceBytes +
+		types.MaxOverheadForBlock + types.MaxHeaderBytes + types.MaxCommitBytes(len(c.Validators))
+}
+
+func (c Config) genesis() (*types.GenesisDoc, error) {
+	params := types.DefaultConsensusParams()
+	params.Block.MaxBytes = c.wireBlockBytes()
+	params.Evidence.MaxBytes = intake.MaxEvidenceBytes
+	// CometBFT never deletes the header and commit of a block that it pruned while evidence might name it.
+	// Package intake checks evidence without them, by a limit of its own.
+	params.Evidence.MaxAgeNumBlocks = 1
+	params.Evidence.MaxAgeDuration = time.Nanosecond
+	doc := &types.GenesisDoc{ChainID: c.ChainID, GenesisTime: c.GenesisTime.UTC(), ConsensusParams: params}
+	for _, v := range c.Validators {
+		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(v.PubKey), Power: v.Power})
+	}
+	return doc, doc.ValidateAndComplete()
+}
+
+// firstState is CometBFT's state before any block, with the proposers in the order of Turns.
+func (c Config) firstState(genesis *types.GenesisDoc) (sm.State, error) {
+	roster := newRoster(c.Validators)
+	return comet.FirstState(genesis, func(address types.Address) int {
+		return slices.Index(c.Turns, roster.index(address))
+	})
+}
+
+func (c Config) consensus() *cmtconfig.ConsensusConfig {
+	cfg := cmtconfig.DefaultConsensusConfig()
+	cfg.RootDir, cfg.WalPath = c.Dir, "wal/wal"
+	cfg.TimeoutPropose, cfg.TimeoutProposeDelta = c.ProposeTimeout, 250*time.Millisecond
+	cfg.TimeoutPrevote, cfg.TimeoutPrevoteDelta = 300*time.Millisecond, 100*time.Millisecond
+	cfg.TimeoutPrecommit, cfg.TimeoutPrecommitDelta = 100*time.Millisecond, 50*time.Millisecond
+	cfg.TimeoutCommit = 0 // App.Propose sets the pace
+	cfg.PeerGossipSleepDuration = 20 * time.Millisecond
+	cfg.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
+	return cfg
+}
+
+// A roster finds a validator's index from its CometBFT address.
+type roster map[string]int
+
+func newRoster(validators []Validator) roster {
+	r := make(roster, len(validators))
+	for i, v := range validators {
+		r[string(cmted25519.PubKey(v.PubKey).Address())] = i
+	}
+	return r
+}
+
+func (r roster) index(address types.Address) int { return r[string(address)] }

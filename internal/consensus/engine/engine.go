@@ -1,0 +1,399 @@
+// Package engine orders blocks among a fixed set of validators. It is the only
+// part of a validator that knows CometBFT, and it knows nothing of trading.
+//
+// CometBFT's state machine, write-ahead log, block store and transport are used
+// unmodified. The engine adds what makes sixty validators cheap and quick:
+// votes and blocks go straight to every peer (direct.go), CometBFT's gossip
+// runs only for a validator that is stuck (repair.go), and a proposer known to
+// be down is not waited for (turns.go, package skip). None of this bears on safety.
+// Nor does the forwarding of the votes behind a lock (locks.go), or the
+// fetching of a locked block that has gone with the disk (lostlock.go).
+// What peers send is checked before CometBFT sees it (package intake), and a
+// proposal is held until some honest validator is known to back it (backing.go),
+// and two to have saved the data that it names (saved.go).
+//
+// It also adds what lets a validator come back on any disk. A poll of the peers
+// (statuspoll.go) tells it what it may sign and whether it is current (package
+// signguard), and it fetches the blocks that it lacks (fetch.go) or jumps over
+// them (jump.go). wiring.go says what each of these parts uses of the others.
+//
+// All that relies on CometBFT's behaviour beyond its documentation is in package comet.
+//
+// Validators are numbered from 0 in genesis order.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/wal"
+)
+
+// App is the replicated state machine. The engine calls one method at a time,
+// and may call any of them before Start returns. Votes wait while a call runs.
+type App interface {
+	// Last is the newest block that the app holds durably and the root after
+	// it, or 0 and the genesis root. The engine replays the blocks since.
+	Last() (height uint64, root [32]byte)
+	// Propose returns the txs of a new block; nil is an empty block. The engine
+	// does not pause between blocks, so Propose sets the pace. ctx ends when
+	// the engine stops or the others will have stopped waiting.
+	Propose(ctx context.Context, height uint64, round int32) [][]byte
+	// Check says whether to vote for a proposed block. Every honest validator
+	// must give the same answer.
+	Check(height uint64, txs [][]byte) error
+	// Apply executes a final block, whether or not Check has seen it, and
+	// returns the root after it. An error stops the engine.
+	Apply(d Decided) (root [32]byte, err error)
+	// Commit follows each Apply. The app may make the block durable later, provided that it never
+	// trails by as many as Config.KeepBlocks. An error stops the engine.
+	Commit() error
+}
+
+// Decided is a final block.
+type Decided struct {
+	Height uint64
+	Round  int32
+	// Proposer is the validator that made the block, in this round or an earlier one.
+	// It signed a proposal for the block in a turn of its own.
+	Proposer int
+	// IsFromEarlierRound says that this validator had gone on from the Proposer's round to a later one. Validators may
+	// differ on that, and it is set only for Apply.
+	IsFromEarlierRound bool
+	// Time is the median time of the votes for the block before.
+	Time time.Time
+	Txs  [][]byte
+	// Commit is a protobuf tendermint.types.SignedHeader: the block's header
+	// and the signatures of over 2/3 of the voting power. Validators may hold
+	// different sets of signatures for one block.
+	Commit []byte
+}
+
+// An Engine is one running validator. Its methods are safe for concurrent use.
+type Engine struct {
+	cfg        Config
+	self       int
+	roster     roster
+	indexes    map[p2p.ID]int      // of the peers
+	addresses  []types.Address     // by validator
+	validators *types.ValidatorSet // for checking signatures, not for the rotation
+	commits    *Commits
+	executor   *sm.BlockExecutor
+	seen       *seenVotes
+	poll       *statusPoll
+	blocks     *intake.Blocks
+	votes      *intake.Votes
+	laterVotes *intake.LaterVotes
+	log        *wal.Log
+	fetcher    *fetcher
+	running    atomic.Bool // consensus has replayed its log
+	schedule   *schedule
+	exit       atomic.Pointer[exit] // from the newest round
+	waiting    atomic.Pointer[wait] // the newest wait for a proposal, which ends any earlier one
+	held       atomic.Pointer[heldProposal]
+	unsaved    atomic.Pointer[heldProposal] // see saved.go
+	skipLog    skipLog
+	candidates *candidates
+	forwarded  position // the last round whose polka has been forwarded; see locks.go
+	stores     *stores
+	signer     *signer
+	meter      *meter
+	state      *consensus.State
+	reactor    *consensus.Reactor
+	direct     *direct
+
+	withheldPrevote atomic.Pointer[position]   // the last prevote that was not signed when CometBFT asked for it
+	step            atomic.Pointer[votingStep] // see lostvotes.go
+
+	ctx    context.Context // ends when Stop is called
+	cancel context.CancelFunc
+	undo   []func() error // run in reverse by Stop
+
+	failed             chan error
+	dead               chan struct{} // closed on failure
+	failOnce, stopOnce sync.Once
+}
+
+// Start brings app up to the last stored block and joins the network.
+func Start(cfg Config, app App) (*Engine, error) {
+	cfg = cfg.withDefaults()
+	self, err := cfg.check()
+	if err != nil {
+		return nil, fmt.Errorf("consensus config: %w", err)
+	}
+	e := &Engine{cfg: cfg, self: self, roster: newRoster(cfg.Validators), indexes: cfg.peerIndexes(), failed: make(chan error, 1), dead: make(chan struct{})}
+	for _, v := range cfg.Validators {
+		e.addresses = append(e.addresses, cmted25519.PubKey(v.PubKey).Address())
+	}
+	e.commits = NewCommits(cfg.ChainID, cfg.Validators)
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	if err := catch(func() error { return e.start(app) }); err != nil {
+		select {
+		case cause := <-e.failed: // CometBFT keeps only the text of the app's error, and callers must tell damage.
+			err = cause
+		default:
+		}
+		e.Stop()
+		return nil, fmt.Errorf("starting consensus: %w", nameDamage(err))
+	}
+	return e, nil
+}
+
+func (e *Engine) start(app App) (err error) {
+	if e.stores, err = openStores(e.cfg.Dir, e.fail); err != nil {
+		return err
+	}
+	e.onStop(e.stores.close)
+	if e.candidates, err = openCandidates(e.stores.db); err != nil {
+		return err
+	}
+	e.signer, err = openSigner(e.cfg, e.self, e.signerNeeds())
+	if err != nil {
+		return err
+	}
+	conns := proxy.NewAppConns(proxy.NewLocalClientCreator(&abciApp{engine: e, app: app}), proxy.NopMetrics())
+	if err := conns.Start(); err != nil {
+		return err
+	}
+	e.onStop(conns.Stop)
+	state, err := e.replay(conns, app)
+	if err != nil {
+		return err
+	}
+	e.schedule = newSchedule(state, e.roster)
+	e.seen = newSeenVotes(e.addresses, e.cfg.peerPowers(e.self))
+	e.poll = newStatusPoll(e.cfg, e.self, state.LastBlockHeight, e.signer.recorded(), e.pollNeeds())
+	e.fetcher = newFetcher(e.cfg, e.fetcherNeeds())
+
+	pool := intake.NewEvidence(e.rules(), state, e.reportDoubleVote)
+	// The executor is given no tolerance for block time, so no vote depends on a clock.
+	e.executor = sm.NewBlockExecutor(e.stores.state, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.blocks)
+	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.blocks, &mempool.NopMempool{}, pool)
+	e.blocks = e.newBlockIntake()
+	e.votes = intake.NewVotes(e.rules())
+	e.laterVotes = intake.NewLaterVotes(e.rules())
+	comet.InterceptTimeouts(e.state, comet.TimeoutHooks{Wanted: e.onTimeoutWanted, Idle: e.onIdle})
+	e.state.SetLogger(e.logger())
+	e.state.SetPrivValidator(e.signer)
+	if err := e.prepareLog(state.LastBlockHeight + 1); err != nil {
+		return err
+	}
+	return e.join(state)
+}
+
+// replay loads the stored state and applies the blocks that the app lacks.
+func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
+	genesis, err := e.cfg.genesis()
+	if err != nil {
+		return sm.State{}, err
+	}
+	first, err := e.cfg.firstState(genesis)
+	if err != nil {
+		return sm.State{}, err
+	}
+	state, err := e.loadState(first, app)
+	if err != nil {
+		return sm.State{}, fmt.Errorf("%s: %w", e.cfg.Dir, err)
+	}
+	handshake := consensus.NewHandshaker(e.stores.state, state, e.stores.blocks, genesis)
+	handshake.SetLogger(e.logger())
+	if err := handshake.HandshakeWithContext(e.ctx, conns); err != nil {
+		return sm.State{}, err
+	}
+	return e.stores.state.Load()
+}
+
+// loadState checks the stores against genesis and the app, completing any jump or restore.
+func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
+	state, err := e.stores.loadState(first)
+	if err != nil {
+		return state, err
+	}
+	e.validators = comet.SharedSet(state.Validators)
+	if err := e.land(first, app); err != nil {
+		return state, err
+	}
+	if state, err = e.stores.loadState(first); err != nil {
+		return state, err
+	}
+	if state, err = e.restore(first, state, app); err != nil {
+		return state, err
+	}
+	applied, _ := app.Last()
+	return state, e.stores.agree(state, int64(applied))
+}
+
+// join connects to the peers and starts consensus, at whatever height the disk has.
+func (e *Engine) join(state sm.State) error {
+	events, err := comet.SilentEventBus()
+	if err != nil {
+		return err
+	}
+	e.reactor = consensus.NewReactor(e.state, true)
+	e.reactor.SetLogger(e.logger())
+	e.reactor.SetEventBus(events)
+	e.direct = newDirect(e)
+	voting := &votingReactor{Reactor: e.direct, engine: e}
+	if e.cfg.Tap != nil {
+		voting.Reactor = e.cfg.Tap(voting.Reactor)
+	}
+	e.meter = newMeter()
+	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "POLL": e.poll, "FETCH": e.fetcher, "METER": e.meter}); err != nil {
+		return err
+	}
+	go e.direct.releaseHeld()
+	go e.direct.repair.run()
+	e.spawn(e.poll.run)
+	e.spawn(e.blocks.Run)
+	e.spawn(e.leavePassedSteps)
+	if e.cfg.Remote != nil {
+		e.spawn(e.signer.makeUp)
+	}
+	e.spawn(func(ctx context.Context) {
+		if e.begin(state) {
+			e.fetcher.run(ctx)
+		}
+	})
+	return nil
+}
+
+// spawn runs something that calls into consensus, and has it end before
+// consensus stops. If consensus has died, such a call returns only afterwards.
+func (e *Engine) spawn(run func(context.Context)) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		run(e.ctx)
+	}()
+	e.onStop(func() error {
+		select {
+		case <-done:
+		case <-e.dead:
+			select {
+			case <-done:
+			case <-time.After(deadWait):
+			}
+		}
+		return nil
+	})
+}
+
+// deadWait is how long Stop waits for a call into a consensus that has failed.
+const deadWait = time.Second
+
+func (e *Engine) onStop(undo func() error) { e.undo = append(e.undo, undo) }
+
+// Stop leaves the network and closes the stores. The app is not called after
+// it returns. It may be called more than once, but not from within the app.
+func (e *Engine) Stop() {
+	e.stopOnce.Do(func() {
+		e.cancel()
+		for i := len(e.undo) - 1; i >= 0; i-- {
+			if err := e.undo[i](); err != nil {
+				e.cfg.Logger.Warn("stopping consensus", "err", err)
+			}
+		}
+	})
+}
+
+// Failed delivers the reason, once, if consensus stops by itself: the app
+// returned an error, the disk failed, or the others decided a block that is
+// invalid here. The engine has then stopped voting; call Stop. After ErrLogSetAside,
+// start a new one.
+func (e *Engine) Failed() <-chan error { return e.failed }
+
+func (e *Engine) fail(err error) {
+	e.failOnce.Do(func() {
+		e.failed <- fmt.Errorf("consensus failed: %w", nameDamage(err))
+		close(e.dead)
+	})
+}
+
+// Round is the open height and the round that this validator has reached in it.
+func (e *Engine) Round() (height uint64, round int32) {
+	at := e.schedule.position()
+	return uint64(at.height), at.round
+}
+
+// Syncing reports whether the chain may be well ahead of the app: it is proven
+// to be, or nothing in the last few seconds has shown that it is not.
+func (e *Engine) Syncing() bool {
+	current, _ := e.poll.standing()
+	return !current
+}
+
+// InTouch reports whether the validator is not Syncing, or is so only because the chain seems to have halted.
+func (e *Engine) InTouch() bool { return e.poll.inTouch() }
+
+// Voting reports whether this validator is in touch and signs at the open
+// height. After a start it sits out a few heights, unless the chain needs it.
+func (e *Engine) Voting() bool {
+	_, voting := e.poll.standing()
+	return voting && e.signer.ready()
+}
+
+// GoAhead lets a validator that may have forgotten what it signed go on without hearing from every peer. It is an
+// operator's word that the block at that height, which this validator has, is the newest that was ever decided.
+func (e *Engine) GoAhead(height uint64) error {
+	return e.poll.goAhead(int64(height))
+}
+
+// ErrNoBlock is returned by Block for a height that is still to come, was jumped
+// over, or has been pruned.
+var ErrNoBlock = errors.New("no such block")
+
+// Block returns a stored block.
+func (e *Engine) Block(height uint64) (d Decided, err error) {
+	err = catch(func() error {
+		block := e.stores.blocks.LoadBlock(int64(height))
+		if block == nil {
+			return ErrNoBlock
+		}
+		d, err = e.decided(&block.Header, block.Txs.ToSliceOfBytes())
+		return err
+	})
+	if err != nil {
+		return Decided{}, fmt.Errorf("block %d: %w", height, err)
+	}
+	return d, nil
+}
+
+func (e *Engine) decided(header *types.Header, txs [][]byte) (Decided, error) {
+	commit := e.stores.blocks.LoadSeenCommit(header.Height)
+	if commit == nil {
+		return Decided{}, errors.New("its commit is missing from the store")
+	}
+	return e.commits.decidedBy(types.SignedHeader{Header: header, Commit: commit}, txs)
+}
+
+// catch turns a panic into an error. It is how CometBFT reports a damaged
+// store, or an app whose root differs from the chain's.
+func catch(f func() error) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = asError(r)
+		}
+	}()
+	return f()
+}
+
+func asError(panicked any) error {
+	if err, ok := panicked.(error); ok {
+		return err
+	}
+	return fmt.Errorf("%v", panicked)
+}

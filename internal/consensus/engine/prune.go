@@ -1,0 +1,93 @@
+package engine
+
+// This file deletes the blocks that are older than Config.KeepBlocks.
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	pruneEvery = 16
+	// maxPruned bounds one pruning, for which consensus waits.
+	maxPruned = 256
+)
+
+// prune deletes old blocks from before a jump, if a pruning is due. It returns
+// the block below which CometBFT is to delete the others now, or 0.
+func (e *Engine) prune() (retainHeight int64, err error) {
+	base, top := e.stores.blocks.Base(), e.stores.blocks.Height()
+	if e.cfg.KeepBlocks == 0 || e.replaying() || top%pruneEvery != 0 {
+		return 0, nil
+	}
+	oldestKept := max(top-int64(e.cfg.KeepBlocks)+1, 0)
+	return min(oldestKept, base+maxPruned), e.stores.pruneStranded(oldestKept)
+}
+
+// strandedKey holds the spans of blocks from before jumps, oldest first. CometBFT prunes
+// upwards from the block on which the last jump landed, and so never comes to them.
+var strandedKey = []byte("stranded")
+
+// A span is the heights from first to last, both included.
+type span struct{ first, last int64 }
+
+func (s *span) Append(b []byte) []byte { return wire.AppendInt(wire.AppendInt(b, s.first), s.last) }
+
+func (s *span) Read(r *wire.Reader) {
+	s.first = wire.Int[int64](r)
+	s.last = wire.Int[int64](r)
+}
+
+func (s *stores) stranded() ([]span, error) {
+	stored, err := s.db.Get(strandedKey)
+	if err != nil || stored == nil {
+		return nil, err
+	}
+	r := wire.NewReader(stored)
+	spans := wire.List[span](r, math.MaxInt32)
+	if err := r.Close(); err != nil {
+		return nil, fmt.Errorf("%w: the list of blocks from before jumps: %w", ErrDamaged, err)
+	}
+	return spans, nil
+}
+
+// strand notes the blocks that a jump to that height is about to leave behind. Repeating it does no harm.
+func (s *stores) strand(landing int64) error {
+	left := span{first: max(s.blocks.Base(), 1), last: min(s.blocks.Height(), landing-1)}
+	spans, err := s.stranded()
+	if err != nil || left.last < left.first {
+		return err
+	}
+	return s.db.SetSync(strandedKey, wire.AppendList(nil, append(spans, left)))
+}
+
+// pruneStranded deletes up to maxPruned of the stranded blocks below a height.
+func (s *stores) pruneStranded(below int64) error {
+	spans, err := s.stranded()
+	if err != nil || len(spans) == 0 || spans[0].first >= below {
+		return err
+	}
+	oldest := &spans[0]
+	end := min(oldest.last+1, oldest.first+maxPruned, below)
+	blocks, states := s.blockDB.NewBatch(), s.stateDB.NewBatch()
+	defer blocks.Close()
+	defer states.Close()
+	for height := oldest.first; height < end; height++ {
+		if err := comet.DeleteBlock(s.blocks, blocks, states, height); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(blocks.Write(), states.Write()); err != nil {
+		return err
+	}
+	oldest.first = end
+	if oldest.first > oldest.last {
+		spans = spans[1:]
+	}
+	// A crash may lose the last of these writes, and they are then made again.
+	return s.db.Set(strandedKey, wire.AppendList(nil, spans))
+}

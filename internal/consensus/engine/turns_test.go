@@ -1,0 +1,355 @@
+package engine
+
+import (
+	"crypto/ed25519"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+)
+
+// rotation lists the validators in the order in which they first propose.
+func (w *network) rotation() []int { return w.configs[0].Turns }
+
+func firstState(t *testing.T, cfg Config) sm.State {
+	t.Helper()
+	genesis, err := cfg.withDefaults().genesis()
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, err := cfg.firstState(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return state
+}
+
+func TestTurnsAreTakenInTheOrderGivenAcrossARestart(t *testing.T) {
+	const n = 5
+	w := newNetwork(t, n)
+	order := w.rotation()
+	w.start(w.all()...)
+	w.reach(n+2, w.all()...)
+	for _, e := range w.engines {
+		e.Stop()
+	}
+	w.start(w.all()...)
+	w.reach(3*n, w.all()...)
+	for height := 1; height <= 3*n; height++ {
+		// A later round may decide an earlier one's block, but never the reverse.
+		d, _ := w.apps[0].block(height)
+		if turn := (slices.Index(order, d.Proposer) + n - (height-1)%n) % n; turn > int(d.Round) {
+			t.Errorf("validator %d proposed block %d by round %d, with turns in the order %v", d.Proposer, height, d.Round, order)
+		}
+	}
+}
+
+// voteFilter drops the votes that it does not like.
+type voteFilter struct {
+	p2p.Reactor
+	drops func(position) bool
+}
+
+func (f voteFilter) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtcons.Vote); !ok || !f.drops(roundOf(m.Vote)) {
+		f.Reactor.Receive(e)
+	}
+}
+
+func TestPassingOverWaitsForNobodysVotes(t *testing.T) {
+	const n, down, settled = 13, 4, 5
+	w := newNetwork(t, n)
+	order := w.rotation()
+	live, dead := order[:n-down], order[n-down:]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(dead, v) }
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
+			return voteFilter{r, func(p position) bool {
+				return p.height > settled && slices.Contains(dead, order[(int(p.height)-1+int(p.round))%n])
+			}}
+		}
+	}
+	w.start(live...)
+	w.reach(2*n, live...)
+	if d, _ := w.apps[live[0]].block(n - down + 1); d.Round != down {
+		t.Errorf("the height that falls to the first of %d dead was decided in round %d", down, d.Round)
+	}
+}
+
+// A vote counts only once it is in the log, so a validator's own ballots show what a crash would leave.
+func TestVotesAreLoggedBeforeTheNextRound(t *testing.T) {
+	const n, up, settled = 7, 5, 4
+	w := newNetwork(t, n)
+	order := w.rotation()
+	var engines [n]atomic.Pointer[Engine]
+	var unlogged atomic.Int32
+	for i := range w.configs {
+		w.configs[i].Absent = func(v int) bool {
+			if e := engines[i].Load(); e != nil && e.schedule.position().height > settled && e.lacksLastPrevote() {
+				unlogged.Add(1)
+			}
+			return slices.Contains(order[up:], v)
+		}
+	}
+	w.start(order[:up]...)
+	for _, v := range order[:up] {
+		engines[v].Store(w.engines[v])
+	}
+	w.reach(3*n, order[:up]...)
+	if unlogged.Load() > 0 {
+		t.Error("a validator left a round before its prevote was in the log")
+	}
+}
+
+func (e *Engine) lacksLastPrevote() bool {
+	at, seen := e.schedule.position(), e.seen
+	seen.mu.Lock()
+	defer seen.mu.Unlock()
+	return at.round > 0 && seen.height == at.height && seen.ballots.Prevotes(at.round-1).GetByAddress(e.addresses[e.self]) == nil
+}
+
+// Every vote is needed, opinions change at random, and so do the votes that a validator cannot hear.
+func TestChainOutlivesSplitOpinionsAndPartitions(t *testing.T) {
+	const n, up = 7, 5
+	w := newNetwork(t, n)
+	order := w.rotation()
+	var deaf [n]atomic.Bool
+	var suspects [n]atomic.Uint32 // a bit for each validator
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 300 * time.Millisecond
+		w.configs[i].Absent = func(v int) bool { return suspects[i].Load()>>v&1 == 1 }
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
+			return voteFilter{r, func(position) bool { return deaf[i].Load() }}
+		}
+	}
+	w.start(order[:up]...)
+	for range *storms {
+		for _, v := range order[:up] {
+			deaf[v].Store(rand.N(3) == 0)
+			suspects[v].Store(rand.Uint32N(2)<<order[up] | rand.Uint32N(2)<<order[up+1] | 1<<rand.N(2*n))
+		}
+		time.Sleep(rand.N(time.Second))
+		for v := range deaf {
+			deaf[v].Store(false)
+			suspects[v].And(1<<order[up] | 1<<order[up+1])
+		}
+		w.reach(w.apps[order[0]].height()+2, order[:up]...)
+	}
+}
+
+var storms = flag.Int("storms", 3, "TestChainOutlivesSplitOpinionsAndPartitions: partitions")
+
+// Every vote is needed here, so those who leave a round must take the rest along.
+func TestValidatorsThatJudgeDifferentlyStayTogether(t *testing.T) {
+	const n = 7
+	w := newNetwork(t, n)
+	order := w.rotation()
+	live, dead := order[:5], order[5:]
+	for i, v := range live {
+		w.configs[v].ProposeTimeout = 500 * time.Millisecond
+		w.configs[v].Absent = func(u int) bool { return i > 0 && slices.Contains(dead, u) }
+		w.configs[v].Monitor = prejudiced{against: map[int]bool{live[0]: i%2 == 1, live[1]: i == 4}}
+	}
+	w.start(live...)
+	w.reach(2*n, live...)
+}
+
+// whisper gives one validator a liar's nil prevote.
+func (w *network) whisper(liar, to int, at position) {
+	e := w.engines[to]
+	index, _ := e.validators.GetByAddress(e.addresses[liar])
+	vote := &types.Vote{
+		Type: cmtproto.PrevoteType, Height: at.height, Round: at.round, Timestamp: time.Now(),
+		ValidatorAddress: e.addresses[liar], ValidatorIndex: index,
+	}
+	vote.Signature = ed25519.Sign(testKey(liar), types.VoteSignBytes(e.cfg.ChainID, vote.ToProto()))
+	_, _ = e.state.AddVote(vote, "liar")
+}
+
+// Three pass the liars over. The liars draw a fourth after them, which so never
+// votes in round 0, and fall silent. The fifth can gather no quorum in that round.
+func TestLiarsCannotStrandAValidatorInARoundThatOthersLeft(t *testing.T) {
+	const height = 6
+	w := newNetwork(t, 7)
+	order := w.rotation()
+	stranded, drawn, hasty, liars := order[0], order[1], order[2:5], order[5:]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 3 * time.Second
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(hasty, i) && slices.Contains(liars, v) }
+	}
+	w.start(order[:5]...)
+	w.reach(height-1, stranded, drawn)
+	await(t, "one to be drawn on", func() bool {
+		for _, liar := range liars {
+			w.whisper(liar, drawn, position{height, 1})
+		}
+		return w.engines[drawn].schedule.position().after(position{height, 0})
+	})
+	w.reach(height, order[:5]...)
+}
+
+// blaming counts how often one proposer is reported overdue.
+type blaming struct {
+	trusting
+	proposer int
+	times    *atomic.Int32
+}
+
+func (b blaming) Overdue(v int) {
+	if v == b.proposer {
+		b.times.Add(1)
+	}
+}
+
+// Once it has signed a proposal, the signer will not sign that precommit again.
+func TestAProposerLogsItsLastPrecommitFirst(t *testing.T) {
+	w, proposals := newNetwork(t, 4), new(atomic.Int32)
+	order := w.rotation()
+	next, dead := order[0], order[3]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return v == dead }
+	}
+	w.apps[next].onPropose = func(round int32) {
+		if round == 0 {
+			return
+		}
+		// CometBFT counts a vote of its own only once it has logged it.
+		if e := w.engines[next]; e.state.Votes.Precommits(round-1).GetByAddress(e.addresses[next]) == nil {
+			t.Error("it proposes, and a crash would lose its precommit of the round before")
+		}
+		proposals.Add(1)
+	}
+	w.start(order[:3]...)
+	await(t, "proposals after the dead one's turn", func() bool { return proposals.Load() >= 3 })
+}
+
+// wary suspects one proposer, and needs three others to have left it.
+type wary struct {
+	trusting
+	of, validators int
+}
+
+func (m wary) Tally(proposer int, left func(int) bool) skip.Tally {
+	gone := 0
+	for v := range m.validators {
+		if left(v) {
+			gone++
+		}
+	}
+	if proposer != m.of {
+		return skip.Tally{}
+	}
+	return skip.Tally{Total: int64(m.validators), Suspecting: 1, SuspectingOrLeft: int64(1 + gone)}
+}
+
+// The liar is absent to some and present to the rest, so neither side is a quorum.
+func TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver(t *testing.T) {
+	const n = 7
+	w := newNetwork(t, n)
+	order := w.rotation()
+	hasty, liar := order[:3], order[n-1]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(hasty, i) && v == liar }
+		w.configs[i].Monitor = wary{of: liar, validators: n}
+	}
+	w.start(order[:n-1]...)
+	w.reach(n, order[:n-1]...)
+}
+
+type prejudiced struct {
+	trusting
+	against    map[int]bool
+	passedOver *atomic.Int32
+}
+
+func (p prejudiced) Tally(v int, _ func(int) bool) skip.Tally { return suspectedIf(p.against[v]) }
+
+func (p prejudiced) OwnTurnSkipped() {
+	if p.passedOver != nil {
+		p.passedOver.Add(1)
+	}
+}
+
+func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
+	w, told := newNetwork(t, 4), new(atomic.Int32)
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+	}
+	w.configs[3].Monitor = prejudiced{against: map[int]bool{3: true}, passedOver: told}
+	w.start(w.all()...)
+	w.reach(12, w.all()...)
+	for height := 1; height <= 12; height++ {
+		if d, _ := w.apps[0].block(height); d.Proposer == 3 && d.Round <= skip.LastRound(4) {
+			t.Errorf("it proposed block %d", height)
+		}
+	}
+	if told.Load() == 0 {
+		t.Error("its app was never told")
+	}
+}
+
+func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {
+	w := newNetwork(t, 4)
+	var cut atomic.Bool
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+	}
+	w.configs[0].Absent = func(int) bool { return cut.Load() }
+	w.start(0, 1, 2)
+	await(t, "validator 0 to wait for validator 3", func() bool {
+		return w.engines[0].Voting() && w.engines[0].schedule.proposer(w.engines[0].schedule.position()) == 3
+	})
+	at := w.engines[0].schedule.position()
+	cut.Store(true)
+	await(t, "its prevote", func() bool { return w.engines[0].signer.votedAt(at) })
+	if w.engines[0].exit.Load().open.Load() || w.engines[0].schedule.position() != at {
+		t.Error("it left the round")
+	}
+}
+
+func TestTimeoutsGrowOnlyWithRoundsThatWereWaitedFor(t *testing.T) {
+	e := new(Engine)
+	for _, step := range []struct {
+		at      position
+		givenUp bool
+		want    int32
+	}{
+		{position{7, 0}, true, 0},
+		{position{7, 1}, false, 0},
+		{position{7, 2}, true, 1},
+		{position{7, 6}, false, 4}, // drawn here by the others' votes
+		{position{8, 0}, false, 0},
+	} {
+		x := &exit{at: step.at, failed: e.failedBefore(step.at)}
+		x.open.Store(step.givenUp)
+		if e.exit.Store(x); x.failed != step.want || e.failedBefore(step.at) != step.want {
+			t.Errorf("%v: %d rounds failed before it, want %d", step.at, x.failed, step.want)
+		}
+	}
+}
+
+func TestTheUpcomingProposersLeaveOutThoseWhoArePassedOver(t *testing.T) {
+	w := newNetwork(t, 7)
+	order := w.rotation()
+	self := order[6]
+	w.configs[self].Monitor = prejudiced{against: map[int]bool{order[2]: true}}
+	w.configs[self].Absent = func(int) bool { return false }
+	w.start(self) // Alone, it stays at the first height.
+	want := []int{order[0], order[1], order[3], order[4]}
+	if got := w.engines[self].Upcoming(3); !slices.Equal(got, want) {
+		t.Errorf("the upcoming proposers are %v, and not %v", got, want)
+	}
+}

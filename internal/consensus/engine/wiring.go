@@ -1,0 +1,92 @@
+package engine
+
+// This file says what each part of the engine may use of the others. The parts hold only these functions, so each
+// can be read and tested without the rest.
+
+import (
+	"fmt"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+)
+
+// signerNeeds may be called before the other parts exist, as its functions look them up when they run.
+func (e *Engine) signerNeeds() signerNeeds {
+	return signerNeeds{
+		admitVote:  func(vote *cmtproto.Vote) bool { return e.poll.admitVote(vote) },
+		mayPropose: func(at position) bool { return e.poll.mayPropose(at) },
+		beforeVote: e.sendOwnBlock,
+		afterVote: func(vote *cmtproto.Vote) {
+			e.direct.sendVote(*vote)
+			e.voted(vote)
+		},
+		withheld: e.withheld,
+		remember: func(record signrecord.Record) { e.poll.remember(record) },
+		cast:     e.cast,
+		fail:     e.fail,
+	}
+}
+
+func (e *Engine) pollNeeds() pollNeeds {
+	return pollNeeds{
+		blocks:      e.stores.blocks,
+		seen:        e.seen,
+		checkCommit: e.commits.checkCommit,
+		isPolka:     e.commits.isPolka,
+		forward:     e.forwardShownPolka,
+		lock:        func() *cmtproto.Vote { return e.signer.recorded().Lock },
+		replayed:    e.running.Load,
+		reachable:   e.reachable,
+		cast:        e.cast,
+		signAndCast: e.signer.signAndCast,
+		learn:       e.signer.learn,
+		reviewed:    func() { e.fetcher.poke() },
+	}
+}
+
+func (e *Engine) fetcherNeeds() fetcherNeeds {
+	return fetcherNeeds{
+		open:   func() int64 { return e.schedule.position().height },
+		survey: e.poll.survey,
+		load:   e.load,
+		prove:  e.prove,
+		ingest: e.ingest,
+		fail:   e.fail,
+
+		takeCandidate: e.takeCandidate,
+	}
+}
+
+// ingest has consensus commit a block that was decided without it. The block's commit has been checked, so if it is
+// invalid, this validator has diverged. Its last commit is not checked again, since the intake's rules have done that.
+func (e *Engine) ingest(b *proved) error {
+	if err := comet.Ingest(e.state, b.decided(), e.executor.ValidateBlockSkipLastCommit); err != nil {
+		return fmt.Errorf("decided block %d: %w", b.Height, err)
+	}
+	return nil
+}
+
+// cast sends a signed vote of ours that CometBFT did not get from SignVote. It goes to the peers, and to CometBFT,
+// which logs it as it would any of its own.
+func (e *Engine) cast(signed cmtproto.Vote) {
+	signed = e.inOwnName(signed)
+	vote, err := types.VoteFromProto(&signed)
+	if err != nil {
+		return
+	}
+	e.direct.sendVote(signed)
+	comet.QueueOwnVote(e.state, vote)
+}
+
+// inOwnName sets the fields of our vote that its signature does not cover. A peer that handed it back could have
+// changed them.
+func (e *Engine) inOwnName(signed cmtproto.Vote) cmtproto.Vote {
+	signed.ValidatorAddress = e.addresses[e.self]
+	signed.ValidatorIndex, _ = e.validators.GetByAddress(signed.ValidatorAddress)
+	signed.Extension = nil
+	signed.ExtensionSignature = nil
+	return signed
+}

@@ -1,0 +1,205 @@
+package signguard
+
+// This file has rule 5: what a validator that may have forgotten something is allowed to do.
+
+import (
+	"errors"
+	"fmt"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+)
+
+// A Disk says what a validator's word about the past is worth.
+type Disk int64
+
+const (
+	// Intact is a validator that knows all that it has signed, and has the blocks on which it built.
+	Intact Disk = iota
+	// Doubted is one that may have signed, at its open height or above, something that it has forgotten.
+	Doubted
+	// Outdated is one that has signed above its open height. So it knows that it has lost blocks.
+	// A Doubted validator also says this of itself until its remote signer has shown whether it is so.
+	Outdated
+)
+
+// Disk returns what this validator's own word is worth.
+func (g *Guard) Disk() Disk {
+	switch {
+	case g.lastSigned.Height > g.open.height:
+		return Outdated
+	case g.forgotTo >= g.open.height:
+		return Doubted
+	}
+	return Intact
+}
+
+// ForgotTo returns what the validator's record should now say of the heights that it may have forgotten.
+func (g *Guard) ForgotTo() int64 {
+	return g.forgotTo
+}
+
+// Learnt returns what must be added to the validator's record before it signs anything more. The peers from whom it
+// learnt that may be gone at its next start.
+//
+// The messages that were handed back are needed only after a go-ahead. Otherwise the doubt is on record, and so
+// every peer is asked again.
+func (g *Guard) Learnt() signrecord.Record {
+	signed := g.open.signed
+	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), LearntLock: signed.lock}
+	if g.hasGoAhead {
+		learnt.Proposal = signed.proposal
+		learnt.Prevote = signed.prevote
+		learnt.Precommit = signed.precommit
+	}
+	return learnt
+}
+
+// LastSigned returns the highest height at which the validator is known to have signed.
+func (g *Guard) LastSigned() int64 {
+	return g.lastSigned.Height
+}
+
+// Remember takes in a record of this validator's signatures: its own, or that of its remote signer.
+func (g *Guard) Remember(record signrecord.Record) {
+	last := record.Last()
+	if !g.lastSigned.After(last) { // Otherwise the record is older than it believes.
+		g.forgotTo = min(g.forgotTo, record.ForgotTo)
+	}
+	if last.After(g.lastSigned) {
+		g.lastSigned = last
+		g.lastInDoubt = max(g.lastInDoubt, last.Height)
+		g.highestSigned = max(g.highestSigned, last.Height)
+		g.open.cleared = false // To clear the height again sends what the record has added.
+	}
+	if record.LearntLock != nil {
+		g.learntLock = record.LearntLock
+		g.highestSigned = max(g.highestSigned, g.learntLock.Height) // This puts its height in doubt.
+	}
+	g.remembered = append(g.remembered, record.Votes()...)
+	g.recallRemembered()
+}
+
+// recallRemembered recalls the recorded votes of the open height, and keeps those of later heights until they open.
+func (g *Guard) recallRemembered() {
+	var later []*cmtproto.Vote
+	for _, vote := range g.remembered {
+		g.Recall(vote)
+		if vote.Height > g.open.height {
+			later = append(later, vote)
+		}
+	}
+	g.remembered = later
+	g.adoptLock(g.learntLock)
+}
+
+// Signing notes a vote that is about to be signed, so that it is no surprise when a peer hands it back.
+func (g *Guard) Signing(vote *cmtproto.Vote) {
+	g.lastSigned = g.lastSigned.Max(signrecord.VoteStep(vote))
+}
+
+// hearVote records a vote that was handed back. One that the record should have shown, and does not, proves that the
+// record is old.
+func (g *Guard) hearVote(vote *cmtproto.Vote) {
+	unrecorded := vote.Height > g.forgotTo && signrecord.VoteStep(vote).After(g.lastSigned)
+	if unrecorded && !g.hasGoAhead && g.cfg.signedVote(vote) {
+		g.forgotTo = unknown
+		g.exposed = true
+		g.open.cleared = false
+	}
+	g.Recall(vote)
+}
+
+// boundForgotten finds the last height at which a validator with a lost record may have signed, if the answers allow.
+func (g *Guard) boundForgotten() {
+	if g.forgotTo != unknown {
+		return
+	}
+	intact := func(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
+	if g.cfg.Powers.QuorumWithoutSelf(intact) || g.cfg.Powers.All(g.heard) {
+		g.forgotTo = max(g.decidedHeight+heightsInDoubt, g.highestSigned)
+	}
+}
+
+// neverLeftOpenHeight reports whether the answers show that the open height was still undecided when this validator
+// started, so that it has forgotten nothing of the next. journal/bug-136-second-height-in-doubt.md has the proof.
+func (g *Guard) neverLeftOpenHeight() bool {
+	if g.Disk() != Doubted || g.decidedHeight >= g.open.height || g.highestProposed > g.open.height {
+		return false
+	}
+	if g.exposed { // Peers show their locks only to an asker in doubt, and it may have asked before it knew that.
+		return false
+	}
+	unlocked := func(peer int) bool {
+		disk, answered := g.open.unlocked[peer]
+		return answered && disk != Outdated && g.heard(peer)
+	}
+	witness := func(peer int) bool { return unlocked(peer) && g.open.unlocked[peer] == Intact }
+	return g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
+}
+
+// heard reports whether a peer has said all that it will have to say of the past. One that knows of blocks which it
+// has lost has not.
+func (g *Guard) heard(peer int) bool {
+	return g.answered[peer] && g.peerDisks[peer] != Outdated
+}
+
+// heardAtOpenHeight reports whether a peer has also handed back what it saw at the open height, and its lock there
+// is accounted for.
+func (g *Guard) heardAtOpenHeight(peer int) bool {
+	return g.heard(peer) && g.open.handedBack[peer] && !g.NeedsProofOfLock(peer)
+}
+
+// NeedsProofOfLock reports whether the validator waits for the polka behind a peer's lock. It may have precommitted
+// that block too, and so decided it, though no peer has kept that vote. But a liar must not choose what it votes for.
+func (g *Guard) NeedsProofOfLock(peer int) bool {
+	mayHaveForgotten := g.Disk() == Doubted || g.hasGoAhead
+	return mayHaveForgotten && roundOf(g.open.peerLocks[peer]) > roundOf(g.open.signed.lock)
+}
+
+// ProveLock notes that a quorum prevoted for a peer's lock. The caller must have verified those votes.
+func (g *Guard) ProveLock(peer int) {
+	g.adoptLock(g.open.peerLocks[peer])
+}
+
+// adoptLock has the validator behave as if it had precommitted a block for which a quorum prevoted.
+// If any block was decided up to that round, it is this one.
+func (g *Guard) adoptLock(lock *cmtproto.Vote) {
+	if lock != nil && lock.Height == g.open.height {
+		g.open.signed.lock = later(g.open.signed.lock, lock)
+	}
+}
+
+// Unheard lists the peers for which the validator must wait, unless it is given a go-ahead. There are none if it has
+// forgotten nothing, or has blocks to fetch first, or the chain can go on without it.
+func (g *Guard) Unheard() (peers []int) {
+	canSitOut := g.forgotTo != unknown && !g.Needed()
+	if g.Disk() != Doubted || g.behind() || canSitOut {
+		return nil
+	}
+	for peer := range g.answered {
+		if peer != g.cfg.Powers.self && !g.heardAtOpenHeight(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// GoAhead takes an operator's word that no block after the one at that height has been decided, and that the peers
+// who cannot be heard hold nothing that this validator has forgotten. It refuses a word that it knows to be wrong.
+func (g *Guard) GoAhead(height int64) error {
+	switch {
+	case height != g.open.height-1:
+		return fmt.Errorf("this validator's newest block is %d, not %d", g.open.height-1, height)
+	case g.decidedHeight > height:
+		return fmt.Errorf("block %d is proven to be decided", g.decidedHeight)
+	case g.Disk() == Outdated:
+		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", g.lastSigned.Height, g.lastSigned.Height-1)
+	case g.Disk() == Intact:
+		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
+	}
+	g.forgotTo = height
+	g.hasGoAhead = true
+	return nil
+}

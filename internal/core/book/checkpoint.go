@@ -1,0 +1,217 @@
+package book
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"iter"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Checkpoint is the committed book as it was at one moment. Its bytes depend
+// only on the committed changes that led there, not on undos or restores.
+//
+// Taking one copies no order. It shares the book's storage, and until it is
+// released the book reuses no record, copies an account's IDs before changing
+// them, and tells it the old size of any order that it reduces.
+type Checkpoint struct {
+	head     head
+	accounts []capturedAccount
+	orders   slab[record]
+	evidence arena
+	released *atomic.Bool
+
+	mu    sync.Mutex    // guards sizes, and Size, Left and Visibility in every record
+	sizes map[ref]sizes // of the orders reduced or marked since
+}
+
+type capturedAccount struct {
+	address unit.Address
+	prefix  prefix
+	ids     idList
+}
+
+// Checkpoint captures the committed book, after undoing any outstanding changes.
+// The caller must release it.
+func (b *Book) Checkpoint() *Checkpoint {
+	b.Undo()
+	c := &Checkpoint{
+		head: b.clone(), released: new(atomic.Bool), sizes: map[ref]sizes{},
+		orders: b.orders.view(), evidence: b.evidence.view(),
+	}
+	for i := range b.sections {
+		for _, a := range b.sections[i].slots {
+			if a != nil {
+				c.accounts = grow.Append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
+			}
+		}
+	}
+	b.captures = append(b.captures, c)
+	return c
+}
+
+// Release lets the book reuse its storage. Any goroutine may call it, once
+// WriteTo has returned or if it will never be called.
+func (c *Checkpoint) Release() { c.released.Store(true) }
+
+func (c *Checkpoint) isReleased() bool { return c.released.Load() }
+
+// setLeft changes the size of a resting order, out of sight of any checkpoint.
+func (b *Book) setLeft(d *ladder, r ref, left unit.Lots) {
+	rec := b.orders.at(r)
+	lots, _ := rec.shown(left - rec.Left)
+	b.resize(d, d.rank(rec.Price), rec.level, lots)
+	b.saveSizes(r)
+	rec.Left = left
+}
+
+// setVisibility changes an order's visibility, out of sight of any checkpoint.
+func (b *Book) setVisibility(d *ladder, r ref, to Visibility) {
+	rec := b.orders.at(r)
+	oldLots, oldCount := rec.shown(rec.Left)
+	b.saveSizes(r)
+	rec.Visibility = to
+	lots, count := rec.shown(rec.Left)
+	l := b.resize(d, d.rank(rec.Price), rec.level, lots-oldLots)
+	l.orders += count - oldCount
+}
+
+// saveSizes gives each checkpoint an order's sizes, so that none reads them from its record again.
+func (b *Book) saveSizes(r ref) {
+	for _, c := range b.captures {
+		c.mu.Lock()
+		if _, saved := c.sizes[r]; !saved {
+			c.sizes[r] = b.orders.at(r).sizes()
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *Checkpoint) sizesOf(r ref) sizes {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if saved, ok := c.sizes[r]; ok {
+		return saved
+	}
+	return c.orders.at(r).sizes()
+}
+
+// A checkpoint is a series of frames, each a length, a kind and its fields.
+const (
+	headFrame     = iota + 1 // first
+	accountFrame             // by address; the next two kinds belong to it, by ID
+	usedFrame                // an ID that is not an open order
+	orderFrame               // an open order
+	markFrame                // after all accounts
+	deadlineFrame            // after all marks
+	deferredFrame            // after all deadlines
+	endFrame
+
+	checkpointVersion = 9
+	tiedToShift       = 2 // an order's position shares a byte with its labels
+	maxFrameBytes     = MaxEvidence + 256
+)
+
+// WriteTo writes the checkpoint. One goroutine at a time may call it, whatever
+// the book is doing meanwhile.
+func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
+	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
+	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
+	f := wire.AppendUint(out.begin(headFrame), uint8(checkpointVersion))
+	for _, n := range []uint64{c.head.arrivals, c.head.begun, uint64(c.head.horizon), c.head.digest, c.head.history} {
+		f = wire.AppendUint(f, n)
+	}
+	out.end(f)
+	slices.SortFunc(c.accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
+	for i := 0; i < len(c.accounts) && out.err == nil; i++ {
+		c.writeAccount(out, &c.accounts[i])
+	}
+	for _, marks := range c.head.marks {
+		out.notes(markFrame, marks.bySubject.Scan)
+	}
+	for _, deadlines := range c.head.deadlines {
+		out.notes(deadlineFrame, deadlines.bySubject.Scan)
+	}
+	for i := range c.head.deferred {
+		out.notes(deferredFrame, c.head.allDeferred(i))
+	}
+	out.end(out.begin(endFrame))
+	err := out.w.Flush()
+	return out.written - int64(out.w.Buffered()), err
+}
+
+func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
+	previous, named := unit.ID(0), false
+	for e := range a.ids.all() {
+		if e.order == 0 && e.id < c.head.horizon {
+			continue // another validator may have forgotten it already
+		}
+		if !named {
+			out.end(append(out.begin(accountFrame), a.address[:]...))
+			named = true
+		}
+		if e.order == 0 {
+			out.end(wire.AppendUint(out.begin(usedFrame), e.id-previous))
+		} else {
+			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), &out.evidence, a, e.order))
+		}
+		previous = e.id
+	}
+}
+
+func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {
+	rec := c.orders.at(r)
+	f = wire.AppendUint(wire.AppendUint(wire.AppendUint(f, rec.arrival), rec.Market), rec.Ladder)
+	f = wire.AppendUint(f, rec.Tag)
+	f = wire.AppendUint(f, rec.Bulk)
+	was := c.sizesOf(r)
+	f = wire.AppendInt(wire.AppendInt(wire.AppendInt(f, rec.Price), was.size), was.left)
+	f = wire.AppendUint(f, was.visibility)
+	f = wire.AppendUint(f, rec.Expiry)
+	f = wire.AppendUint(f, uint8(rec.TiedTo)<<tiedToShift|rec.evidence.labels)
+	if rec.evidence.named() {
+		name := rec.evidence.name(&c.evidence)
+		f = append(f, name[:]...)
+	}
+	if rec.evidence.inBracket() {
+		f = wire.AppendUint(f, rec.evidence.bracket(&c.evidence))
+	}
+	var stack [512]byte
+	return evidence.append(f, rec.evidence.appendTo(stack[:0], &c.evidence, &a.prefix))
+}
+
+type frameWriter struct {
+	w        *bufio.Writer // keeps its first error
+	frame    []byte
+	evidence splicer
+	written  int64
+	err      error
+}
+
+func (w *frameWriter) begin(kind byte) []byte { return append(w.frame[:0], kind) }
+
+func (w *frameWriter) end(frame []byte) {
+	w.frame = frame
+	w.write(wire.AppendUint(w.w.AvailableBuffer(), uint64(len(frame))))
+	w.write(frame)
+}
+
+func (w *frameWriter) write(b []byte) {
+	n, err := w.w.Write(b)
+	w.written, w.err = w.written+int64(n), err
+}
+
+func (w *frameWriter) notes(kind byte, notes iter.Seq[note]) {
+	notes(func(n note) bool {
+		f := wire.AppendUint(wire.AppendUint(append(w.begin(kind), n.account[:]...), n.scope.kind), n.scope.market)
+		w.end(wire.AppendUint(append(f, n.scope.name[:]...), n.id))
+		return w.err == nil
+	})
+}

@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// MaxKeys bounds an account's unexpired trading keys.
+const MaxKeys = genesis.MaxKeys
+
+// Account is one trader's money, positions and keys. State.View values it.
+type Account struct {
+	owner       unit.Address      // of a subaccount; otherwise zero
+	overdue     uint32            // for how many blocks it has been due for liquidation; see overdueAfter
+	balance     wide.Int          // the cross pool's
+	positions   []margin.Position // by market
+	held        uint64            // bit m is set if positions has market m, for the first heldBits markets
+	keys        []Key             // in the order granted
+	since       unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
+	ownSince    unit.ID           // requests with lower IDs that name no account were signed as another's wallet
+	spent       unit.Time         // of ownAllowance
+	subaccounts *subaccountNames
+	// unrecorded is above every ID that the table of records covers for this address.
+	// Most orders that fill are newer than that, and so need no search of the table.
+	unrecorded unit.ID
+}
+
+// Key lets a signer trade for an account, but not take money out of it.
+type Key struct {
+	Address unit.Address
+	Until   unit.Time // the first time at which it no longer works
+	Name    string    // of an API wallet
+}
+
+// owns reports whether signer has full control of the account at address.
+func (a *Account) owns(address, signer unit.Address) bool {
+	return signer == address || signer == a.owner && signer != unit.Address{}
+}
+
+func (a *Account) mayTrade(address, signer unit.Address, now unit.Time) bool {
+	return a.owns(address, signer) ||
+		slices.ContainsFunc(a.keys, func(k Key) bool { return k.Address == signer && now < k.Until })
+}
+
+// heldBits is how many markets Account.held covers.
+const heldBits = 64
+
+// setPositions replaces the list of positions, which must be in order of market.
+func (a *Account) setPositions(positions []margin.Position) {
+	a.positions = positions
+	a.held = 0
+	for i := range positions {
+		if m := positions[i].Market; m < heldBits {
+			a.held |= 1 << m
+		}
+	}
+}
+
+// find returns where a market's position is or belongs. Every order asks, and each probe
+// of a search would wait for memory, so for the first markets it counts bits instead.
+func (a *Account) find(m unit.Market) (int, bool) {
+	if m < heldBits {
+		bit := uint64(1) << m
+		return bits.OnesCount64(a.held & (bit - 1)), a.held&bit != 0
+	}
+	low, high := 0, len(a.positions)
+	for low < high { // slices.BinarySearchFunc would copy each position that it probes
+		mid := (low + high) / 2
+		switch cmp.Compare(a.positions[mid].Market, m) {
+		case 0:
+			return mid, true
+		case -1:
+			low = mid + 1
+		default:
+			high = mid
+		}
+	}
+	return low, false
+}
+
+func (a *Account) position(m unit.Market) margin.Position {
+	if i, ok := a.find(m); ok {
+		return a.positions[i]
+	}
+	return margin.Position{Market: m}
+}
+
+// setPosition stores p, unless it has no size, no setting and no total of funding.
+func (a *Account) setPosition(p margin.Position) {
+	i, found := a.find(p.Market)
+	switch blank := (p == margin.Position{Market: p.Market}); {
+	case found && blank:
+		a.setPositions(slices.Delete(a.positions, i, i+1))
+	case found:
+		a.positions[i] = p
+	case !blank:
+		a.setPositions(slices.Insert(a.positions, i, p))
+	}
+}
+
+func (a *Account) clone() *Account {
+	c := *a
+	c.positions, c.keys = slices.Clone(a.positions), slices.Clone(a.keys)
+	return &c
+}
+
+// standing is an account valued at the index.
+type standing struct {
+	cross    margin.Health
+	isolated wide.Int // the equity of all other pools
+}
+
+func (s standing) equity() wide.Int { return s.cross.Equity.Add(s.isolated) }
+
+func (h *head) standing(a *Account) standing {
+	s := standing{cross: margin.Health{Equity: a.balance}}
+	for i := range a.positions {
+		p := &a.positions[i]
+		if health := p.Health(&h.markets[p.Market].mark); p.Isolated {
+			s.isolated = s.isolated.Add(health.Equity)
+		} else {
+			s.cross = s.cross.Add(health)
+		}
+	}
+	return s
+}
+
+func (a *Account) flat() bool {
+	return !slices.ContainsFunc(a.positions, func(p margin.Position) bool { return p.Size != 0 })
+}
+
+// empty reports whether a has neither money nor a position.
+func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
+
+// AppendTo encodes a.
+func (a *Account) AppendTo(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
+	b = wire.AppendUint(b, a.unrecorded)
+	b = wire.AppendUint(b, a.ownSince)
+	b = a.subaccounts.append(b)
+	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
+}
+
+func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
+	a := new(Account)
+	r.Fill(a.owner[:])
+	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
+	a.unrecorded = wire.Uint[unit.ID](r)
+	a.ownSince = wire.Uint[unit.ID](r)
+	a.subaccounts = readSubaccountNames(r)
+	a.spent = wire.Int[unit.Time](r)
+	a.setPositions(wire.List[margin.Position](r, len(g.Markets)))
+	a.keys = wire.List[Key](r, MaxKeys)
+	for i, p := range a.positions {
+		if int(p.Market) >= len(g.Markets) || i > 0 && p.Market <= a.positions[i-1].Market {
+			r.Fail("market %d is unknown or out of order", p.Market)
+		}
+	}
+	return a
+}
+
+// Append encodes k.
+func (k *Key) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendInt(append(b, k.Address[:]...), k.Until), k.Name)
+}
+
+// Read decodes k.
+func (k *Key) Read(r *wire.Reader) {
+	r.Fill(k.Address[:])
+	k.Until, k.Name = wire.Int[unit.Time](r), string(r.Bytes(eip712.MaxText))
+}

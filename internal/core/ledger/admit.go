@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Admit refuses early an envelope that a block would refuse, given the last
+// committed height and the validator's clock. It spares the network the gossip
+// and tells the trader what would work; passing it promises nothing.
+//
+// An envelope with a cancel in it is refused only for its account, its key, its own
+// expiry or a nonce from the future.
+// Its other actions get their answers from a block.
+func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
+	if last := e.ID(len(e.Actions) - 1); s.checkID(last, now, false) == refusal.NonceTooNew {
+		return s.explainID(refusal.NonceTooNew, last, now)
+	}
+	if e.Lapsed(now) {
+		return refusal.Errorf(refusal.Expired, "expiresAfter has passed: the time is %d", now/unit.Millisecond)
+	}
+	account, _ := s.Account(e.Account)
+	for i := range e.Actions {
+		if kind := e.Actions[i].Kind; kind.IsCancel() {
+			return explainSigner(authorize(account, &s.wallets, &e.Seal, kind, now), e)
+		}
+	}
+	if code := s.checkID(e.Nonce, now, true); code != refusal.None {
+		return s.explainID(code, e.Nonce, now)
+	}
+	for i := range e.Actions {
+		a := &e.Actions[i]
+		if leavesHolder(&e.Seal, a, &s.wallets) {
+			continue
+		}
+		if code := authorize(account, &s.wallets, &e.Seal, a.Kind, now); code != refusal.None {
+			return explainSigner(code, e)
+		}
+		if err := s.admitAction(a, height+1, now); err != nil {
+			return err
+		}
+	}
+	if err := s.admitWallet(e, account); err != nil {
+		return err
+	}
+	return s.admitFunding(account, e.Actions)
+}
+
+func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Time) error {
+	switch a.Kind {
+	case envelope.Place:
+		if code := s.checkForm(&a.Order, height, now); code != refusal.None {
+			return &refusal.Error{Code: code, Detail: s.explainForm(code, &a.Order, height, now)}
+		}
+		if a.Order.IsTWAP() && s.slicesAreTooSmall(&a.Order) {
+			const text = "each of a TWAP's %d slices must be at least a lot and, unless it is reduce-only, worth %v: " +
+				"send more, or make it shorter"
+			return refusal.Errorf(refusal.BelowMinimum, text, a.Order.Schedule().Slices, s.genesis.Rules.MinOrderValue)
+		}
+	case envelope.Deposit:
+		if s.DepositCredited(a.Account.Number) {
+			return refusal.Errorf(refusal.Replayed, "deposit %d has been credited already", a.Account.Number)
+		}
+		if _, exists := s.Account(a.Account.Address); !exists && a.Account.Amount < s.genesis.Rules.MinDeposit {
+			return refusal.Errorf(refusal.BadAmount, "a deposit that opens an account must be at least %v", s.genesis.Rules.MinDeposit)
+		}
+		if !a.Account.Attested(s.genesis) {
+			return refusal.Errorf(refusal.BadDeposit, "a deposit needs a number from 1 and good signatures of %d custodians", s.genesis.Custodians.Threshold)
+		}
+	}
+	return nil
+}
+
+// admitFunding refuses an envelope of nothing but orders that each need more
+// margin than the account's whole equity. Anything finer is left to the block,
+// by when the account may have changed.
+func (s *State) admitFunding(account *Account, actions []envelope.Action) error {
+	if actions[0].Kind != envelope.Place {
+		return nil
+	}
+	equity := wide.Max(s.standing(account).equity(), wide.Zero)
+	for i := range actions {
+		o := &actions[i].Order
+		if actions[i].Kind != envelope.Place || o.ReduceOnly || o.Replaces != 0 {
+			return nil
+		}
+		p := account.position(o.Market)
+		if p.Size != 0 && p.ClosingSide() == o.Side || !equity.Less(wide.Product(o.Size, s.markets[o.Market].mark.Initial)) {
+			return nil
+		}
+	}
+	o := &actions[0].Order
+	m := &s.markets[o.Market]
+	return refusal.Errorf(refusal.InsufficientMargin, "the order needs $%v of margin and the account has $%v: deposit more, or send at most %s %s",
+		wide.Product(o.Size, m.mark.Initial).Micros(), equity.Micros(), m.spec.FormatSize(unit.Lots(equity.Micros()/m.mark.Initial)), m.spec.Name)
+}
+
+func explainSigner(code refusal.Code, e *envelope.Envelope) error {
+	switch code {
+	case refusal.None:
+		return nil
+	case refusal.UnknownAccount:
+		return refusal.Errorf(code, "there is no account %v: deposit to open it", e.Account)
+	}
+	return refusal.Errorf(code, "%v may not do this for %v: it is not the owner, and a trading key must be unexpired and can only trade", e.Signer, e.Account)
+}
+
+func (s *State) explainID(code refusal.Code, id unit.ID, now unit.Time) error {
+	rules := &s.genesis.Rules
+	if code == refusal.BookReset {
+		return refusal.Errorf(code, "the book was reset: sign again with a nonce above %d", s.floor)
+	}
+	return refusal.Errorf(code, "nonce %d is not from %d to %d: use the time in microseconds, and check your clock",
+		id, now-rules.NonceBehind, now+rules.NonceAhead)
+}
+
+func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.Height, now unit.Time) string {
+	if code == refusal.UnknownMarket {
+		return fmt.Sprintf("there is no market %d: they are 0 to %d", o.Market, len(s.markets)-1)
+	}
+	m, rules := s.markets[o.Market].spec, &s.genesis.Rules
+	switch code {
+	case refusal.BadPrice:
+		return fmt.Sprintf("%s prices are from %s to %s", m.Name, m.FormatPrice(1), m.FormatPrice(m.MaxPrice()))
+	case refusal.BadSize:
+		return fmt.Sprintf("%s sizes are from %s to %s, and worth at most %v", m.Name, m.FormatSize(1), m.FormatSize(MaxOrderLots), genesis.MaxMoney)
+	case refusal.BelowMinimum:
+		return fmt.Sprintf("an order must be worth at least %v unless it is reduce-only", rules.MinOrderValue)
+	}
+	if deadline, ok := envelope.Deadline(o.Expiry); ok {
+		return fmt.Sprintf("the order's deadline %d is not from %d to %d: check your clock", deadline, now, now+rules.MaxSpan())
+	}
+	return fmt.Sprintf("expiry height %d is not from %d to %d", o.Expiry, height, height+rules.MaxLifetime)
+}

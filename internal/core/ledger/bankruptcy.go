@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// This file finds bankrupt pools, and makes the fills that settlement.go plans for them.
+
+// A handover is one planned fill. It closes losing lots of the taker against winning lots of the maker.
+type handover struct {
+	taker, maker unit.Address
+	market       unit.Market
+	lots         unit.Lots
+	// The taker is paid both of these: the first by the fund, and the second by the maker.
+	insured, haircut wide.Int
+}
+
+// No fill may leave a pool below zero. So a pool that would be is advanced the
+// difference, which it repays from the haircuts that its own fills collect.
+type advance struct{ amount wide.Int }
+
+// settling reports whether the block is given over to bankruptcies that take more than one
+// block. Meanwhile prices stand still and no money moves, so that the invariant holds.
+// That includes the last such block, whose prices are by then out of date.
+func (d *Draft) settling() bool { return d.unsettled || d.parent.unsettled }
+
+func movesMoney(kind envelope.Kind) bool {
+	switch kind {
+	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin:
+		return true
+	}
+	return false
+}
+
+// OpeningFills are those with which Open closed bankrupt pools.
+func (d *Draft) OpeningFills() []block.Fill { return d.fills[:d.openingFills] }
+
+// closeBankrupt goes on with a settlement, or begins one if a pool is bankrupt. It makes
+// no fill until the plan is complete, and then as many as the block has room for.
+func (d *Draft) closeBankrupt() {
+	if !d.unsettled && !d.anyPoolIsBankrupt() {
+		return
+	}
+	if !d.unsettled || d.planningBlocks > 0 {
+		d.advancePlan()
+	}
+	if d.planningBlocks > 0 {
+		d.unsettled = true
+		return
+	}
+	var deficit wide.Int
+	for _, h := range d.takeHandovers() {
+		d.handOver(h)
+		deficit = deficit.Add(h.insured).Add(h.haircut)
+	}
+	d.unsettled = d.waiting.Len() > 0
+	d.openingFills = len(d.fills)
+	// Small deficits do not count, or anyone could keep withdrawals shut for a few dollars.
+	if !deficit.Less(wide.Of(d.rules.PauseDeficit)) {
+		d.pauseWithdrawals()
+	}
+}
+
+func (d *Draft) anyPoolIsBankrupt() bool {
+	return slices.ContainsFunc(d.mayBeBankrupt(), func(a addressedAccount) bool { return d.anyBankrupt(a.Account) })
+}
+
+func (h *head) anyBankrupt(a *Account) bool {
+	for _, health := range h.poolsOf(unit.Address{}, a) {
+		if health.Equity.Negative() {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeBankrupt lists accounts by address. An ordinary block need not wait for the survey:
+// if no lot lost more than its maintenance margin, only a pool that was already due can
+// be bankrupt. Its account is then overdue, unless its markets were all stale or the list of due pools was full.
+func (d *Draft) mayBeBankrupt() (accounts []addressedAccount) {
+	if d.parent.listOverdue > 0 {
+		return d.survey().suspects
+	}
+	for i := range d.markets {
+		m, before := &d.markets[i], &d.parent.markets[i]
+		if max(m.move, -m.move) > before.mark.Maintenance || before.stale && !m.stale {
+			return d.survey().suspects
+		}
+	}
+	directory := d.parent.directory
+	for i, a := range directory.accounts {
+		if a.overdue > 0 {
+			accounts = append(accounts, addressedAccount{directory.addresses[i], a})
+		}
+	}
+	return accounts
+}
+
+// handOver makes one planned fill.
+func (d *Draft) handOver(h *handover) {
+	m := &d.markets[h.market]
+	m.paidIn = m.paidIn.Sub(h.insured)
+	m.insuranceUsed += h.insured.Micros()
+	d.insurance = d.insurance.Sub(h.insured)
+	share := h.insured.Add(h.haircut)
+
+	taker := d.Trader(h.taker).stake(h.market)
+	maker := d.Trader(h.maker).stake(h.market)
+	side := taker.position.ClosingSide()
+	takerFee := d.closeAndCharge(&taker, h.lots, share.Neg())
+	makerFee := d.closeAndCharge(&maker, h.lots, h.haircut)
+	d.recordDeleveraging(h.market, side, h.lots,
+		block.Party{Account: h.taker, Fee: takerFee.Micros()},
+		block.Party{Account: h.maker, Fee: makerFee.Micros()})
+}
+
+// closeAndCharge closes lots at the index, and takes charge from the pool. A negative charge first
+// repays the pool's advance. What the pool cannot pay adds to its advance. It returns what it did take.
+func (d *Draft) closeAndCharge(k *stake, lots unit.Lots, charge wide.Int) wide.Int {
+	key := poolHolding(k.trader.address, &k.position).key()
+	before, _ := d.advances.Get(key)
+	due := charge.Add(before.amount)
+	// A cross pool with an advance can have money: the margin of an isolated position that has just closed.
+	// That must not repay the advance, or this fill would take more than its own haircut.
+	most := wide.Max(charge, wide.Zero)
+	paid := k.close(lots, k.market.index, wide.Min(due, most))
+	k.store()
+	d.advanced = d.advanced.Add(charge.Sub(paid))
+	if paid == due {
+		d.advances.Delete(key)
+	} else {
+		d.advances.Set(key, advance{due.Sub(paid)})
+	}
+	return paid
+}
+
+// renewInsurance makes some of what the fund has paid in each market available again.
+func (d *Draft) renewInsurance() {
+	if d.planningBlocks > 0 {
+		return // The plan depends on it.
+	}
+	for i := range d.markets {
+		if m := &d.markets[i]; m.insuranceUsed > 0 {
+			m.insuranceUsed = max(m.insuranceUsed-d.accrued(m.spec.InsurancePerDay, day), 0)
+		}
+	}
+}
+
+// AppendTo encodes a.
+func (a advance) AppendTo(b []byte) []byte { return a.amount.Append(b) }
+
+// AppendTo encodes h.
+func (h *handover) AppendTo(b []byte) []byte {
+	b = append(b, h.taker[:]...)
+	b = append(b, h.maker[:]...)
+	b = wire.AppendUint(b, h.market)
+	b = wire.AppendInt(b, h.lots)
+	b = h.insured.Append(b)
+	return h.haircut.Append(b)
+}
+
+func readHandover(r *wire.Reader) *handover {
+	h := new(handover)
+	r.Fill(h.taker[:])
+	r.Fill(h.maker[:])
+	h.market = wire.Uint[unit.Market](r)
+	h.lots = wire.Int[unit.Lots](r)
+	h.insured = wide.Read(r)
+	h.haircut = wide.Read(r)
+	return h
+}

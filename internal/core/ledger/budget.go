@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Budget is how much work each lane may bring to the next block.
+func (h *head) Budget() budget.Budget { return h.budget }
+
+// CancelOnly reports whether nothing may take liquidity in this block.
+func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
+
+// NextGapMayBeSlow reports whether a long gap after this block could count as a slow block, and not as a halt.
+func (h *head) NextGapMayBeSlow() bool { return h.mode.MayBeSlow(h.time) }
+
+// Reopening reports whether this block comes so soon after a halt or cancel-only blocks that makers may not have quoted again.
+func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
+
+// ReopeningLimit is the worst price at which a trigger or a slice of that side may trade while the book reopens.
+// It is half the maintenance margin from the index, so that the margin rule lets any pool that is not due reduce there.
+func (h *head) ReopeningLimit(market unit.Market, side unit.Side) unit.Ticks {
+	m := &h.markets[market]
+	reach := m.shareOfIndex(m.spec.MaintenanceMargin) / 2
+	if side == unit.Sell {
+		return m.index - reach
+	}
+	return m.index + reach
+}
+
+// recentReports is each validator's report, or nil if it has none that still counts.
+func (d *Draft) recentReports() []*block.Report {
+	reports := make([]*block.Report, len(d.genesis.Validators))
+	for _, p := range d.reports.Range(nil) {
+		if d.recent(&p.Report) {
+			reports[p.Validator] = &p.Report
+		}
+	}
+	return reports
+}
+
+// chooseMode decides, from the reports and the cut, whether the block is cancel-only.
+func (d *Draft) chooseMode() {
+	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
+}
+
+// lanesRead lists the validators in whose lanes the block's cut has moved on.
+func (d *Draft) lanesRead() (read []unit.Validator) {
+	for i, before := range d.parent.cut {
+		if i < len(d.cut) && d.cut[i] != before {
+			read = append(read, unit.Validator(i))
+		}
+	}
+	return read
+}
+
+// Charge records what each lane carried in this block. It must come before Seal.
+// A list that does not have one entry for each validator is ignored.
+func (d *Draft) Charge(usage []block.Usage) {
+	if len(usage) == len(d.genesis.Validators) {
+		d.body.Usage = slices.Clone(usage)
+	}
+}
+
+// Witnessed is what a block's witnesses say that each lane carried.
+// It is nil for the blocks that have no witnesses: a reset, and an empty block, whose Result is nil.
+func (r *Result) Witnessed() []block.Usage {
+	if r == nil || r.Header.Reset {
+		return nil
+	}
+	return r.Body.Usage
+}
+
+// renewBudget works out the budget for the block after this one.
+func (d *Draft) renewBudget() {
+	loads := make([]*block.Load, len(d.genesis.Validators))
+	for i, report := range d.recentReports() {
+		if report != nil {
+			loads[i] = &report.Load
+		}
+	}
+	d.budget = d.budget.Next(d.genesis.Validators, loads, d.body.Usage, d.time-d.parent.time)
+}

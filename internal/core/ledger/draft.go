@@ -1,0 +1,265 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxPruned bounds the records of one kind that a block forgets. It is twice
+// what a block can add, so a backlog drains.
+const maxPruned = 4 * block.MaxMatches
+
+// A Draft is one block in the making. Call Open, then Fold, then Act for each
+// account action, then UseWallet and SetSwitch, then Trade for each match, then Liquidate, then Seal; a voter
+// will take the steps in that order. To undo the block, drop the Draft.
+//
+// A Draft belongs to one goroutine, except that between two steps, one for each
+// shard may call Trader, CheckOrder and the Traders' methods for its own accounts.
+// It checks no signature of an envelope or of a report, and copies what it keeps
+// of its arguments.
+type Draft struct {
+	head
+	parent *State
+	rules  *genesis.Rules
+	height unit.Height
+
+	reports  *trie.Editor[*report]
+	filled   *recordEditor
+	acted    *trie.Editor[number]
+	deposits *trie.Editor[number]
+	wallets  *trie.Editor[binding]
+	retired  *trie.Editor[number]
+	waiting  *trie.Editor[*handover]
+	switches *trie.Editor[number]
+	advances *trie.Editor[advance]
+
+	traders  [shard.Count]map[unit.Address]*Trader
+	edited   []*Trader              // Seal puts their accounts in the trie
+	survey   func() survey          // takeSurvey, run once
+	emptied  []*Trader              // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys []unit.Address         // see TakeLostKeys
+	orders   map[traderOrder]uint32 // indexes in body.Orders
+	records  []filledOrder          // of body.Orders; see storeRecords
+	spans    []Span                 // see review
+	closed   []ClosedPosition
+	undo     []tradeUndo // one for each Trade since the first Mark
+
+	nextRecords [shard.Count]map[traderOrder]orderRecord // see findStoredRecord
+
+	requests     requests
+	orderBytes   int // the sum of block.OrderBytes over body.Orders
+	orderScratch [block.MaxOrderBytes]byte
+	pathRoom     []unit.Hash // see copyPath
+
+	anyStale     bool // some market is
+	marked       bool
+	liquidated   bool
+	openingFills int // those that closed bankrupt pools
+
+	body     block.Body
+	fills    []block.Fill
+	receipts []block.Withdrawal
+}
+
+// Result is a block's effect. Its Header lacks only Statements and Book.
+type Result struct {
+	State       *State
+	Header      block.Header
+	Index       block.Index
+	Body        block.Body
+	EncodedBody []byte
+	Fills       []block.Fill
+	FillTree    merkle.Tree
+	Withdrawals []block.Withdrawal
+	ProvenNotes []byte // see ProvesNotes
+}
+
+// Begin starts the block that follows s. Voters will accept it only if
+// CheckCut does its time and cut.
+func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft {
+	d := &Draft{
+		head: s.head, parent: s, rules: &s.genesis.Rules, height: height,
+		reports: s.reports.Edit(),
+		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
+		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
+		advances: s.advances.Edit(),
+		orders:   map[traderOrder]uint32{},
+	}
+	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
+	d.body.Cut = d.cut
+	d.noteStaleness()
+	d.survey = sync.OnceValue(d.takeSurvey)
+	return d
+}
+
+// Open sets the block's prices, pays funding if it is due, closes the pools that
+// this leaves bankrupt, and forgets what can no longer be replayed. Reports come by
+// validator and impacts by market. Those that are unusable or say nothing are left out
+// of the body.
+func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
+	d.samplePremiums(impacts)
+	d.takeReports(reports)
+	d.chooseMode()
+	if !d.parent.unsettled {
+		d.movePrices()
+	}
+	go d.survey() // prices are set, so it can run beside the trading
+	d.renewInsurance()
+	d.renewWithdrawalLimit()
+	d.closeBankrupt()
+	d.listEmptied()
+	d.forgetWallets()
+	d.forgetActions()
+	d.review()
+}
+
+// movePrices sets the indexes, pays funding if it is due, and notes what that did to a lot.
+func (d *Draft) movePrices() {
+	d.updateIndexes()
+	d.noteStaleness()
+	if d.enters(d.rules.FundingInterval) {
+		d.payFunding()
+	}
+	for i := range d.markets {
+		m, before := &d.markets[i], &d.parent.markets[i]
+		fundingPaid := m.mark.Funding.Sub(before.mark.Funding).Micros()
+		m.move = m.mark.Value - before.mark.Value - fundingPaid
+		d.trackRange(m, before)
+		if m.leapsFrom(before) {
+			d.pauseWithdrawals()
+		}
+	}
+}
+
+// forgetActions deletes the records of those that are too old to replay.
+func (d *Draft) forgetActions() {
+	end, pruned := numberKey(uint64(d.horizon())), 0
+	for key := range d.parent.acted.Range(nil) {
+		if pruned++; pruned > maxPruned || bytes.Compare(key, end) >= 0 {
+			return
+		}
+		d.acted.Delete(key)
+	}
+}
+
+// Seal finishes the block, after which the Draft and its Traders must not be
+// used. If Liquidate has not been called, Seal calls it with an empty book.
+func (d *Draft) Seal() *Result {
+	d.Liquidate(func(*Liquidation) {})
+	d.useFilledWallets()
+	parties := d.parties()
+	d.stripDust(parties)
+	d.resetAllowances(parties)
+	d.disarmEmptied(parties)
+	d.disarmEmptied(d.emptied)
+	d.raiseUnrecorded()
+	d.renewBudget()
+	next := &State{head: d.head}
+	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
+	r.Header.CancelOnly = d.mode.CancelOnly
+	var hashing sync.WaitGroup
+	var notesHash unit.Hash
+	hashing.Go(r.hashContents)
+	hashing.Go(func() { notesHash = r.encodeNotes(d.parent) })
+	hashing.Go(func() {
+		d.storeRecords()
+		next.reports, next.filled = d.reports.Freeze(), d.filled.freeze()
+		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
+		next.switches = d.switches.Freeze()
+	})
+	next.accounts, next.directory = d.sealAccounts()
+	next.watchlist = d.survey().watchlist.with(d.edited)
+	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
+	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()
+	hashing.Wait()
+	next.notesHash = notesHash
+	next.seal()
+	return r.after(d.height, d.parent)
+}
+
+// Fills are the block's so far.
+func (d *Draft) Fills() []block.Fill { return d.fills }
+
+// parties lists, once each, the accounts that have had a fill. It may be called only once.
+func (d *Draft) parties() []*Trader {
+	parties := make([]*Trader, 0, len(d.edited))
+	add := func(t *Trader) {
+		if !t.isParty {
+			t.isParty = true
+			parties = append(parties, t)
+		}
+	}
+	for i := range d.records {
+		add(d.records[i].trader)
+	}
+	for i := range d.fills {
+		if f := &d.fills[i]; f.Kind != block.Trade { // a party to it may have no order
+			add(d.Trader(f.Maker.Account))
+			add(d.Trader(f.Taker.Account))
+		}
+	}
+	return parties
+}
+
+// sealAccounts puts the block's changes into the parent's accounts.
+func (d *Draft) sealAccounts() (trie.Trie[*Account], directory) {
+	accounts := d.parent.accounts.Edit()
+	opensOrCloses := false
+	for _, t := range d.edited {
+		accounts.Set(t.address[:], t.account)
+		opensOrCloses = opensOrCloses || t.place == nowhere
+	}
+	for _, t := range d.emptied {
+		if t.account.empty() {
+			d.setWallets(t, nil)
+			d.reserveKey(t)
+			accounts.Delete(t.address[:])
+			opensOrCloses = true
+		}
+	}
+	sealed := accounts.Freeze()
+	if opensOrCloses {
+		return sealed, d.parent.directory.with(sealed.ChangesSince(d.parent.accounts))
+	}
+	return sealed, d.parent.directory.withEdited(d.edited)
+}
+
+// Reset is the block that declares the book lost. It voids every ID that could
+// have been admitted so far, so that no order comes back without its cancel.
+func (s *State) Reset(height unit.Height) *Result {
+	next := *s
+	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
+	next.resets++ // changes the root, so that a reset's certificate works once
+	r := &Result{State: &next, Header: block.Header{Reset: true}}
+	next.notesHash = r.encodeNotes(s)
+	next.seal()
+	r.hashContents()
+	return r.after(height, s)
+}
+
+// hashContents fills in the part of the header that does not depend on the state.
+func (r *Result) hashContents() {
+	const orderBytes, matchBytes = 256, 48 // about; only to spare regrowing
+	r.EncodedBody = r.Body.Append(make([]byte, 0, orderBytes*len(r.Body.Orders)+matchBytes*len(r.Body.Matches)))
+	r.Header.Body = unit.Sum(r.EncodedBody)
+	r.FillTree = merkle.Of(r.Fills)
+	r.Header.Fills = block.ListOf(r.FillTree)
+	r.Header.Withdrawals = block.ListOf(merkle.Of(r.Withdrawals))
+}
+
+// after fills in the rest.
+func (r *Result) after(height unit.Height, parent *State) *Result {
+	h := &r.Header
+	h.Height, h.Time, h.Parent, h.Ledger = height, r.State.time, parent.root, r.State.root
+	r.Index = r.State.index
+	copy(r.ProvenNotes, r.State.others[:])
+	return r
+}

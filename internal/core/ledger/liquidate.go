@@ -1,0 +1,256 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxLiquidationFills bounds the liquidations that one block puts to the book,
+// each of which costs every voter a signature check.
+const maxLiquidationFills = block.MaxLiquidations
+
+// maxListed bounds the due pools that one block deals with. It could not close more.
+const maxListed = block.MaxMatches
+
+// Liquidate deals with the pools that are below their maintenance margin, worst
+// first. It has sweep offer each position to the book, and then deleverages
+// what cannot wait. A second call does nothing.
+//
+// The ledger alone decides who, in which order, how much and at what limit. A
+// voter repeats those decisions, so the proposer has no say in them.
+func (d *Draft) Liquidate(sweep func(*Liquidation)) {
+	if d.liquidated {
+		return
+	}
+	d.liquidated = true
+	d.shutOut = d.mayHaveShutOutTakers()
+	due := d.duePools()
+	if d.liquidationsWait() {
+		return
+	}
+	// Half the room is kept for deleveraging.
+	end := len(d.fills) + min(maxLiquidationFills, (block.MaxMatches-len(d.fills))/2)
+	for _, p := range due {
+		if len(d.fills) == end {
+			break
+		}
+		if !p.health().Due() {
+			continue // it has been the maker to a worse pool
+		}
+		for _, position := range p.closable() {
+			if l := newLiquidation(p.trader, &position, end); l.Wants() {
+				sweep(l)
+			}
+		}
+	}
+	d.deleverage(due)
+}
+
+// liquidationsWait reports whether the block offers no pool to the book. In a cancel-only
+// block, a liquidation would take the very quotes whose cancels are held up.
+func (d *Draft) liquidationsWait() bool { return d.settling() || d.CancelOnly() }
+
+// overdueAfter is the count of an account that is due in this block. The grace is the book's time to
+// take a position, so it stands still while liquidations wait. But the count is never 0: see mayBeBankrupt.
+func (d *Draft) overdueAfter(before uint32) uint32 {
+	if d.liquidationsWait() {
+		return max(before, 1)
+	}
+	return min(before, d.rules.LiquidationGrace) + 1
+}
+
+// duePools lists the pools to liquidate, in order, and counts each account's wait.
+func (d *Draft) duePools() []pool {
+	suspects := d.suspects()
+	rated, leftOut := d.worstDue(suspects)
+	d.listOverdue = 0
+	if leftOut {
+		d.listOverdue = d.overdueAfter(d.parent.listOverdue)
+	}
+
+	var list []pool
+	listed := map[unit.Address]bool{}
+	for _, p := range rated {
+		t := d.Trader(p.address)
+		if !listed[p.address] {
+			listed[p.address] = true
+			t.edit().overdue = d.overdueAfter(t.account.overdue)
+		}
+		list = append(list, pool{p.poolID, t})
+	}
+	for _, a := range suspects {
+		if a.overdue > 0 && !listed[a.address] {
+			d.Trader(a.address).edit().overdue = 0
+		}
+	}
+	return list
+}
+
+// suspects lists, once each and as they now are, some accounts that include all those that are due or overdue.
+func (d *Draft) suspects() []addressedAccount {
+	surveyed := d.survey().suspects
+	suspects := make([]addressedAccount, 0, len(surveyed))
+	for _, a := range surveyed {
+		if t, ok := d.traders[shard.Of(a.address)][a.address]; !ok || !t.owned {
+			suspects = append(suspects, a)
+		}
+	}
+	for _, t := range d.edited {
+		if t.account.overdue > 0 || d.anyDue(t.account) {
+			suspects = append(suspects, addressedAccount{t.address, t.account})
+		}
+	}
+	return suspects
+}
+
+// worstDue finds the worst maxListed of the pools that are due and have a position to close, and reports whether there are more.
+func (d *Draft) worstDue(suspects []addressedAccount) (worst []ratedPool, leftOut bool) {
+	kept := ranking[ratedPool]{compare: func(a, b *ratedPool) int { return worstFirst(b, a) }}
+	for _, a := range suspects {
+		for id, health := range d.poolsOf(a.address, a.Account) {
+			if !health.Due() || !d.hasClosable(id, a.Account) {
+				continue
+			}
+			p := rate(id, health)
+			if len(kept.items) == maxListed {
+				leftOut = true
+				if worstFirst(kept.first(), &p) < 0 {
+					continue
+				}
+				kept.dropFirst()
+			}
+			kept.add(p)
+		}
+	}
+	slices.SortFunc(kept.items, func(a, b ratedPool) int { return worstFirst(&a, &b) })
+	return kept.items, leftOut
+}
+
+// anyDue reports whether any of a's pools is below maintenance. It can run for
+// every account in a block, and so works out nothing else.
+func (d *Draft) anyDue(a *Account) bool {
+	cross := a.balance
+	for i := range a.positions {
+		p := &a.positions[i]
+		if excess := p.Excess(&d.markets[p.Market].mark); !p.Isolated {
+			cross = cross.Add(excess)
+		} else if excess.Negative() {
+			return true
+		}
+	}
+	return cross.Negative()
+}
+
+// A Liquidation is one position on offer to the book, much like an IOC order.
+// It is valid only during the call that it is passed to.
+type Liquidation struct {
+	Account unit.Address
+	Market  unit.Market
+	Side    unit.Side  // on which the account trades
+	Limit   unit.Ticks // the worst price that it takes; each fill sets it anew
+
+	trader *Trader
+	end    int // the block's count of fills at which to stop
+}
+
+func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
+	l := &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), trader: t, end: end}
+	l.setLimit()
+	return l
+}
+
+// setLimit lets each lot lose, against the index, no more than its share of the pool's
+// spare equity. So a liquidation stops at the bankruptcy price, and never costs the fund anything.
+func (l *Liquidation) setLimit() {
+	s := l.trader.stake(l.Market)
+	m, health := s.market, s.health()
+	reach := m.shareOfIndex(m.spec.MaintenanceMargin)
+	if spare := s.spareEquity(); spare.Less(health.Maintenance) {
+		reach = unit.Ticks(wide.Floor(wide.Of(reach), spare, health.Maintenance).Int64())
+	}
+	reach = min(reach, m.band)
+	if l.Side == unit.Sell {
+		reach = -reach
+	}
+	l.Limit = m.index + reach
+}
+
+// spareEquity is what a liquidation may cost the pool by its prices. The maker may be the owner's
+// friend, so it leaves out what stale positions could lose, and the last of the account's money.
+func (s *stake) spareEquity() wide.Int {
+	spare := s.health().Equity
+	if !s.position.Isolated && s.trader.draft.anyStale {
+		spare = spare.Sub(s.trader.staleValue())
+	}
+	return wide.Max(wide.Min(spare, s.aboveDust()), wide.Zero)
+}
+
+// Wants reports whether more is to be closed.
+func (l *Liquidation) Wants() bool {
+	s := l.trader.stake(l.Market)
+	return len(l.trader.draft.fills) < l.end && s.position.Size != 0 && s.health().Shortfall().Remains()
+}
+
+// Fill takes up to available lots from a resting order, and returns how many. A
+// refusal is the maker's fault. No lots and no refusal mean that the
+// liquidation goes no further: it is done, or the price is past its limit, or
+// the block has no room for the maker's request.
+func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.Lots, refusal.Code) {
+	d, price := l.trader.draft, maker.Action.Order.Price
+	if !l.Wants() || !l.Side.Accepts(l.Limit, price) || !d.requests.fit(wholeBlock, maker.Request) {
+		return 0, refusal.None
+	}
+	if code := d.checkLive(d.Trader(maker.Account), maker, false); code != refusal.None {
+		return 0, code
+	}
+	taker := l.trader.stake(l.Market)
+	m := taker.market
+	cost := margin.LotValue(m.spec, m.slippage(l.Side, min(price, m.maxPrice))) + d.liquidationFee(m)
+	size := min(available, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
+
+	var resting leg
+	if code := d.checkMaker(&resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
+		return 0, code
+	}
+	if code := resting.try(size, price, max(m.spec.MakerFee, 0)); code != refusal.None {
+		return 0, code
+	}
+	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))
+	taker.store()
+	l.setLimit()
+	d.collectCharge(m, fee)
+	d.record(
+		block.Match{Kind: block.Liquidation, Size: size, Maker: d.settle(&resting, size), Account: l.Account},
+		block.Fill{Market: l.Market, TakerSide: l.Side, Price: price, Maker: resting.party(), Taker: block.Party{Account: l.Account, Fee: fee.Micros()}},
+	)
+	d.collect(m, resting.fee)
+	return size, refusal.None
+}
+
+// collectCharge gives the fund what a pool has paid for being closed by force.
+func (d *Draft) collectCharge(m *market, charge wide.Int) {
+	m.paidIn = m.paidIn.Add(charge)
+	d.insurance = d.insurance.Add(charge)
+}
+
+// liquidationFee is the fee on one lot.
+func (d *Draft) liquidationFee(m *market) unit.Micros {
+	return margin.Share(wide.Of(m.mark.Value), d.rules.LiquidationFee).Micros()
+}
+
+// close reduces the position by force and charges the pool, but no more than its
+// equity. So if that is negative the charge is too, and makes the pool whole. It
+// returns what it charged.
+func (s *stake) close(size unit.Lots, price unit.Ticks, charge wide.Int) wide.Int {
+	s.trade(s.position.ClosingSide().Signed(size), price)
+	charge = wide.Min(charge, s.health().Equity)
+	s.credit(charge.Neg())
+	return charge
+}

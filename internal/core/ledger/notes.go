@@ -1,0 +1,298 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Notes is what a trader's history needs of a block beyond its fills. It is
+// worked out from the block and the ledger before it. The ledger's root commits to
+// it, so a node that never held that ledger can take it from any peer.
+type Notes struct {
+	Fills     []FillNote // by sequence
+	Transfers []Transfer
+	Funding   []FundingPaid // by market, if this block paid it
+	Holders   []Holder      // of positions that paid or received some, by account
+}
+
+// FillNote is what a fill did to its two parties.
+type FillNote struct{ Maker, Taker Effect }
+
+// Effect is what a fill did to one party.
+type Effect struct {
+	StartPosition unit.Lots
+	ClosedPnL     unit.Micros // before fees and funding
+	ClientID      unit.ClientID
+	Index         unit.Ticks // at which the party was liquidated into the book; otherwise 0
+	Slice         bool       // the party's order is a TWAP
+}
+
+// Transfer is money that moved other than by trading.
+type Transfer struct {
+	Kind        envelope.Kind // Deposit, Withdraw, Transfer or OpenSubaccount
+	ID          unit.ID       // of the action, among its sender's
+	From, To    unit.Address  // a deposit has no From, and a withdrawal no To
+	Amount      unit.Micros   // debited or credited
+	Number      uint64        // of a deposit or withdrawal
+	Destination string        // of a withdrawal
+}
+
+// FundingPaid is one payment of funding in one market.
+type FundingPaid struct {
+	Price   unit.Ticks // the index
+	Premium unit.Decimal
+	PerLot  unit.Micros // from longs to shorts
+}
+
+// Holder is an account's positions at the moment that funding was paid.
+type Holder struct {
+	Account  unit.Address
+	Holdings []Holding
+}
+
+// Holding is the size of a position.
+type Holding struct {
+	Market unit.Market
+	Size   unit.Lots
+}
+
+// Notes describes r, which must be the effect of a block on parent.
+func (r *Result) Notes(parent *State) *Notes {
+	n := &Notes{Fills: r.fillNotes(parent), Transfers: r.transfers()}
+	if r.State.time < parent.Market(0).NextFunding {
+		return n
+	}
+	for i := range r.State.markets {
+		m := &r.State.markets[i]
+		paid := FundingPaid{Price: m.index}
+		// A stale market pays nothing, and nor does any during a settlement. Its last premium is then that of an earlier payment.
+		if !m.stale && !parent.unsettled {
+			paid.Premium = m.funding.last
+			paid.PerLot = m.funding.total.Sub(parent.markets[i].funding.total).Micros()
+		}
+		n.Funding = append(n.Funding, paid)
+	}
+	n.Holders = parent.holders(n.Funding) // funding is paid before any of the block's fills
+	return n
+}
+
+// Proven notes are a proof of notesProofBytes, and then the encoded Notes.
+// The proof is the hash that, with the notes' own, gives the Rest of the ledger's index.
+const notesProofBytes = len(unit.Hash{})
+
+func restOf(others, notesHash unit.Hash) unit.Hash {
+	return unit.Sum(slices.Concat([]byte("halyard/notes"), others[:], notesHash[:]))
+}
+
+// encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
+func (r *Result) encodeNotes(parent *State) unit.Hash {
+	r.ProvenNotes = r.Notes(parent).Append(make([]byte, notesProofBytes))
+	return unit.Sum(r.ProvenNotes[notesProofBytes:])
+}
+
+// ProvesNotes reports whether proven is the ProvenNotes of the block that led to that index. It is safe on hostile bytes.
+func ProvesNotes(index *block.Index, proven []byte) bool {
+	if len(proven) < notesProofBytes {
+		return false
+	}
+	return restOf(unit.Hash(proven[:notesProofBytes]), unit.Sum(proven[notesProofBytes:])) == index.Rest
+}
+
+// DecodeNotes reads the notes in a ProvenNotes.
+func DecodeNotes(proven []byte) (*Notes, error) {
+	return wire.Decode[Notes](proven[min(notesProofBytes, len(proven)):])
+}
+
+// fillNotes takes the fills again, on copies of the positions alone.
+func (r *Result) fillNotes(parent *State) []FillNote {
+	type key struct {
+		account unit.Address
+		market  unit.Market
+	}
+	positions := make(map[key]margin.Position, len(r.Fills))
+	trade := func(address unit.Address, f *block.Fill, side unit.Side) Effect {
+		p, seen := positions[key{address, f.Market}]
+		if !seen {
+			if a, ok := parent.Account(address); ok {
+				p = a.position(f.Market)
+			}
+		}
+		start := p.Size
+		p.Funding = wide.Zero // as is the mark's, so that none is settled
+		closed := p.Trade(new(margin.Mark), side.Signed(f.Size), margin.LotValue(&parent.genesis.Markets[f.Market], f.Price))
+		positions[key{address, f.Market}] = p
+		return Effect{StartPosition: start, ClosedPnL: closed.Micros()}
+	}
+	notes := make([]FillNote, len(r.Fills))
+	for i := range notes {
+		f, match, n := &r.Fills[i], &r.Body.Matches[i], &notes[i]
+		n.Maker, n.Taker = trade(f.Maker.Account, f, f.TakerSide.Opposite()), trade(f.Taker.Account, f, f.TakerSide)
+		if f.Kind != block.Deleverage {
+			n.Maker.ClientID = r.Body.Orders[match.Maker].Action.Order.ClientID
+		}
+		if f.Kind == block.Liquidation {
+			n.Taker.Index = r.State.Price(f.Market)
+		}
+		if f.Kind == block.Trade {
+			taker := &r.Body.Orders[match.Taker].Action.Order
+			n.Taker.ClientID = taker.ClientID
+			n.Taker.Slice = taker.IsTWAP()
+		}
+	}
+	return notes
+}
+
+func (r *Result) transfers() (transfers []Transfer) {
+	receipts := r.Withdrawals
+	for i := range r.Body.Actions {
+		x := &r.Body.Actions[i]
+		a := x.Action.Account
+		t := Transfer{Kind: x.Action.Kind, ID: x.ID(), From: x.Account, To: a.Address, Amount: a.Amount}
+		switch t.Kind {
+		case envelope.Deposit:
+			t.From, t.Number = unit.Address{}, a.Number
+		case envelope.Withdraw:
+			t.To, t.Number, t.Destination = unit.Address{}, receipts[0].Number, a.Destination
+			t.Amount = receipts[0].Amount // which a withdrawal of everything does not state
+			receipts = receipts[1:]
+		case envelope.OpenSubaccount:
+			t.To = x.Account.Subaccount(uint16(a.Number))
+		case envelope.Transfer:
+		default:
+			continue
+		}
+		transfers = append(transfers, t)
+	}
+	return transfers
+}
+
+func (s *State) holders(paid []FundingPaid) (holders []Holder) {
+	for address, a := range s.accounts.Range(nil) {
+		var holdings []Holding
+		for i := range a.positions {
+			if p := &a.positions[i]; p.Size != 0 && paid[p.Market].PerLot != 0 {
+				holdings = append(holdings, Holding{p.Market, p.Size})
+			}
+		}
+		if holdings != nil {
+			holders = append(holders, Holder{unit.Address(address), holdings})
+		}
+	}
+	return holders
+}
+
+// Append encodes n.
+func (n *Notes) Append(b []byte) []byte {
+	return wire.AppendList(wire.AppendList(wire.AppendList(wire.AppendList(b, n.Fills), n.Transfers), n.Funding), n.Holders)
+}
+
+// Read decodes n.
+func (n *Notes) Read(r *wire.Reader) {
+	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, block.MaxActions)
+	n.Funding, n.Holders = wire.List[FundingPaid](r, genesis.MaxMarkets), wire.List[Holder](r, math.MaxInt32)
+}
+
+// Append encodes n.
+func (n *FillNote) Append(b []byte) []byte { return n.Taker.Append(n.Maker.Append(b)) }
+
+// Read decodes n.
+func (n *FillNote) Read(r *wire.Reader) {
+	n.Maker.Read(r)
+	n.Taker.Read(r)
+}
+
+// The flags of an encoded Effect say which of its optional fields follow.
+const (
+	hasClientID uint8 = 1 << iota
+	hasIndex
+	isSlice
+)
+
+// Append encodes e.
+func (e *Effect) Append(b []byte) []byte {
+	var flags uint8
+	if e.ClientID != (unit.ClientID{}) {
+		flags |= hasClientID
+	}
+	if e.Index != 0 {
+		flags |= hasIndex
+	}
+	if e.Slice {
+		flags |= isSlice
+	}
+	b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), flags)
+	if flags&hasClientID != 0 {
+		b = append(b, e.ClientID[:]...)
+	}
+	if flags&hasIndex != 0 {
+		b = wire.AppendInt(b, e.Index)
+	}
+	return b
+}
+
+// Read decodes e.
+func (e *Effect) Read(r *wire.Reader) {
+	e.StartPosition = wire.Int[unit.Lots](r)
+	e.ClosedPnL = wire.Int[unit.Micros](r)
+	flags := wire.UpTo(r, hasClientID|hasIndex|isSlice)
+	e.Slice = flags&isSlice != 0
+	if flags&hasClientID != 0 {
+		r.Fill(e.ClientID[:])
+	}
+	if flags&hasIndex != 0 {
+		e.Index = wire.Int[unit.Ticks](r)
+	}
+}
+
+// Append encodes t.
+func (t *Transfer) Append(b []byte) []byte {
+	b = append(append(wire.AppendUint(wire.AppendUint(b, t.Kind), t.ID), t.From[:]...), t.To[:]...)
+	return wire.AppendBytes(wire.AppendUint(wire.AppendInt(b, t.Amount), t.Number), t.Destination)
+}
+
+// Read decodes t.
+func (t *Transfer) Read(r *wire.Reader) {
+	t.Kind, t.ID = wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r)
+	r.Fill(t.From[:])
+	r.Fill(t.To[:])
+	t.Amount, t.Number, t.Destination = wire.Int[unit.Micros](r), wire.Uint[uint64](r), string(r.Bytes(envelope.MaxDestinationLen))
+}
+
+// Append encodes p.
+func (p *FundingPaid) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.Price), p.Premium), p.PerLot)
+}
+
+// Read decodes p.
+func (p *FundingPaid) Read(r *wire.Reader) {
+	p.Price, p.Premium, p.PerLot = wire.Int[unit.Ticks](r), wire.Int[unit.Decimal](r), wire.Int[unit.Micros](r)
+}
+
+// Append encodes h.
+func (h *Holder) Append(b []byte) []byte {
+	return wire.AppendList(append(b, h.Account[:]...), h.Holdings)
+}
+
+// Read decodes h.
+func (h *Holder) Read(r *wire.Reader) {
+	r.Fill(h.Account[:])
+	h.Holdings = wire.List[Holding](r, genesis.MaxMarkets)
+}
+
+// Append encodes h.
+func (h *Holding) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendUint(b, h.Market), h.Size)
+}
+
+// Read decodes h.
+func (h *Holding) Read(r *wire.Reader) {
+	h.Market, h.Size = wire.Uint[unit.Market](r), wire.Int[unit.Lots](r)
+}

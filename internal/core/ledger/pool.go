@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A poolID names an account's cross pool or one of its isolated positions.
+type poolID struct {
+	address  unit.Address
+	isolated bool
+	market   unit.Market // if isolated
+}
+
+// poolHolding names the pool that one of an account's positions is in.
+func poolHolding(address unit.Address, p *margin.Position) poolID {
+	if p.Isolated {
+		return poolID{address, true, p.Market}
+	}
+	return poolID{address: address}
+}
+
+// slot orders one account's pools: the cross pool, and then the others by market.
+func (id poolID) slot() int {
+	if id.isolated {
+		return 1 + int(id.market)
+	}
+	return 0
+}
+
+// key is the pool's in a table.
+func (id poolID) key() []byte { return append(id.address[:], numberKey(uint64(id.slot()))...) }
+
+// poolsOf yields each of an account's pools with its health.
+func (h *head) poolsOf(address unit.Address, a *Account) iter.Seq2[poolID, margin.Health] {
+	return func(yield func(poolID, margin.Health) bool) {
+		if !yield(poolID{address: address}, h.standing(a).cross) {
+			return
+		}
+		for i := range a.positions {
+			p := &a.positions[i]
+			if p.Isolated && !yield(poolHolding(address, p), p.Health(&h.markets[p.Market].mark)) {
+				return
+			}
+		}
+	}
+}
+
+// mayClose reports whether p is an open position of that pool, with a fresh index.
+func (h *head) mayClose(id poolID, p *margin.Position) bool {
+	return p.Size != 0 && !h.markets[p.Market].stale && poolHolding(id.address, p) == id
+}
+
+// hasClosable reports whether closable would list anything.
+func (h *head) hasClosable(id poolID, a *Account) bool {
+	for i := range a.positions {
+		if h.mayClose(id, &a.positions[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// closable is the positions that may be closed in one of a's pools, largest maintenance margin first.
+func (h *head) closable(id poolID, a *Account) []margin.Position {
+	var positions []margin.Position
+	for i := range a.positions {
+		if h.mayClose(id, &a.positions[i]) {
+			positions = append(positions, a.positions[i])
+		}
+	}
+	weight := func(p *margin.Position) wide.Int { return h.markets[p.Market].mark.MaintenanceOf(p.Lots()) }
+	slices.SortStableFunc(positions, func(a, b margin.Position) int { return weight(&b).Cmp(weight(&a)) })
+	return positions
+}
+
+// A ratedPool is a pool with its ratio of equity to maintenance margin.
+type ratedPool struct {
+	poolID
+	ratio wide.Int
+}
+
+func rate(id poolID, h margin.Health) ratedPool {
+	return ratedPool{id, wide.Floor(h.Equity, margin.Million, h.Maintenance)}
+}
+
+// worstFirst is the order in which pools are closed.
+func worstFirst(a, b *ratedPool) int {
+	if a.ratio != b.ratio {
+		return a.ratio.Cmp(b.ratio)
+	}
+	return cmp.Or(compareAddresses(a.address, b.address), a.slot()-b.slot())
+}
+
+// A pool is a pool within one Draft.
+type pool struct {
+	poolID
+	trader *Trader
+}
+
+func (p pool) health() margin.Health {
+	if p.isolated {
+		position := p.trader.account.position(p.market)
+		return position.Health(&p.trader.draft.markets[p.market].mark)
+	}
+	return p.trader.cross
+}
+
+func (p pool) closable() []margin.Position {
+	return p.trader.draft.closable(p.poolID, p.trader.account)
+}

@@ -1,0 +1,188 @@
+// Package ledger is the exchange's committed state and every rule that changes
+// it: accounts, prices, margin, funding, liquidation. docs/trading.md states
+// the same rules for traders.
+//
+// A State is an immutable value. A Draft makes the next one, step by step, and
+// records the steps that succeeded as a block's body. The matcher builds a
+// block through a Draft, and a voter checks it by taking the same steps through
+// another, so that what an honest proposer makes always passes.
+//
+// The package reads no clock and does no I/O. A trader's mistake is a
+// refusal.Code and changes nothing. No state of the market is an error.
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// State is the ledger after some block. It is safe for concurrent use, and
+// callers must not modify what it returns. It does not hold the height, because
+// an empty block leaves it as it is.
+type State struct {
+	head
+	accounts trie.Trie[*Account]  // by address
+	reports  trie.Trie[*report]   // each validator's latest
+	filled   recordTable          // what each order has filled
+	acted    trie.Trie[number]    // account actions, by actedKey, until they are too old to replay
+	deposits trie.Trie[number]    // runs of credited numbers: the first, by the last
+	wallets  trie.Trie[binding]   // by the API wallet's address
+	retired  trie.Trie[number]    // the wallets that are no longer approved, by time and address
+	waiting  trie.Trie[*handover] // planned fills that are yet to be made, by their place in the plan
+	switches trie.Trie[number]    // the last deadline of each account's dead-man switch, by its address
+	advances trie.Trie[advance]   // those that are unpaid, by pool
+	index    block.Index          // what the root is the hash of, so that prices can be proved
+	root     unit.Hash
+	others   unit.Hash // of all but the prices; with notesHash it gives the index's Rest
+
+	directory directory // of accounts
+	watchlist watchlist
+}
+
+// head is the small part of a State, which every block rewrites.
+type head struct {
+	genesis     *genesis.Genesis
+	genesisHash unit.Hash
+
+	time     unit.Time
+	cut      block.Cut
+	floor    unit.ID
+	resets   uint64
+	reviewed orderKey  // where the next review of order records begins
+	spent    unit.Time // of sharedAllowance
+	budget   budget.Budget
+	mode     budget.Mode
+	markets  []market
+	funds
+	withdrawals uint64
+	notesHash   unit.Hash // of the last block's Notes, so that a peer can prove them
+
+	// unsettled is set while some fills of a settlement are yet to be planned or made.
+	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.
+	unsettled bool
+	advanced  wide.Int
+
+	// planningBlocks is how many blocks have worked on a plan that is not yet complete, and otherwise 0.
+	// The plan follows from the rest of the state, and is no part of the root. See planning.go.
+	planningBlocks uint32
+	plan           *sharedPlan
+
+	// listOverdue counts the blocks in a row that have found more due pools than they could list, as an account's overdue does.
+	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.
+	listOverdue uint32
+
+	// shutOut is set if the last block may have turned takers away. See funding.go.
+	shutOut bool
+
+	// See outflow.go.
+	pausedUntil unit.Time
+	outflow     unit.Micros
+}
+
+// funds is the money that is in no account, and the total.
+type funds struct {
+	custody   unit.Micros // deposits less withdrawals
+	insurance wide.Int    // never negative
+	treasury  wide.Int    // the fees that did not go to insurance
+}
+
+// New is the state at a valid genesis.
+func New(g *genesis.Genesis) *State {
+	s := &State{head: head{
+		genesis: g, genesisHash: g.Hash(),
+		time:    unit.TimeOf(g.Time),
+		cut:     make(block.Cut, len(g.Validators)),
+		budget:  budget.New(len(g.Validators)),
+		markets: make([]market, len(g.Markets)),
+		funds:   funds{custody: g.Insurance, insurance: wide.Of(g.Insurance)},
+	}}
+	for i := range s.markets {
+		start := g.Markets[i].StartPrice()
+		s.markets[i] = market{spec: &g.Markets[i], stale: true, thisRange: rangeAt(start), lastRange: rangeAt(start)}
+		s.markets[i].setIndex(start)
+	}
+	accounts := s.accounts.Edit()
+	for _, opening := range g.Accounts {
+		a := &Account{balance: wide.Of(opening.Collateral)}
+		for _, p := range opening.Positions {
+			m := &s.markets[p.Market]
+			a.setPosition(margin.Position{Market: p.Market, Size: p.Size, Cost: wide.Product(p.Size, m.mark.Value)})
+			m.openInterest += max(p.Size, 0)
+		}
+		accounts.Set(opening.Address[:], a)
+		s.custody += opening.Collateral
+	}
+	s.setAccounts(accounts)
+	return s.seal()
+}
+
+// seal gives a finished state its root.
+func (s *State) seal() *State {
+	s.index, s.others = s.indexWith([][32]byte{
+		s.accounts.Root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
+		s.deposits.Root(), s.wallets.Root(), s.retired.Root(), s.waiting.Root(), s.switches.Root(),
+		s.advances.Root(),
+	})
+	s.root = s.index.Root()
+	return s
+}
+
+// indexWith is the index of a state with this head, given the roots of its other tables in order.
+func (h *head) indexWith(roots [][32]byte) (index block.Index, others unit.Hash) {
+	b := h.append([]byte("halyard/ledger"))
+	for _, root := range roots {
+		b = append(b, root[:]...)
+	}
+	others = unit.Sum(b)
+	index = block.Index{Prices: make([]block.IndexPrice, len(h.markets)), Rest: restOf(others, h.notesHash)}
+	for i := range h.markets {
+		index.Prices[i] = block.IndexPrice{Price: h.markets[i].index, Stale: h.markets[i].stale}
+	}
+	return index, others
+}
+
+// Root commits to the whole state and to the genesis.
+func (s *State) Root() unit.Hash { return s.root }
+
+// Genesis is the network's.
+func (h *head) Genesis() *genesis.Genesis { return h.genesis }
+
+// Time is that of the cut.
+func (h *head) Time() unit.Time { return h.time }
+
+// Cut is how far into each lane the ledger's blocks have read.
+func (h *head) Cut() block.Cut { return h.cut }
+
+// Floor is the highest ID that the last reset of the book made void.
+func (h *head) Floor() unit.ID { return h.floor }
+
+// Withdrawals is how many there have been. They are numbered from 1.
+func (h *head) Withdrawals() uint64 { return h.withdrawals }
+
+// Price is the index of one of the genesis's markets.
+func (h *head) Price(m unit.Market) unit.Ticks { return h.markets[m].index }
+
+// Stale reports whether m's index lacks a quorum of recent reports.
+func (h *head) Stale(m unit.Market) bool { return h.markets[m].stale }
+
+// Account finds an account.
+func (s *State) Account(address unit.Address) (*Account, bool) { return s.directory.find(address) }
+
+// actedKey starts with the ID, so that the records to forget come first. A revocation
+// has a record apart, or the key that it revokes could use its ID first.
+func actedKey(x *envelope.Excerpt) []byte {
+	key := append(numberKey(uint64(x.ID())), x.Account[:]...)
+	return wire.AppendBool(key, x.IsRevocation())
+}
+
+// numberKey sorts as n does.
+func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

@@ -1,0 +1,219 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A record's first byte says which part of the state it belongs to.
+const (
+	headTable = iota
+	accountsTable
+	reportsTable
+	filledTable
+	actedTable
+	depositsTable
+	walletsTable
+	retiredTable
+	waitingTable
+	switchesTable
+	advancesTable
+)
+
+// keyLengths is that of the rest of a record's key, by table.
+var keyLengths = [...]int{
+	headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29,
+	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8, switchesTable: 20, advancesTable: 28,
+}
+
+// number is a plain integer in a trie.
+type number uint64
+
+func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
+
+// Records is how many the state holds. It counts each record of an order, though Changes gives those by the page.
+func (s *State) Records() int {
+	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.count + s.acted.Len() +
+		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len() + s.advances.Len()
+}
+
+// Changes calls put, in key order, with each record that differs from since's.
+// A nil value is a deletion, and a nil since gives every record. Its cost
+// follows the number of changes, and put may keep its arguments.
+func (s *State) Changes(since *State, put func(key, value []byte)) {
+	if since == nil {
+		since = new(State)
+	}
+	if s.root == since.root {
+		return
+	}
+	put([]byte{headTable}, s.head.append(nil))
+	putChanges(accountsTable, s.accounts, since.accounts, put)
+	putChanges(reportsTable, s.reports, since.reports, put)
+	putChanges(filledTable, s.filled.pages, since.filled.pages, put)
+	putChanges(actedTable, s.acted, since.acted, put)
+	putChanges(depositsTable, s.deposits, since.deposits, put)
+	putChanges(walletsTable, s.wallets, since.wallets, put)
+	putChanges(retiredTable, s.retired, since.retired, put)
+	putChanges(waitingTable, s.waiting, since.waiting, put)
+	putChanges(switchesTable, s.switches, since.switches, put)
+	putChanges(advancesTable, s.advances, since.advances, put)
+}
+
+func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
+	for c := range now.ChangesSince(since) {
+		var value []byte
+		if !c.Deleted {
+			value = c.Value.AppendTo(nil)
+		}
+		put(slices.Concat([]byte{table}, c.Key), value)
+	}
+}
+
+// Load rebuilds a state from the records that Changes gave, in any order, and
+// keeps no reference to them. It is safe on hostile records, but the state must
+// not be used until the caller has compared its Root with one that it trusts.
+func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
+	s := new(State)
+	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
+	waiting, advances := s.waiting.Edit(), s.advances.Edit()
+	numbers := map[byte]*trie.Editor[number]{
+		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
+		switchesTable: s.switches.Edit(),
+	}
+	for key, value := range records {
+		if err := checkKey(key); err != nil {
+			return nil, err
+		}
+		r := wire.NewReader(value)
+		switch table, rest := key[0], key[1:]; table {
+		case headTable:
+			s.head.read(r, g)
+		case accountsTable:
+			accounts.Set(rest, readAccount(r, g))
+		case reportsTable:
+			p := new(report)
+			p.Read(r)
+			reports.Set(rest, p)
+		case filledTable:
+			filled.load(rest, readPage(r))
+		case walletsTable:
+			wallets.Set(rest, readBinding(r))
+		case waitingTable:
+			waiting.Set(rest, readHandover(r))
+		case advancesTable:
+			advances.Set(rest, advance{wide.Read(r)})
+		default:
+			numbers[table].Set(rest, wire.Uint[number](r))
+		}
+		if err := r.Close(); err != nil {
+			return nil, fmt.Errorf("ledger record %x: %w", key, err)
+		}
+	}
+	if s.genesis == nil {
+		return nil, errNoHead
+	}
+	s.setAccounts(accounts)
+	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
+	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
+	s.waiting, s.advances = waiting.Freeze(), advances.Freeze()
+	s.switches = numbers[switchesTable].Freeze()
+	return s.seal(), nil
+}
+
+// RootOf is the Root of the state that Load would make of the records, which must be in
+// key order within each table. It is safe on hostile records, and keeps none but the head.
+func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, error) {
+	var h head
+	var tables [len(keyLengths)]trie.Hasher
+	for key, value := range records {
+		if err := checkKey(key); err != nil {
+			return unit.Hash{}, err
+		}
+		inOrder := tables[key[0]].Add(key[1:], value)
+		if !inOrder {
+			return unit.Hash{}, fmt.Errorf("ledger record %x is repeated or out of order", key)
+		}
+		if key[0] != headTable {
+			continue
+		}
+		r := wire.NewReader(value)
+		h.read(r, g)
+		if err := r.Close(); err != nil {
+			return unit.Hash{}, fmt.Errorf("the ledger's head record: %w", err)
+		}
+	}
+	if h.genesis == nil {
+		return unit.Hash{}, errNoHead
+	}
+	var roots [][32]byte
+	for table := headTable + 1; table < len(tables); table++ {
+		roots = append(roots, tables[table].Root())
+	}
+	index, _ := h.indexWith(roots)
+	return index.Root(), nil
+}
+
+var errNoHead = errors.New("the ledger's head record is missing")
+
+func checkKey(key []byte) error {
+	if len(key) == 0 || int(key[0]) >= len(keyLengths) || len(key) != 1+keyLengths[key[0]] {
+		return fmt.Errorf("ledger record %.64x: unknown key", key)
+	}
+	return nil
+}
+
+func (h *head) append(b []byte) []byte {
+	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
+	b = append(b, h.notesHash[:]...)
+	b = wire.AppendInt(wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id), h.spent)
+	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
+	b = h.advanced.Append(wire.AppendBool(b, h.unsettled))
+	b = wire.AppendUint(wire.AppendUint(b, h.planningBlocks), h.listOverdue)
+	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
+	b = wire.AppendBool(b, h.shutOut)
+	b = h.mode.Append(h.budget.Append(b))
+	for i := range h.markets {
+		b = h.markets[i].append(b)
+	}
+	return b
+}
+
+func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
+	if r.Fill(h.genesisHash[:]); h.genesisHash != g.Hash() {
+		r.Fail("the ledger belongs to another genesis")
+	}
+	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, len(g.Validators))
+	h.floor, h.resets, h.withdrawals = wire.Uint[unit.ID](r), wire.Uint[uint64](r), wire.Uint[uint64](r)
+	r.Fill(h.notesHash[:])
+	r.Fill(h.reviewed.account[:])
+	h.reviewed.id, h.spent = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
+	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)
+	h.unsettled = r.Bool()
+	h.advanced = wide.Read(r)
+	h.planningBlocks = wire.Uint[uint32](r)
+	if h.planningBlocks > 0 {
+		h.plan = new(sharedPlan)
+	}
+	h.listOverdue = wire.Uint[uint32](r)
+	h.pausedUntil = wire.Int[unit.Time](r)
+	h.outflow = wire.Int[unit.Micros](r)
+	h.shutOut = r.Bool()
+	h.budget = budget.Read(r, len(g.Validators))
+	h.mode = budget.ReadMode(r)
+	h.markets = make([]market, len(g.Markets))
+	for i := range h.markets {
+		h.markets[i].read(r, &g.Markets[i])
+	}
+}

@@ -1,0 +1,325 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// MaxTrades bounds a block's trades. The rest of block.MaxMatches is kept for
+// liquidation, which no amount of trading can then crowd out.
+const MaxTrades = block.MaxMatches * 3 / 4
+
+// largestTrade is the most that one trade can add to the bytes of the body's orders.
+const largestTrade = 2 * block.MaxOrderBytes
+
+// maxTradeRoom is the TradeRoom of a block with no fills.
+const maxTradeRoom = min(MaxTrades, block.MaxTradeBytes/largestTrade)
+
+// TradeRoom is how many more trades the block is sure to have room for, however large their orders.
+// A trade lowers it by one at most, and a typical trade by a quarter of that.
+func (d *Draft) TradeRoom() int {
+	if d.settling() {
+		return 0
+	}
+	byCount := MaxTrades - len(d.fills)
+	byBytes := (block.MaxTradeBytes - d.orderBytes) / largestTrade
+	return max(min(byCount, byBytes), 0)
+}
+
+// ExpectTrades makes room for about that many trades by that many takers. It changes nothing but speed.
+func (d *Draft) ExpectTrades(trades, takers int) {
+	const worthwhile = 256
+	trades = min(trades+trades/4, MaxTrades)
+	if trades < worthwhile || len(d.orders) > 0 {
+		return
+	}
+	orders := trades + min(takers, trades)
+	d.orders = make(map[traderOrder]uint32, orders)
+	d.body.Orders = slices.Grow(d.body.Orders, orders)
+	d.records = slices.Grow(d.records, orders)
+	d.body.Matches = slices.Grow(d.body.Matches, trades)
+	d.fills = slices.Grow(d.fills, trades)
+}
+
+// A leg is one order's side of a fill that is being tried.
+type leg struct {
+	stake
+	excerpt     *envelope.Excerpt
+	orderRecord        // before this fill
+	index       uint32 // of the order in the body, or notInBlock
+	fee         wide.Int
+}
+
+// Trade fills size between two orders at the maker's price, after every check
+// that a voter makes. If it refuses, it changes nothing and blames exactly one
+// side: a maker to be taken off the book, or a taker to go no further.
+func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode, takerCode refusal.Code) {
+	if d.CancelOnly() {
+		return refusal.None, refusal.CancelOnly
+	}
+	if d.TradeRoom() == 0 {
+		return refusal.None, refusal.BlockFull
+	}
+	var resting, arriving leg
+	if code := d.checkTaker(&arriving, taker, size); code != refusal.None {
+		return refusal.None, code
+	}
+	t, price := &taker.Action.Order, maker.Action.Order.Price
+	if code := d.checkMaker(&resting, maker, size, taker.Account, t.Market, t.Side); code != refusal.None {
+		return code, refusal.None
+	}
+	if !t.Side.Accepts(t.Price, price) {
+		return refusal.None, refusal.BadPrice
+	}
+	if t.IsTWAP() {
+		if code := d.checkSlice(&arriving, size, price); code != refusal.None {
+			return refusal.None, code
+		}
+	}
+	if !d.requests.fit(tradesShare, maker.Request, taker.Request) {
+		return refusal.None, refusal.BlockFull
+	}
+	m := arriving.market
+	if m.slippage(t.Side, price) > m.band { // before the maker's margin, so that a sweep cannot evict the far book
+		return refusal.None, refusal.OutsideBand
+	}
+	if code := resting.try(size, price, m.spec.MakerFee); code != refusal.None {
+		return code, refusal.None
+	}
+	if code := arriving.try(size, price, m.spec.TakerFee); code != refusal.None {
+		return refusal.None, code
+	}
+	if !m.hasRoomFor(resting.longsAdded() + arriving.longsAdded()) {
+		return refusal.None, refusal.OpenInterestCap
+	}
+
+	if d.marked { // nobody can roll back to before the first Mark
+		before := [2]stake{resting.trader.stake(t.Market), arriving.trader.stake(t.Market)}
+		d.undo = grow.Append(d.undo, tradeUndo{before, d.funds, len(d.body.Orders), len(d.closed), d.orderBytes})
+	}
+	d.record(
+		block.Match{Kind: block.Trade, Size: size, Maker: d.settle(&resting, size), Taker: d.settle(&arriving, size)},
+		block.Fill{Market: t.Market, TakerSide: t.Side, Price: price, Maker: resting.party(), Taker: arriving.party()},
+	)
+	d.collect(m, resting.fee.Add(arriving.fee))
+	return refusal.None, refusal.None
+}
+
+// checkTaker is checkLeg for an order that meets the book in this block.
+func (d *Draft) checkTaker(l *leg, x *envelope.Excerpt, size unit.Lots) refusal.Code {
+	o := &x.Action.Order
+	if code := d.checkLeg(l, x, size, o.Trigger == envelope.NoTrigger); code != refusal.None {
+		return code
+	}
+	if o.Trigger == envelope.NoTrigger && x.Lapsed(d.time) {
+		return refusal.Expired
+	}
+	if o.TimeInForce == envelope.PostOnly {
+		return refusal.WouldCross
+	}
+	// An order takes in one block only, unless it is a TWAP, or a trigger that a full block cut short.
+	filledEarlier := l.filled > 0 && l.index == notInBlock
+	if filledEarlier && o.Trigger == envelope.NoTrigger {
+		return refusal.Replayed
+	}
+	return refusal.None
+}
+
+// checkMaker is checkLeg for a resting order that such a taker meets.
+func (d *Draft) checkMaker(l *leg, x *envelope.Excerpt, size unit.Lots, taker unit.Address, m unit.Market, takerSide unit.Side) refusal.Code {
+	switch o := &x.Action.Order; {
+	case o.Market != m || o.Side == takerSide || !o.TimeInForce.Rests():
+		return refusal.Malformed
+	case x.Account == taker:
+		return refusal.SelfTrade
+	}
+	return d.checkLeg(l, x, size, false)
+}
+
+// checkLeg says whether x is a live order with size left to fill, and if so sets l.
+func (d *Draft) checkLeg(l *leg, x *envelope.Excerpt, size unit.Lots, arriving bool) refusal.Code {
+	t := d.Trader(x.Account)
+	if code := d.checkLive(t, x, arriving); code != refusal.None {
+		return code
+	}
+	o := &x.Action.Order
+	record, index, closed := t.recordOf(x)
+	*l = leg{stake: t.stake(o.Market), excerpt: x, orderRecord: record, index: index}
+	switch {
+	case closed || x.ID() < t.account.since:
+		return refusal.OrderClosed
+	case size < 1 || size > o.Size-l.filled:
+		return refusal.BadSize
+	case o.ReduceOnly && !l.position.ReducedBy(o.Side.Signed(size)):
+		return refusal.NothingToReduce
+	case !l.pricesAllow(o.Side.Signed(size)):
+		return refusal.StalePrices
+	}
+	return refusal.None
+}
+
+// pricesAllow reports whether the index is good enough for that change of the position. A stale one is only
+// for reducing. Whoever knows the true price could otherwise open a sure winner against a sure bankrupt.
+func (s *stake) pricesAllow(change unit.Lots) bool {
+	return s.market.opened && (!s.market.stale || s.position.ReducedBy(change))
+}
+
+// checkLive takes the order's account, which is nil if there is none.
+func (d *Draft) checkLive(t *Trader, x *envelope.Excerpt, arriving bool) refusal.Code {
+	o := &x.Action.Order
+	switch {
+	case x.Action.Kind != envelope.Place:
+		return refusal.Malformed
+	case t == nil:
+		return refusal.UnknownAccount
+	case !t.Heeds(&x.Seal):
+		return refusal.KeyNotAllowed
+	}
+	if code := d.checkID(x.ID(), d.time, arriving); code != refusal.None {
+		return code
+	}
+	if code := d.checkForm(o, d.height, d.time); code != refusal.None {
+		return code
+	}
+	if o.HasTriggerPrice() && !d.markets[o.Market].mayHaveTriggered(o, x.ID().Time()-d.rules.NonceAhead) {
+		return refusal.NotTriggered
+	}
+	return refusal.None
+}
+
+// try works the fill out on the leg's stake.
+func (l *leg) try(size unit.Lots, price unit.Ticks, feeRate unit.Decimal) (code refusal.Code) {
+	l.fee, code = l.tryAsOrder(l.excerpt.Action.Order.Side, size, price, feeRate)
+	return code
+}
+
+// tryAsOrder works out an order's fill, and returns its fee. A price outside the band is the
+// fault of the side that it cheats.
+func (s *stake) tryAsOrder(
+	side unit.Side, size unit.Lots, price unit.Ticks, feeRate unit.Decimal,
+) (wide.Int, refusal.Code) {
+	slippage := s.market.slippage(side, price)
+	if slippage > s.market.band {
+		return wide.Zero, refusal.OutsideBand
+	}
+	fee := margin.Share(wide.Product(size, margin.LotValue(s.market.spec, price)), feeRate)
+	reduces := s.position.ReducedBy(side.Signed(size))
+	allowed := s.tryFill(side.Signed(size), price, fee)
+	if !allowed {
+		return wide.Zero, refusal.InsufficientMargin
+	}
+	if s.givesAwayItsLast(slippage, fee) {
+		return wide.Zero, refusal.InsufficientMargin
+	}
+	if s.drainsStalePool(reduces, slippage) {
+		return wide.Zero, refusal.StalePrices
+	}
+	return fee, refusal.None
+}
+
+func (l *leg) party() block.Party {
+	return block.Party{Account: l.excerpt.Account, Order: l.excerpt.ID(), Fee: l.fee.Micros()}
+}
+
+// settle stores a leg that has passed, and returns its order's index in the body.
+func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
+	x := l.excerpt
+	l.store()
+	index := l.index
+	if index == notInBlock {
+		index = uint32(len(d.body.Orders))
+		order := traderOrder{l.trader, x.ID()}
+		d.orders[order] = index
+		d.body.Orders = grow.Append(d.body.Orders, *x)
+		d.body.Orders[index].Path = d.copyPath(x.Path)
+		d.records = grow.Append(d.records, filledOrder{traderOrder: order})
+		d.requests.add(x.Request)
+		d.orderBytes += block.OrderBytes(x, &d.orderScratch)
+	}
+	d.records[index].orderRecord = l.orderRecord
+	d.records[index].filled += size
+	return index
+}
+
+// copyPath puts many paths in one allocation.
+func (d *Draft) copyPath(path []unit.Hash) []unit.Hash {
+	const hashesAtOnce = 512
+	if len(path) == 0 {
+		return nil
+	}
+	if len(d.pathRoom) < len(path) {
+		d.pathRoom = make([]unit.Hash, max(hashesAtOnce, len(path)))
+	}
+	copied := d.pathRoom[:len(path):len(path)]
+	d.pathRoom = d.pathRoom[len(path):]
+	copy(copied, path)
+	return copied
+}
+
+func cloneExcerpt(x *envelope.Excerpt) envelope.Excerpt {
+	c := *x
+	c.Path = slices.Clone(x.Path)
+	return c
+}
+
+// record adds a match and its fill, which has the same kind and size.
+func (d *Draft) record(match block.Match, fill block.Fill) {
+	fill.Kind, fill.Size = match.Kind, match.Size
+	d.body.Matches, d.fills = grow.Append(d.body.Matches, match), grow.Append(d.fills, fill)
+}
+
+// collect splits trading fees between the insurance fund and the treasury.
+func (d *Draft) collect(m *market, fees wide.Int) {
+	m.paidIn = m.paidIn.Add(fees)
+	share := margin.Share(fees, d.rules.InsuranceShare)
+	d.insurance, d.treasury = d.insurance.Add(share), d.treasury.Add(fees.Sub(share))
+}
+
+// A Mark is a point among a Draft's trades.
+type Mark int
+
+// tradeUndo is what a trade overwrote.
+type tradeUndo struct {
+	stakes [2]stake
+	funds  funds
+	orders int // len(body.Orders)
+	closed int // len(closed)
+
+	orderBytes int
+}
+
+// Mark returns the present point, for a fill-or-kill order to roll back to.
+func (d *Draft) Mark() Mark {
+	d.marked = true
+	return Mark(len(d.undo))
+}
+
+// Rollback undoes the trades since mark. There must have been no other step since.
+func (d *Draft) Rollback(mark Mark) {
+	for i := len(d.undo) - 1; i >= int(mark); i-- {
+		last := len(d.fills) - 1
+		u, match := &d.undo[i], d.body.Matches[last]
+		m, fill := u.stakes[0].market, &d.fills[last]
+		m.paidIn = m.paidIn.Sub(wide.Of(fill.Maker.Fee + fill.Taker.Fee))
+		u.stakes[0].store()
+		u.stakes[1].store()
+		d.records[match.Maker].filled -= match.Size
+		d.records[match.Taker].filled -= match.Size
+		for added := u.orders; added < len(d.records); added++ {
+			delete(d.orders, d.records[added].traderOrder)
+			d.requests.remove(d.body.Orders[added].Request)
+		}
+		d.records = d.records[:u.orders]
+		d.closed = d.closed[:u.closed]
+		d.orderBytes = u.orderBytes
+		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
+		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:last], d.fills[:last]
+	}
+}

@@ -1,0 +1,293 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on the limits that grow with equity.
+const (
+	MaxOpenOrders  = genesis.MaxOpenOrders
+	MinMessageRate = genesis.MinMessageRate
+	MaxMessageRate = 20_000
+)
+
+// A Trader is an account within one Draft. It follows the Draft's changes, and
+// keeps its standing at hand so that a check costs the same however many
+// positions it holds.
+type Trader struct {
+	draft   *Draft
+	address unit.Address
+	account *Account
+	owned   bool // account is this Draft's own copy
+	standing
+
+	beganNearlyEmpty bool
+	place            int  // in the parent's directory, or nowhere if this block opened it
+	isParty          bool // see Draft.parties
+}
+
+// Trader finds an account, or returns nil. Call it only after Open.
+func (d *Draft) Trader(address unit.Address) *Trader {
+	if t, ok := d.traders[shard.Of(address)][address]; ok {
+		return t
+	}
+	place, ok := d.parent.directory.place(address)
+	if !ok {
+		return nil
+	}
+	return d.newTrader(address, d.parent.directory.accounts[place], place)
+}
+
+func (d *Draft) newTrader(address unit.Address, a *Account, place int) *Trader {
+	t := &Trader{draft: d, address: address, account: a, place: place, standing: d.standing(a)}
+	t.beganNearlyEmpty = t.nearlyEmpty()
+	traders := &d.traders[shard.Of(address)]
+	if *traders == nil {
+		*traders = map[unit.Address]*Trader{}
+	}
+	(*traders)[address] = t
+	return t
+}
+
+// MayTrade reports whether signer may place and cancel the account's orders.
+func (t *Trader) MayTrade(signer unit.Address) bool {
+	return t.account.mayTrade(t.address, signer, t.draft.time)
+}
+
+// Heeds reports whether the actions under a seal may place and cancel the account's orders.
+func (t *Trader) Heeds(seal *envelope.Seal) bool {
+	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, t.account, t.draft.wallets))
+}
+
+// Revokes reports whether x would do nothing but remove one of the account's keys.
+func (t *Trader) Revokes(x *envelope.Excerpt) bool {
+	a := x.Action.Account
+	return slices.ContainsFunc(t.account.keys, func(k Key) bool {
+		if x.Action.Kind == envelope.GrantKey && x.Request != nil {
+			return a.Address == unit.Address{} && k.Name == a.Name
+		}
+		return x.Action.Kind == envelope.RevokeKey && k.Address == a.Address
+	})
+}
+
+// NextKeyExpiry is the first time after this block's at which one of the account's keys
+// no longer works, or 0 if it has no live key.
+func (t *Trader) NextKeyExpiry() unit.Time { return t.account.nextKeyExpiry(t.draft.time) }
+
+// NextKeyExpiry is that of an account's Trader, or zero if there is no such account. It spares making the Trader.
+func (d *Draft) NextKeyExpiry(address unit.Address) unit.Time {
+	if t, ok := d.traders[shard.Of(address)][address]; ok {
+		return t.NextKeyExpiry()
+	}
+	place, ok := d.parent.directory.place(address)
+	if !ok {
+		return 0
+	}
+	return d.parent.directory.accounts[place].nextKeyExpiry(d.time)
+}
+
+func (a *Account) nextKeyExpiry(now unit.Time) (next unit.Time) {
+	for _, k := range a.keys {
+		if k.Until > now && (next == 0 || k.Until < next) {
+			next = k.Until
+		}
+	}
+	return next
+}
+
+// setKeys replaces the account's keys, and notes it if a live one has gone.
+func (t *Trader) setKeys(keys []Key) {
+	for _, old := range t.account.keys {
+		stays := slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address })
+		if !stays && old.Until > t.draft.time {
+			t.draft.lostKeys = append(t.draft.lostKeys, t.address)
+		}
+	}
+	t.edit().keys = keys
+}
+
+// TakeLostKeys returns the accounts that have lost a live key since it was last called.
+func (d *Draft) TakeLostKeys() []unit.Address {
+	accounts := d.lostKeys
+	d.lostKeys = nil
+	return accounts
+}
+
+// Changed reports whether the account may differ from the parent's. Until it
+// does, CheckOrder gives an order the same answer at any point after Open.
+func (t *Trader) Changed() bool { return t.owned }
+
+// Equity is that of all the account's pools.
+func (t *Trader) Equity() unit.Micros { return t.equity().Micros() }
+
+// Position is the size held in m.
+func (t *Trader) Position(m unit.Market) unit.Lots {
+	if i, ok := t.account.find(m); ok {
+		return t.account.positions[i].Size
+	}
+	return 0
+}
+
+// Markets is how many markets the account has a position or a setting in.
+func (t *Trader) Markets() int { return len(t.account.positions) }
+
+// MaxOpenOrders is how many orders the account's equity lets it keep on the book.
+func (t *Trader) MaxOpenOrders() int { return maxOpenOrders(t.Equity(), t.draft.rules) }
+
+// MessageRate is how many messages a second the account's equity lets it send.
+func (t *Trader) MessageRate() int { return messageRate(t.Equity(), t.draft.rules) }
+
+func maxOpenOrders(equity unit.Micros, rules *genesis.Rules) int {
+	return int(min(max(equity, 0)/rules.EquityPerOrder, MaxOpenOrders))
+}
+
+func messageRate(equity unit.Micros, rules *genesis.Rules) int {
+	return MinMessageRate + int(min(max(equity, 0)/rules.EquityPerMessage, MaxMessageRate-MinMessageRate))
+}
+
+// edit returns the account for changing. The caller keeps standing up to date.
+func (t *Trader) edit() *Account {
+	if !t.owned {
+		t.account, t.owned = t.account.clone(), true
+		t.draft.edited = append(t.draft.edited, t)
+	}
+	return t.account
+}
+
+// credit adds to the cross pool's balance.
+func (t *Trader) credit(amount wide.Int) {
+	a := t.edit()
+	a.balance, t.cross.Equity = a.balance.Add(amount), t.cross.Equity.Add(amount)
+}
+
+// A stake is all of an account that a change in one market can touch. Changes
+// are tried on a stake, which is a copy, and stored only if they pass.
+type stake struct {
+	trader   *Trader
+	market   *market
+	position margin.Position
+	balance  wide.Int // the cross pool's
+	rest     standing // without position and balance
+}
+
+func (t *Trader) stake(m unit.Market) stake {
+	s := stake{trader: t, market: &t.draft.markets[m], position: t.account.position(m), balance: t.account.balance, rest: t.standing}
+	s.rest.cross.Equity = s.rest.cross.Equity.Sub(s.balance)
+	if own := s.position.Health(&s.market.mark); s.position.Isolated {
+		s.rest.isolated = s.rest.isolated.Sub(own.Equity)
+	} else {
+		s.rest.cross = s.rest.cross.Sub(own)
+	}
+	return s
+}
+
+func (s *stake) standing() standing {
+	all := s.rest
+	all.cross.Equity = all.cross.Equity.Add(s.balance)
+	if own := s.position.Health(&s.market.mark); s.position.Isolated {
+		all.isolated = all.isolated.Add(own.Equity)
+	} else {
+		all.cross = all.cross.Add(own)
+	}
+	return all
+}
+
+// health is that of the pool that the position is in.
+func (s *stake) health() margin.Health {
+	if s.position.Isolated {
+		return s.position.Health(&s.market.mark)
+	}
+	return s.standing().cross
+}
+
+// credit adds to the balance of the pool that the position is in.
+func (s *stake) credit(amount wide.Int) {
+	if s.position.Isolated {
+		s.position.Margin = s.position.Margin.Add(amount)
+	} else {
+		s.balance = s.balance.Add(amount)
+	}
+}
+
+// isolate moves money from the cross pool to the isolated position.
+func (s *stake) isolate(amount wide.Int) {
+	s.balance, s.position.Margin = s.balance.Sub(amount), s.position.Margin.Add(amount)
+}
+
+// trade changes the position at a price, with no check.
+func (s *stake) trade(change unit.Lots, price unit.Ticks) {
+	s.credit(s.position.Trade(&s.market.mark, change, margin.LotValue(s.market.spec, price)))
+}
+
+// tryFill trades and pays a fee, and reports whether margin allows that.
+func (s *stake) tryFill(change unit.Lots, price unit.Ticks, fee wide.Int) bool {
+	before := s.health()
+	held := s.position.Size
+	reduces := s.position.ReducedBy(change)
+	s.trade(change, price)
+	s.credit(fee.Neg())
+	if s.position.Isolated && !reduces {
+		return s.fundNewLots(before, held, change)
+	}
+	after := s.health()
+	if before.Allows(after, reduces) {
+		return true
+	}
+	// Closing part of a position that is held to the least margin frees no margin, so its fee alone
+	// would fail that rule. A stranger could then end a stop with a bid for one lot.
+	cost := before.Equity.Sub(after.Equity)
+	isCheap := !wide.Product(max(change, -change), s.market.mark.Maintenance).Less(cost)
+	return reduces && isCheap && !after.Due()
+}
+
+// fundNewLots draws from the cross pool what the lots that a fill has opened need in
+// their isolated pool, and reports whether it could. It never draws for the lots that
+// were held before, or their losses would reach the cross pool.
+func (s *stake) fundNewLots(before margin.Health, held, change unit.Lots) bool {
+	after := s.health()
+	lacking := after.Free().Neg()
+	turnsRound := held != 0 && (held > 0) != (change > 0)
+	if turnsRound {
+		cost := before.Equity.Sub(after.Equity)
+		costOfClosing := wide.Ceil(cost, wide.Of(held).Abs(), wide.Of(change).Abs())
+		if before.Equity.Less(costOfClosing) {
+			return false
+		}
+	} else {
+		if before.Due() {
+			return false
+		}
+		lackingBefore := wide.Max(before.Free().Neg(), wide.Zero)
+		lacking = lacking.Sub(lackingBefore)
+	}
+	draw := wide.Max(lacking, wide.Zero)
+	if s.standing().cross.Withdrawable().Less(draw) {
+		return false
+	}
+	s.isolate(draw)
+	return !s.health().Due()
+}
+
+// longsAdded is what storing s would add to its market's open interest.
+func (s *stake) longsAdded() unit.Lots {
+	return max(s.position.Size, 0) - max(s.trader.Position(s.position.Market), 0)
+}
+
+// store writes s to its account. A closed position gives back its margin.
+func (s *stake) store() {
+	if s.position.Size == 0 {
+		s.isolate(s.position.Margin.Neg())
+	}
+	s.noteIfClosed()
+	s.market.openInterest += s.longsAdded()
+	a := s.trader.edit()
+	a.setPosition(s.position)
+	a.balance, s.trader.standing = s.balance, s.standing()
+}

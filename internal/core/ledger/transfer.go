@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
+	if code := d.checkDeposit(a); code != refusal.None {
+		return code
+	}
+	if !a.Attested(d.genesis) {
+		return refusal.BadDeposit
+	}
+	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))
+	d.changeCustody(a.Amount)
+	t := d.receiver(a.Address)
+	t.credit(wide.Of(a.Amount))
+	if a.Amount >= d.rules.MinDeposit {
+		t.topUpAllowance()
+	}
+	return refusal.None
+}
+
+// checkDeposit makes all the tests of a deposit but that of its signatures, which is slow.
+func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
+	_, isWallet := holderOf(a.Address, d.wallets)
+	switch {
+	case nextRun(d.deposits.Range(numberKey(a.Number))).holds(a.Number):
+		return refusal.Replayed
+	case !d.mayReceive(a.Address, a.Amount) || a.Amount > genesis.MaxMoney-d.custody:
+		return refusal.BadAmount
+	case len(a.Attestations) < d.genesis.Custodians.Threshold:
+		return refusal.BadDeposit
+	case isWallet:
+		return refusal.KeyNotAllowed
+	}
+	return refusal.None
+}
+
+// Creditable reports whether Act would credit a deposit now, if its signatures are good.
+// They are in any envelope that gossip has verified.
+func (d *Draft) Creditable(a *envelope.AccountAction) bool { return d.checkDeposit(a) == refusal.None }
+
+// A run is consecutive deposit numbers that have been credited. Keeping runs
+// makes the state grow with the gaps and not with the deposits.
+type run struct{ first, last uint64 }
+
+func (r run) holds(n uint64) bool { return n > 0 && r.first <= n && n <= r.last }
+
+// nextRun is the first of the records, or the zero run.
+func nextRun(records func(func([]byte, number) bool)) run {
+	for last, first := range records {
+		return run{uint64(first), binary.BigEndian.Uint64(last)}
+	}
+	return run{}
+}
+
+// markCredited adds n, given the first run above it.
+func (d *Draft) markCredited(n uint64, next run) {
+	joined := run{n, n}
+	if first, ok := d.deposits.Get(numberKey(n - 1)); ok {
+		joined.first = uint64(first)
+		d.deposits.Delete(numberKey(n - 1))
+	}
+	if next.first > n && next.first-1 == n {
+		joined.last = next.last
+	}
+	d.deposits.Set(numberKey(joined.last), number(joined.first))
+}
+
+// DepositCredited reports whether the deposit of that number has been credited.
+func (s *State) DepositCredited(n uint64) bool {
+	return nextRun(s.deposits.Range(numberKey(n))).holds(n)
+}
+
+func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
+	amount := a.Amount
+	if amount == envelope.AllWithdrawable {
+		amount = t.cross.Withdrawable().Micros()
+	}
+	if code := d.checkPayer(t, amount); code != refusal.None {
+		return code
+	}
+	switch {
+	case d.allStale():
+		return refusal.StalePrices
+	case d.time < d.pausedUntil:
+		return refusal.WithdrawalsPaused
+	case amount > d.withdrawalRoom():
+		return refusal.WithdrawalLimit
+	}
+	d.debit(t, amount)
+	d.changeCustody(-amount)
+	d.withdrawals++
+	d.receipts = append(d.receipts, block.Withdrawal{
+		Number: d.withdrawals, Account: t.address, ID: id, Amount: amount, Destination: a.Destination,
+	})
+	return refusal.None
+}
+
+func (h *head) allStale() bool {
+	return !slices.ContainsFunc(h.markets, func(m market) bool { return !m.stale })
+}
+
+func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros) refusal.Code {
+	if to == from.address || !d.mayReceive(to, amount) {
+		return refusal.BadAmount
+	}
+	if holder, isWallet := holderOf(to, d.wallets); isWallet && holder != from.address {
+		return refusal.KeyNotAllowed
+	}
+	if code := d.checkPayer(from, amount); code != refusal.None {
+		return code
+	}
+	d.debit(from, amount)
+	d.receiver(to).credit(wide.Of(amount))
+	return refusal.None
+}
+
+// openSubaccount also claims a subaccount that someone's payment has already opened.
+func (d *Draft) openSubaccount(t *Trader, n uint16, amount unit.Micros) refusal.Code {
+	if t.account.owner != (unit.Address{}) {
+		return refusal.KeyNotAllowed // no key could sign for a subaccount's subaccount
+	}
+	address := t.address.Subaccount(n)
+	if code := d.transfer(t, address, amount); code != refusal.None {
+		return code
+	}
+	d.Trader(address).edit().owner = t.address
+	return refusal.None
+}
+
+// checkPayer says whether amount may leave t. What stays must be nothing or the
+// minimum deposit, or one deposit could leave a trail of accounts behind it.
+func (d *Draft) checkPayer(t *Trader, amount unit.Micros) refusal.Code {
+	left := t.equity().Sub(wide.Of(amount))
+	switch {
+	case amount < 1:
+		return refusal.BadAmount
+	case d.crossIsStale(t.account):
+		return refusal.StalePrices
+	case t.cross.Withdrawable().Less(wide.Of(amount)):
+		return refusal.InsufficientFunds
+	case left.Less(wide.Of(d.rules.MinDeposit)) && (left != wide.Zero || !t.account.flat()):
+		return refusal.BelowMinimum
+	}
+	return refusal.None
+}
+
+func (d *Draft) debit(t *Trader, amount unit.Micros) {
+	t.credit(wide.Of(-amount))
+	if t.account.empty() {
+		d.emptied = append(d.emptied, t)
+	}
+}
+
+func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
+	return amount >= d.rules.MinDeposit || amount > 0 && d.Trader(address) != nil && d.Trader(address).equity() != wide.Zero
+}
+
+// receiver finds an account that is about to be paid, or opens it.
+func (d *Draft) receiver(address unit.Address) *Trader {
+	t := d.Trader(address)
+	if t == nil {
+		ownSince := d.freeUnusedWallet(address)
+		// If the address has had an account before, the table may cover any ID that has been valid so far.
+		unrecorded := d.firstIDAfter(d.time)
+		t = d.newTrader(address, &Account{since: d.horizon(), ownSince: ownSince, unrecorded: unrecorded}, nowhere)
+	}
+	if t.nearlyEmpty() {
+		t.edit().spent = d.time
+	}
+	return t
+}

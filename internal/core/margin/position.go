@@ -1,0 +1,118 @@
+package margin
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A Position is an account's holding in one market, and its settings there,
+// which outlast the holding, as does its total of funding.
+// With no Size it has no Cost, Funding or Margin.
+type Position struct {
+	Market   unit.Market
+	Leverage uint16 // 0 for the most that the market allows
+	Isolated bool
+	Size     unit.Lots
+	Cost     wide.Int // what was paid for Size; negative for a short
+	Funding  wide.Int // the market's Mark.Funding when it was last settled
+	Margin   wide.Int // an isolated position's own balance
+
+	FundingPaid FundingPaid
+}
+
+// FundingPaid is the funding that a position has settled, and is negative if it has received
+// more than it has paid. No rule reads it. It is in the ledger so that every validator can
+// tell a trader the totals, however little history it has.
+type FundingPaid struct {
+	SinceOpen unit.Micros // since the position was opened or turned round
+	AllTime   unit.Micros
+}
+
+// With is f after one more payment.
+func (f FundingPaid) With(payment wide.Int) FundingPaid {
+	return FundingPaid{
+		SinceOpen: wide.Of(f.SinceOpen).Add(payment).Micros(),
+		AllTime:   wide.Of(f.AllTime).Add(payment).Micros(),
+	}
+}
+
+// Lots is the size without its sign.
+func (p *Position) Lots() unit.Lots { return max(p.Size, -p.Size) }
+
+// ClosingSide is the side on which the position is reduced.
+func (p *Position) ClosingSide() unit.Side {
+	if p.Size > 0 {
+		return unit.Sell
+	}
+	return unit.Buy
+}
+
+// ReducedBy reports whether a change of size shrinks the position without turning it round.
+func (p *Position) ReducedBy(change unit.Lots) bool {
+	return (change < 0) == (p.Size > 0) && max(change, -change) <= p.Lots()
+}
+
+// Unrealised is the profit of closing at the index.
+func (p *Position) Unrealised(m *Mark) wide.Int { return wide.Product(p.Size, m.Value).Sub(p.Cost) }
+
+// FundingOwed is the funding not yet settled, and negative if it is to be received.
+func (p *Position) FundingOwed(m *Mark) wide.Int { return m.Funding.Sub(p.Funding).Mul(int64(p.Size)) }
+
+// Health is that of an isolated position's pool, or else the position's part of the cross pool's.
+func (p *Position) Health(m *Mark) Health {
+	unrealised := p.Unrealised(m)
+	return Health{
+		Equity:      p.Margin.Add(unrealised).Sub(p.FundingOwed(m)),
+		Unrealised:  unrealised,
+		Initial:     wide.Max(m.InitialOf(p.Lots(), p.Leverage), m.VolatilityOf(p.Size)),
+		Maintenance: m.MaintenanceOf(p.Lots()),
+	}
+}
+
+// Excess is Health's equity less its maintenance margin, at a fraction of the cost.
+func (p *Position) Excess(m *Mark) wide.Int {
+	value := wide.Of(m.Value).Sub(m.Funding).Add(p.Funding).Mul(int64(p.Size))
+	return value.Sub(p.Cost).Add(p.Margin).Sub(m.MaintenanceOf(p.Lots()))
+}
+
+// Trade changes the size at so much a lot. It settles funding, and returns that
+// with the profit realised, for the caller to add to the pool's balance.
+// Rounding moves money only between that balance and Cost, never out of equity.
+func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.Int {
+	size := p.Size + change
+	paid := p.Cost.Add(wide.Product(change, lotValue))
+	cost := paid
+	switch {
+	case p.ReducedBy(change):
+		cost = wide.Floor(p.Cost, wide.Of(max(size, -size)), wide.Of(p.Lots()))
+	case (size > 0) != (p.Size > 0):
+		cost = wide.Product(size, lotValue)
+	}
+	owed := p.FundingOwed(m)
+	realised := cost.Sub(paid).Sub(owed)
+	p.FundingPaid = p.FundingPaid.With(owed)
+	if ends := size == 0 || (size > 0) != (p.Size > 0); ends {
+		p.FundingPaid.SinceOpen = 0
+	}
+	p.Size, p.Cost, p.Funding = size, cost, m.Funding
+	if size == 0 {
+		p.Funding = wide.Zero
+	}
+	return realised
+}
+
+// Append encodes p.
+func (p *Position) Append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Market), p.Leverage), p.Isolated)
+	b = p.Margin.Append(p.Funding.Append(p.Cost.Append(wire.AppendInt(b, p.Size))))
+	return wire.AppendInt(wire.AppendInt(b, p.FundingPaid.SinceOpen), p.FundingPaid.AllTime)
+}
+
+// Read decodes p.
+func (p *Position) Read(r *wire.Reader) {
+	p.Market, p.Leverage, p.Isolated = wire.Uint[unit.Market](r), wire.Uint[uint16](r), r.Bool()
+	p.Size, p.Cost, p.Funding, p.Margin = wire.Int[unit.Lots](r), wide.Read(r), wide.Read(r), wide.Read(r)
+	p.FundingPaid.SinceOpen = wire.Int[unit.Micros](r)
+	p.FundingPaid.AllTime = wire.Int[unit.Micros](r)
+}

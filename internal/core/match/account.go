@@ -1,0 +1,183 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An accountAction is one in an envelope, which waits for room in the block.
+type accountAction struct {
+	*envelope.Envelope
+	index int
+	share *share
+}
+
+func (a accountAction) claimant() *share { return a.share }
+
+// actOnAccounts passes the account actions to the ledger. They come first, so
+// that a deposit or a new key serves the orders of its own block.
+func (r *run) actOnAccounts(envelopes []*envelope.Envelope) {
+	var queue []accountAction
+	var delegated []*envelope.Envelope
+	for _, e := range envelopes {
+		if e.Signer != e.Account {
+			delegated = append(delegated, e)
+		}
+		for i := range e.Actions {
+			if e.Actions[i].Kind.IsAccount() && !e.CancelsOnly {
+				queue = append(queue, accountAction{Envelope: e, index: i})
+			}
+		}
+	}
+	if len(queue) > r.room.actions {
+		r.assignShares(queue)
+		queue = serveByShares(&r.ration, queue, func() int { return r.room.actions }, r.actWithinShare)
+	}
+	for _, a := range queue { // if they were crowded out, this tells them so
+		r.act(a.Envelope, a.index)
+	}
+	r.useWallets(delegated)
+}
+
+// A claimant is who has a share of the room for account actions. A deposit has its own,
+// since its sender may have no money yet. So have an account's revocations, or a stolen
+// key could spend their room.
+type claimant struct {
+	account     unit.Address
+	revocations bool
+	deposit     uint64
+}
+
+// assignShares gives each action its claimant's share. An action that cannot succeed
+// has no stake, or replaying a rich account's old ones would dilute everybody's.
+func (r *run) assignShares(queue []accountAction) {
+	shares := map[claimant]*share{}
+	none := new(share)
+	for i := range queue {
+		who, stake := r.claimantOf(queue[i].Envelope, queue[i].index)
+		if stake == 0 {
+			queue[i].share = none
+			continue
+		}
+		if shares[who] == nil {
+			shares[who] = &share{stake: stake}
+		}
+		queue[i].share = shares[who]
+	}
+}
+
+func (r *run) claimantOf(e *envelope.Envelope, i int) (who claimant, stake int64) {
+	x, t := e.Excerpt(i), r.sender(e)
+	switch a := x.Action.Account; {
+	case x.Action.Kind == envelope.Deposit && r.draft.Creditable(a):
+		return claimant{deposit: a.Number}, stakeOf(a.Amount) + r.stakeAt(a.Address)
+	case x.Action.Kind == envelope.Deposit || t == nil:
+		return claimant{}, 0
+	case x.IsRevocation() && t.funds.Revokes(&x):
+		return claimant{account: e.Account, revocations: true}, r.stakeAt(e.Account)
+	case r.book.Used(t.Account, x.ID()):
+		return claimant{}, 0
+	default:
+		return claimant{account: e.Account}, r.stakeAt(e.Account)
+	}
+}
+
+// actWithinShare is act, if the ration leaves room for it. Only a success uses any.
+func (r *run) actWithinShare(a accountAction) bool {
+	room := r.room.actions
+	if !r.ration.allows(a.share, 1, room) {
+		return false
+	}
+	r.act(a.Envelope, a.index)
+	if r.room.actions < room {
+		r.ration.charge(a.share, 1, room)
+	}
+	return true
+}
+
+// perform has the ledger carry out an action, if the block has room.
+func (r *run) perform(t *trader, x *envelope.Excerpt) refusal.Code {
+	if r.room.actions == 0 {
+		return refusal.BlockFull
+	}
+	if x.Action.Kind == envelope.GrantKey && !x.IsRevocation() && t.holdsOrdersOfLostKey {
+		return refusal.BlockFull // granting that key again would bring its orders back to life
+	}
+	code := r.draft.Act(x)
+	if code != refusal.None {
+		return code
+	}
+	r.room.actions--
+	switch x.Action.Kind {
+	case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount:
+		t.mayBePoorer = true
+	case envelope.SetLeverage, envelope.MoveMargin:
+		t.positionsChanged = true
+	}
+	for _, account := range r.draft.TakeLostKeys() { // an API wallet can leave another's account
+		r.trader(account).keysChanged = true
+	}
+	return refusal.None
+}
+
+// depositor returns the trader for a sender that has no account, or nil if it is not
+// heard. Anyone may bring the custodians' word. But senders without accounts cost
+// nothing, so the block remembers only so many whose deposits it does not credit.
+func (r *run) depositor(e *envelope.Envelope, deposit *envelope.AccountAction) *trader {
+	if r.room.actions == 0 || !r.draft.Creditable(deposit) {
+		if r.room.strangers == 0 {
+			return nil
+		}
+		r.room.strangers--
+	}
+	return r.trader(e.Account)
+}
+
+func (r *run) act(e *envelope.Envelope, i int) {
+	kind, t := e.Actions[i].Kind, r.sender(e)
+	if t == nil && kind == envelope.Deposit && e.Signer == e.Account {
+		t = r.depositor(e, e.Actions[i].Account)
+	}
+	if t == nil && kind == envelope.GrantKey && r.draft.LeavesHolder(new(e.Excerpt(i))) {
+		t = r.trader(e.Account) // It has no account, but its holder's approval has paid for it to be heard.
+	}
+	if t == nil {
+		return
+	}
+	x := e.Excerpt(i)
+	c := r.claim(t, x.ID())
+	switch {
+	case x.IsRevocation():
+		r.revoke(t, e, &x, c)
+	case c == throttled:
+		r.answer(t, e, x.ID(), refusal.RateLimited)
+	case c == granted && r.voided(t, e):
+		r.answer(t, e, x.ID(), refusal.Replayed)
+	case c == granted:
+		code := r.perform(t, &x)
+		r.answer(t, e, x.ID(), code)
+	}
+}
+
+// revoke removes a key. A stolen key can use up the account's rate, or the very ID of
+// its revocation, and neither may save it. So a revocation runs whatever became of its
+// claim, and the book remembers it by its envelope, to tell a replay from a first try.
+func (r *run) revoke(t *trader, e *envelope.Envelope, x *envelope.Excerpt, c claim) {
+	memory := book.Revocation(x.ID(), e.Fingerprint)
+	if r.book.Marked(t.Account, memory) != 0 {
+		return
+	}
+	// Beyond the rate there must be a key to remove. That bounds the book's memory,
+	// since each key was granted within the rate.
+	if c != granted && !t.funds.Revokes(x) {
+		return
+	}
+	code := r.perform(t, x)
+	// A revocation that is not remembered must not be refused, since a replay of it may act.
+	if c == granted || code == refusal.None {
+		r.mark(t, memory, x.ID())
+		r.answer(t, e, x.ID(), code)
+	}
+}

@@ -1,0 +1,414 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// listExpiries notes the orders whose last block has passed, and then those for which this is the last.
+func (r *run) listExpiries() {
+	room := r.room.expiries
+	list := func(first, limit unit.Height, note func(*trader, book.Handle, unit.ID)) {
+		for h := range r.book.Expiring(first, limit) {
+			if room == 0 {
+				r.expiriesLeftOver = true
+				return
+			}
+			room--
+			o, owner := r.book.Order(h)
+			note(r.trader(owner.Address()), h, o.ID)
+		}
+	}
+	expired := func(t *trader, h book.Handle, id unit.ID) { t.desk.expired = append(t.desk.expired, drop{t, h, id}) }
+	lastChance := func(t *trader, _ book.Handle, id unit.ID) { t.noteLastChance(id) }
+	now := max(unit.Height(r.time), envelope.FirstDeadline)
+	list(0, r.height, expired)
+	list(envelope.FirstDeadline, now, expired)
+	list(r.height, r.height+1, lastChance)
+	list(now, unit.Height(r.time+r.genesis.Rules.BlockInterval), lastChance)
+	r.enlargeCrew(r.room.expiries - room)
+}
+
+// prepare does all that comes before a block's first trade. It puts every cancel
+// into force, so a cancel below the cut beats every fill of the block.
+func (r *run) prepare() {
+	r.enlargeCrew(r.book.CountDue(r.time))
+	r.byShard(func(d *desk) {
+		r.endAll(d, d.expired, block.Expired, refusal.None)
+		r.cancelAt(d)
+		r.listSwitches(d)
+		r.fireDeadlines(d)
+		r.countDead(d)
+	})
+	r.recordSwitches()
+	r.chooseSweeps()
+	r.byShard(r.prepareAt)
+}
+
+// prepareAt does the last of that for one desk's accounts.
+func (r *run) prepareAt(d *desk) {
+	r.sweepChosen(d)
+	r.precheckAt(d)
+}
+
+// cancelAt carries out the cancels in a desk's inbox, and lists its placements.
+func (r *run) cancelAt(d *desk) {
+	for postings := range slices.Chunk(d.inbox, envelopesAhead) {
+		var senders [envelopesAhead]*trader
+		d.prefetchSenders(postings)
+		for i, e := range postings {
+			senders[i] = r.sender(e.Envelope)
+		}
+		r.prefetchCancels(d, postings, senders[:])
+		for i, e := range postings {
+			if senders[i] != nil && !e.CancelsOnly {
+				r.noting(senders[i], e, r.cancelFrom)
+			}
+		}
+	}
+	// These come last, so that if another lane has carried the same envelope whole,
+	// its replacements find their old orders still open.
+	for _, e := range d.inbox {
+		if !e.CancelsOnly {
+			continue
+		}
+		if t := r.sender(e.Envelope); t != nil {
+			r.noting(t, e, r.cancelAlone)
+		}
+	}
+}
+
+func (r *run) cancelFrom(t *trader, e posting) {
+	if r.isFromUnnotedWallet(e.Envelope) && !e.Lapsed(r.time) {
+		r.refuseOrders(t, e)
+		return
+	}
+	if e.Request != nil && r.takeRequest(t, e) {
+		return
+	}
+	for i := 0; i < len(e.Actions); i++ {
+		switch a := &e.Actions[i]; {
+		case a.Kind.IsCancel():
+			r.cancelAction(t, e.Envelope, i)
+		case a.Order.Link != envelope.Unlinked:
+			i += r.listBracket(t, e, i) - 1
+		case a.Kind == envelope.Place && a.Order.Replaces != 0:
+			r.replace(e.placement(t, i))
+		case a.Kind == envelope.Place:
+			t.desk.placements = grow.Append(t.desk.placements, e.placement(t, i))
+		}
+	}
+}
+
+// cancelAction runs one cancel. A cancel is safe to repeat, so it runs even if it is too
+// old, too fast, or under an ID that another of the account's keys has used. But it has an
+// outcome of its own only if its ID is fresh, since otherwise it may have had one already.
+func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
+	id, a := e.ID(i), &e.Actions[i]
+	if a.Kind == envelope.Cancel && r.targetIsEarly(a.Target) {
+		return
+	}
+	c := r.claim(t, id)
+	if c == early {
+		return
+	}
+	code := refusal.None
+	switch a.Kind {
+	case envelope.Cancel:
+		if code = r.cancelOrder(t, a.Target, refusal.None); code == refusal.None {
+			return // the order's own outcome says it
+		}
+	case envelope.CancelByClientID:
+		r.cancelNamed(t, a.Order.ClientID, id, c, refusal.None)
+	case envelope.CancelMarket:
+		code = r.cancelMarket(t, a.Order.Market, id)
+	case envelope.CancelAll:
+		r.cancelWide(t, book.Everything, id)
+	case envelope.CancelAfter:
+		if c.fresh() { // a replay must not turn the switch back
+			code = r.setDeadline(t, id, a.Deadline)
+		}
+	case envelope.Noop:
+		code = r.noop(t, e, c)
+	}
+	if c.fresh() {
+		r.answer(t, e, id, code)
+	}
+}
+
+// targetIsEarly reports whether a cancel names an order that only a later block can take. Like an action that is
+// itself early, the cancel then uses no ID and has no outcome. It must not be refused, since a replay of it will act.
+func (r *run) targetIsEarly(target unit.ID) bool { return target > r.newest }
+
+// cancelOrder ends one order, whether it rests, waits for this block's placements or has yet to arrive.
+// If it cannot, it says why. The target must not be early.
+func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusal.Code {
+	if h := t.Find(target); h != 0 {
+		if r.isDead(h) {
+			r.endDead(t, h)
+			return refusal.OrderClosed
+		}
+		r.end(t, h, block.Cancelled, reason)
+		return refusal.None
+	}
+	if i, ok := t.desk.replacing[subject{t, target}]; ok {
+		delete(t.desk.replacing, subject{t, target})
+		r.conclude(&t.desk.placements[i], block.Cancelled, reason)
+		return refusal.None
+	}
+	switch c := r.claim(t, target); {
+	case c.fresh() && r.catchesByID(t, target): // a replacement's cancel was here first
+		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.Replaced}, Terms{})
+		return refusal.OrderClosed
+	case c.fresh(): // when the order comes, it will be a repeat
+		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: reason}, Terms{})
+		return refusal.None
+	default:
+		return refusal.OrderClosed
+	}
+}
+
+// replace runs the cancel of a replacement, and lists its order for placing
+// only if that cancel is what ended the old one.
+//
+// The cancel runs even if the new order's ID is used or stale. A later cancel or
+// replacement may have overtaken this one, and the trader wants the old order gone.
+// The exceptions are in endsGuardForNothing and overtakesForNothing.
+func (r *run) replace(p placement) {
+	t := p.trader
+	if r.targetIsEarly(p.order.Replaces) {
+		return
+	}
+	c := r.claim(t, p.id)
+	if c == early {
+		return
+	}
+	if r.endsGuardForNothing(&p, c) {
+		r.expireReplacement(&p, c)
+		return
+	}
+	if r.overtakesForNothing(&p, c) {
+		r.awaitOldOrder(&p)
+		r.expireReplacement(&p, c)
+		return
+	}
+	r.inherit(&p, p.order.Replaces)
+	r.listReplacement(p, c, r.cancelOrder(t, p.order.Replaces, refusal.Replaced))
+}
+
+// endsGuardForNothing reports whether a replacement is too late for its order to be placed, and
+// would cancel a guard. The guard must then stay. A validator chooses when to carry
+// what it is sent, and could otherwise end a stop by holding its replacement back.
+func (r *run) endsGuardForNothing(p *placement, c claim) bool {
+	return r.isTooLate(p, c) && r.replacesGuard(p.trader, p.Envelope, p.index)
+}
+
+// isTooLate reports whether a replacement's order can no longer be placed.
+func (r *run) isTooLate(p *placement, c claim) bool {
+	return c == stale || envelope.Expired(p.order.Expiry, r.height, r.time)
+}
+
+// overtakesForNothing reports whether a replacement is too late for its order to be placed, and its
+// old order may still be on its way. Nobody can tell yet whether that is a guard, so the cancel must wait for it.
+func (r *run) overtakesForNothing(p *placement, c claim) bool {
+	if !r.isTooLate(p, c) || !r.mayAwait(p.trader) {
+		return false
+	}
+	if _, byName := p.ReplacedName(p.index); byName {
+		return c != stale // Otherwise every order with a lower ID is stale too.
+	}
+	return r.isOnItsWay(p.trader, p.order.Replaces)
+}
+
+// awaitOldOrder leaves the cancel of such a replacement for meetsLateCancel. By client ID, it also ends the orders that are open.
+func (r *run) awaitOldOrder(p *placement) {
+	t, target := p.trader, p.order.Replaces
+	if name, byName := p.ReplacedName(p.index); byName {
+		r.cancelNamed(t, name, p.id, stale, refusal.Replaced) // which leaves no mark of its own
+		r.mark(t, book.AwaitedLateName(name), p.id)
+		return
+	}
+	r.awaitLate(t, target)
+}
+
+// awaitLate ends the order with that ID on its arrival, unless it is a guard.
+func (r *run) awaitLate(t *trader, target unit.ID) {
+	r.mark(t, book.AwaitedLate(target), target+1) // A mark reaches only lower IDs.
+}
+
+// meetsLateCancel reports whether such a cancel ends p. A guard stays, as it would have if it had been open.
+func (r *run) meetsLateCancel(p *placement) bool {
+	t, o := p.trader, &p.order
+	if p.id >= t.marked || TermsOf(o).isGuard() {
+		return false
+	}
+	return p.id < r.book.Marked(t.Account, book.AwaitedLate(p.id)) ||
+		p.id < r.book.Marked(t.Account, book.AwaitedLateName(o.ClientID))
+}
+
+// expireReplacement ends a replacement that has come too late, if it can have an outcome.
+func (r *run) expireReplacement(p *placement, c claim) {
+	if c.fresh() {
+		r.conclude(p, block.Expired, refusal.None)
+	}
+}
+
+// replacesGuard reports whether action i of e would end an open guard. Of the orders with one client ID,
+// it looks at as many as a cancel ends in its turn.
+func (r *run) replacesGuard(t *trader, e *envelope.Envelope, i int) bool {
+	isGuard := func(h book.Handle) bool {
+		o, _ := r.book.Order(h)
+		return tagged(o.Tag).isGuard()
+	}
+	name, byName := e.ReplacedName(i)
+	if !byName {
+		h := t.Find(e.Actions[i].Order.Replaces)
+		return h != 0 && isGuard(h)
+	}
+	looked := 0
+	for h := range t.AllNamed(name, e.ID(i)) {
+		if isGuard(h) && !r.isDead(h) {
+			return true
+		}
+		looked++
+		if looked == r.room.namesakes {
+			break
+		}
+	}
+	return false
+}
+
+// isGuard reports whether an order has a trigger, is reduce-only or is in a bracket.
+// A maker would rather lose a quote than leave it, but nobody would a guard.
+func (t Terms) isGuard() bool {
+	return t.Trigger != envelope.NoTrigger || t.ReduceOnly || t.Link != envelope.Unlinked
+}
+
+// firstReplacedBy is the first of the trader's orders in the book that action i of e would replace, or 0.
+func (t *trader) firstReplacedBy(e *envelope.Envelope, i int) book.Handle {
+	if name, byName := e.ReplacedName(i); byName {
+		return t.FirstNamed(name, e.ID(i))
+	}
+	return t.Find(e.Actions[i].Order.Replaces)
+}
+
+// listReplacement follows the claim of a replacement's ID, and the verdict on its cancel.
+func (r *run) listReplacement(p placement, c claim, code refusal.Code) {
+	if code == refusal.OrderClosed && r.endedOldOrderAhead(&p) {
+		code = refusal.None // It was this replacement that ended the old order: see cancelAlone.
+	}
+	switch {
+	case !c.fresh():
+	case code != refusal.None:
+		r.conclude(&p, block.Dropped, code)
+	case c == throttled:
+		r.conclude(&p, block.Dropped, refusal.RateLimited)
+	default:
+		p.claimed = true
+		d := p.trader.desk
+		d.replacing[subject{p.trader, p.id}] = len(d.placements)
+		if p.order.IsExit() {
+			p.replacesExit = true
+			d.replacedExits = append(d.replacedExits, len(d.placements))
+		}
+		d.placements = grow.Append(d.placements, p)
+	}
+}
+
+// cancelNamed reports whether any such order was open.
+func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim, reason refusal.Code) (found bool) {
+	ended := 0
+	for h := t.FirstNamed(name, id); h != 0; h = t.FirstNamed(name, id) {
+		if ended == r.room.namesakes {
+			t.desk.massCancels = append(t.desk.massCancels, massCancel{t, book.Named(name), id})
+			break
+		}
+		found = found || !r.isDead(h)
+		r.end(t, h, block.Cancelled, reason)
+		ended++
+	}
+	switch c {
+	case granted:
+		r.mark(t, book.Named(name), id)
+	case throttled:
+		// A mark for each name would have no bound, so this one reaches every
+		// earlier order that is still to be placed.
+		r.mark(t, book.Everything, id)
+	case repeated:
+		r.markUnderUsedID(t, name, id)
+	}
+	return found
+}
+
+// markUnderUsedID leaves the mark of a cancel by client ID whose own ID has been used. The message rate bounds the
+// marks, so each ID within it has room for one such name. Any further name is treated as one beyond the rate.
+func (r *run) markUnderUsedID(t *trader, name unit.ClientID, id unit.ID) {
+	switch {
+	case r.book.Marked(t.Account, book.Named(name)) >= id: // It is a replay, or a later cancel covers it.
+	case r.book.Used(t.Account, id) && r.book.Marked(t.Account, book.Reused(id)) == 0:
+		r.mark(t, book.Reused(id), id)
+		r.mark(t, book.Named(name), id)
+	default:
+		r.mark(t, book.Everything, id)
+	}
+}
+
+func (r *run) cancelMarket(t *trader, market unit.Market, id unit.ID) refusal.Code {
+	if int(market) >= len(r.genesis.Markets) {
+		return refusal.UnknownMarket
+	}
+	r.cancelWide(t, book.InMarket(market), id)
+	return refusal.None
+}
+
+// cancelWide cancels the orders in a scope that have lower IDs, whether they are open or on their way.
+// It comes into force after the block's other cancels.
+func (r *run) cancelWide(t *trader, scope book.Scope, id unit.ID) {
+	t.desk.massCancels = append(t.desk.massCancels, massCancel{t, scope, id})
+	r.mark(t, scope, id)
+}
+
+// mark remembers a wide cancel for the sake of the orders that it overtook.
+func (r *run) mark(t *trader, scope book.Scope, id unit.ID) {
+	r.book.Mark(t.Account, scope, id)
+	t.marked = max(t.marked, id)
+}
+
+// overtaken reports whether a wide cancel that came first reaches this order.
+// As in a sweep, the latest cancel of everything gives the reason.
+func (r *run) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason refusal.Code, reached bool) {
+	if id >= t.marked {
+		return refusal.None, false
+	}
+	all := r.book.Marked(t.Account, book.Everything)
+	if r.book.Marked(t.Account, book.DeadMan) > max(id, all) {
+		return refusal.DeadMan, true
+	}
+	return refusal.None, id < all ||
+		id < r.book.Marked(t.Account, book.InMarket(o.Market)) ||
+		id < r.book.Marked(t.Account, book.Named(o.ClientID))
+}
+
+// fireDeadlines trips the dead-man switches that this block did not renew, and notes
+// the accounts with a key that has expired.
+func (r *run) fireDeadlines(d *desk) {
+	for {
+		account, scope, deadline, ok := r.book.NextDeadline(d.shard)
+		if !ok || deadline > r.time {
+			return
+		}
+		t := r.trader(account)
+		r.book.SetDeadline(t.Account, scope, 0)
+		if scope == book.KeyExpiry {
+			t.keysChanged = true
+		} else {
+			r.cancelWide(t, book.DeadMan, unit.ID(deadline))
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package match
+
+import (
+	"errors"
+	"io"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Checkpoint is all that a Matcher needs to go on from one committed block. Its
+// bytes are the same on every validator. Any goroutine may call WriteTo, and
+// then must call Release: until then the book holds on to removed orders.
+type Checkpoint = book.Checkpoint
+
+// Checkpoint captures the committed book, without copying its orders. It first
+// undoes every outstanding block.
+func (m *Matcher) Checkpoint() *Checkpoint {
+	m.Undo()
+	return m.book.Checkpoint()
+}
+
+// Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
+// checks no signatures: the caller must trust their source.
+func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
+	return RestoreListing(g, r, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+}
+
+// RestoreListing is Restore, and also tells list of each open order as it is read.
+func RestoreListing(g *genesis.Genesis, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market)) (*Matcher, error) {
+	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
+	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
+		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
+		switch err := readEvidence(evidence, x); {
+		case err != nil:
+			return book.Ends{}, err
+		case int(o.Market) >= len(g.Markets):
+			return book.Ends{}, errors.New("its market is unknown")
+		case x.Account != account || !describes(x, o):
+			return book.Ends{}, errors.New("it is not the order that was signed")
+		}
+		list(account, o.ID, o.ClientID, o.Market)
+		return commonEnds(x, o.Evidence), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	m := New(g)
+	m.book = b
+	return m, nil
+}
+
+func describes(x *envelope.Excerpt, open book.OpenOrder) bool {
+	o := open.Order
+	signed := x.Action.Order
+	if signed.Link == envelope.Unlinked {
+		signed.Link = tagged(o.Tag).Link // a replacement may have inherited it
+	}
+	if signed.ReduceOnly && !o.Ladder.Waits() {
+		signed.Size = min(o.Size, signed.Size) // it may have been cut to the position's size
+	}
+	if (signed.Link == envelope.Unlinked) != (open.Bracket == 0) {
+		return false
+	}
+	ladder, price := book.LadderOf(signed.Side), signed.Price
+	if o.Ladder.Waits() {
+		ladder, price = triggerLadder(&signed), signed.TriggerPrice
+	}
+	if signed.IsTWAP() {
+		price = o.Price
+		if !isSliceTime(&signed, x.ID(), unit.Time(price)) {
+			return false
+		}
+	}
+	if o.Ladder == book.Dormant && signed.Link == envelope.EntryExit {
+		ladder = book.Dormant
+	}
+	return x.Action.Kind == envelope.Place && o == book.Order{
+		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry,
+		Tag: tagOf(&signed), TiedTo: positionOf(&signed, ladder), Bulk: bulkOf(x.Request), Visibility: o.Visibility,
+	}
+}

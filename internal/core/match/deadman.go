@@ -1,0 +1,89 @@
+package match
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The book holds the dead-man switches and fires them. Each setting also goes into the block,
+// so that the ledger can give the switches to the empty book that follows a reset.
+
+// armSwitches gives a book that has yet to match a block the switches that the ledger has.
+func armSwitches(b *book.Book, state *ledger.State) {
+	for s := range state.ArmedSwitches() {
+		b.SetDeadline(b.Account(s.Account), book.DeadMan, s.Deadline)
+	}
+}
+
+// rationSwitches leaves out the poorest accounts, if more want to set their switches than a block can carry.
+func (r *run) rationSwitches(envelopes []*envelope.Envelope) {
+	room := min(r.room.switches, r.draft.SwitchRoom())
+	if len(envelopes) <= room {
+		return
+	}
+	setsSwitch := func(a envelope.Action) bool { return a.Kind == envelope.CancelAfter }
+	var traders []*trader
+	listed := map[*trader]bool{}
+	for _, e := range envelopes {
+		if !slices.ContainsFunc(e.Actions, setsSwitch) {
+			continue
+		}
+		if t := r.sender(e); t != nil && !listed[t] {
+			listed[t] = true
+			traders = append(traders, t)
+		}
+	}
+	if len(traders) <= room {
+		return
+	}
+	slices.SortStableFunc(traders, func(x, y *trader) int { return cmp.Compare(y.funds.Equity(), x.funds.Equity()) })
+	r.switchesLeftOut = map[unit.Address]bool{}
+	for _, t := range traders[room:] {
+		r.switchesLeftOut[t.Address()] = true
+	}
+}
+
+// setDeadline sets the dead-man switch, unless a later setting overtook this one.
+func (r *run) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
+	rules := &r.genesis.Rules
+	switch {
+	case deadline < 0:
+		return refusal.BadRequest
+	case deadline > r.time+rules.MaxSpan():
+		return refusal.ExpiryTooFar
+	case id < r.book.Marked(t.Account, book.Renewal):
+		return refusal.Replaced
+	case r.switchesLeftOut[t.Address()]:
+		return refusal.BlockFull
+	}
+	t.setSwitch = true
+	r.book.Mark(t.Account, book.Renewal, id)
+	r.book.SetDeadline(t.Account, book.DeadMan, deadline)
+	return refusal.None
+}
+
+// listSwitches notes how a desk's cancels have left the switches that they set, by account.
+func (r *run) listSwitches(d *desk) {
+	for _, t := range d.roster {
+		if t.setSwitch {
+			d.switches = append(d.switches, block.Switch{Account: t.Address(), Deadline: r.book.Deadline(t.Account, book.DeadMan)})
+		}
+	}
+	slices.SortFunc(d.switches, func(x, y block.Switch) int { return slices.Compare(x.Account[:], y.Account[:]) })
+}
+
+// recordSwitches passes them to the ledger.
+func (r *run) recordSwitches() {
+	for i := range r.desks {
+		for _, s := range r.desks[i].switches {
+			r.draft.SetSwitch(s)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package match
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Each four neighbours in an envelope have the same seal, and the same path above
+// their own subtree. Those that rest share one copy, so a lone survivor holds no
+// more than its own proof. A small envelope has too little to share.
+const (
+	neighbours   = 4
+	leastToShare = 8 // actions
+)
+
+// commonEnds is what x's evidence has in common with its neighbours'.
+func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
+	if x.Request != nil && x.Count > 1 {
+		return book.Ends{Front: len(x.Request.Encoding())} // all that comes before the index
+	}
+	if x.Count < leastToShare || hasTrailer(TermsOf(&x.Action.Order)) {
+		return book.Ends{}
+	}
+	place := int(x.Index) % neighbours
+	below := merkle.PathLen(place, min(neighbours, int(x.Count-x.Index)+place))
+	return book.Ends{
+		Front: bytes.Index(encoding, x.Signature[:]) + len(x.Signature), // which ends the seal
+		Back:  (len(x.Path) - below) * len(unit.Hash{}),
+	}
+}
+
+// An order keeps the whole of its EIP-712 request in the book, even if it is that request's last. So beyond
+// ordinaryBytes, it counts once more against its account's limit of open orders for each bulkBytes of the request.
+const (
+	ordinaryBytes = 512
+	bulkBytes     = 256
+)
+
+// bulkOf is how many more times an order from q counts. A native order has no request.
+func bulkOf(q *envelope.Request) uint8 {
+	if q == nil {
+		return 0
+	}
+	beyond := max(len(q.Encoding())-ordinaryBytes, 0)
+	return uint8((beyond + bulkBytes - 1) / bulkBytes)
+}
+
+// A trailer ends the evidence of an order whose numbers in the book are not all that it
+// was signed with. An order with a trigger has two prices where the book knows one, and a
+// reduce-only order may be cut. The trailer spares its excerpt, which may be a whole request,
+// from being decoded for each of the many orders that one query lists or one cancel ends.
+type trailer struct {
+	price, triggerPrice unit.Ticks
+	size                unit.Lots
+}
+
+const trailerBytes = 24
+
+func hasTrailer(t Terms) bool { return t.Trigger != envelope.NoTrigger || t.ReduceOnly }
+
+// appendEvidence appends what the book keeps with an order.
+func appendEvidence(b []byte, x *envelope.Excerpt) []byte {
+	return appendTrailer(x.Append(b), &x.Action.Order)
+}
+
+func appendTrailer(b []byte, o *envelope.Order) []byte {
+	if !hasTrailer(TermsOf(o)) {
+		return b
+	}
+	b = binary.BigEndian.AppendUint64(b, uint64(o.Price))
+	b = binary.BigEndian.AppendUint64(b, uint64(o.TriggerPrice))
+	return binary.BigEndian.AppendUint64(b, uint64(o.Size))
+}
+
+func trailerOf(evidence []byte) trailer {
+	b := evidence[len(evidence)-trailerBytes:]
+	return trailer{
+		price:        unit.Ticks(binary.BigEndian.Uint64(b)),
+		triggerPrice: unit.Ticks(binary.BigEndian.Uint64(b[8:])),
+		size:         unit.Lots(binary.BigEndian.Uint64(b[16:])),
+	}
+}
+
+// readEvidence is the inverse of appendEvidence, for all of r.
+func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
+	var stack [trailerBytes]byte
+	if x.Read(r); r.Err() == nil && !bytes.Equal(r.Rest(), appendTrailer(stack[:0], &x.Action.Order)) {
+		r.Fail("the excerpt is not followed by just its trailer")
+	}
+	return r.Err()
+}
+
+// An excerptReader remembers so many of the requests that it has decoded, of those whose
+// evidence is longer than any native order's. Takers meet their orders one after
+// another, and a fill-or-kill that fails can meet them again for nothing.
+const (
+	rememberedRequests = 4096
+	longEvidence       = 512
+)
+
+// An excerptReader decodes the evidence of resting orders, for one goroutine and one block.
+type excerptReader struct {
+	book     *book.Book
+	evidence []byte                       // of the last order read
+	requests map[string]*envelope.Excerpt // an order of each request that it remembers, by encoding
+}
+
+func newExcerptReader(b *book.Book) *excerptReader {
+	return &excerptReader{book: b, requests: map[string]*envelope.Excerpt{}}
+}
+
+// read returns a resting order with its proof, in memory that nothing will change.
+func (r *excerptReader) read(h book.Handle) *envelope.Excerpt {
+	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
+	if len(r.evidence) < longEvidence {
+		return mustDecode(r.evidence)
+	}
+	end := len(r.evidence) - 1 // where a request's order has its index, which fits one byte
+	if o, _ := r.book.Order(h); hasTrailer(tagged(o.Tag)) {
+		end -= trailerBytes
+	}
+	if known := r.requests[string(r.evidence[:end])]; known != nil {
+		return new(known.Sibling(r.evidence[end]))
+	}
+	x := mustDecode(r.evidence)
+	if x.Request != nil && len(r.requests) < rememberedRequests {
+		r.requests[x.Request.Encoding()] = new(*x)
+	}
+	return x
+}
+
+// mustDecode reads evidence that this package encoded, or that Restore checked.
+func mustDecode(evidence []byte) *envelope.Excerpt {
+	x := new(envelope.Excerpt)
+	if err := readEvidence(wire.NewReader(evidence), x); err != nil {
+		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
+	}
+	return x
+}

@@ -1,0 +1,69 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A claim is the result of trying to use an ID. Each ID of an account can be
+// used once, which is why an order has at most one life and one end.
+type claim uint8
+
+const (
+	granted   claim = iota
+	throttled       // granted, but beyond the account's message rate
+	repeated        // used before
+	stale           // too old to tell whether it was
+	early           // too far ahead of the block's time; a later block may take it
+)
+
+// fresh reports whether the ID was used just now, so that an outcome may bear it.
+func (c claim) fresh() bool { return c <= throttled }
+
+// claim uses an ID if it can.
+//
+// The book remembers IDs one by one only up to the account's message rate, which
+// so bounds its memory. Beyond that they are remembered until the block's end,
+// and then as a single mark that stands for every ID up to the highest of them.
+func (r *run) claim(t *trader, id unit.ID) claim {
+	switch {
+	case id > r.newest:
+		return early
+	case id < r.book.Horizon() || id <= t.throttle:
+		return stale
+	case r.book.Used(t.Account, id):
+		return repeated
+	case t.overflow == 0 && !r.atRate(t):
+		r.book.Use(t.Account, id)
+		return granted
+	}
+	if _, ok := t.desk.overflow[subject{t, id}]; ok {
+		return repeated
+	}
+	t.desk.overflow[subject{t, id}] = struct{}{}
+	t.overflow = max(t.overflow, id)
+	return throttled
+}
+
+// atRate reports whether a trader has used all the IDs that its message rate
+// allows in one nonce window.
+func (r *run) atRate(t *trader) bool { return r.book.UsedAtLeast(t.Account, r.idsInWindow(t)) }
+
+// idsInWindow is how many IDs that is.
+func (r *run) idsInWindow(t *trader) int {
+	rate := ledger.MinMessageRate
+	if funds := r.funds(t); funds != nil {
+		rate = funds.MessageRate()
+	}
+	return rate * int(r.genesis.Rules.NonceBehind/unit.Second)
+}
+
+// closeThrottles replaces the block's IDs beyond each account's rate with one mark.
+func (r *run) closeThrottles(d *desk) {
+	for _, t := range d.roster {
+		if t.overflow != 0 {
+			r.book.Mark(t.Account, book.Throttle, t.overflow)
+		}
+	}
+}

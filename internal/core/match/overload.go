@@ -1,0 +1,140 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// cancelAlone carries out the cancels of an envelope whose origin had no room for the rest.
+// The other actions use up no ID and get no outcome, so the envelope can still be carried whole.
+func (r *run) cancelAlone(t *trader, e posting) {
+	if e.Lapsed(r.time) {
+		return
+	}
+	for i := range e.Actions {
+		if !e.Cancels(i) || e.ID(i) > r.newest {
+			continue
+		}
+		if e.Actions[i].Kind != envelope.Place {
+			r.cancelAction(t, e.Envelope, i)
+			continue
+		}
+		r.endDeadTargets(t, e.Envelope, i)
+		// No trader has agreed to lose a stop with nothing in its place.
+		oldOrderStays := r.voided(t, e.Envelope) || r.replacesGuard(t, e.Envelope, i)
+		if !oldOrderStays {
+			r.cancelReplaced(t, e.Envelope, i)
+		}
+	}
+}
+
+// cancelReplaced carries out the cancel of a replacement. If that ends the old order, the book remembers so, and the new
+// order is placed when the envelope comes whole. Any validator can carry the cancels of an envelope that it has seen.
+func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
+	id, target := e.ID(i), e.Actions[i].Order.Replaces
+	var ended bool
+	switch name, byName := e.ReplacedName(i); {
+	case byName && r.mayAwait(t):
+		ended = r.cancelNamed(t, name, id, stale, refusal.Replaced) // which leaves no mark of its own
+		r.mark(t, book.AwaitedName(name), id)
+	case byName:
+		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
+	case r.targetIsEarly(target):
+	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
+	case r.isOnItsWay(t, target) && r.mayAwait(t):
+		r.mark(t, book.Awaited(target), id)
+		if target > id { // That mark lasts only as long as the replacement can be placed, and the order may come later.
+			r.awaitLate(t, target)
+		}
+	default:
+		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
+	}
+	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
+	if ended && t.overflow == 0 {
+		r.mark(t, book.Parted(id, e.Fingerprint), id)
+	}
+}
+
+// mayAwait reports whether one more of a trader's cancels may wait for its order. The message rate bounds their marks.
+func (r *run) mayAwait(t *trader) bool { return r.book.CountAwaited(t.Account) < r.idsInWindow(t) }
+
+// isOnItsWay reports whether an order may yet be placed, in this block or a later one.
+func (r *run) isOnItsWay(t *trader, id unit.ID) bool {
+	_, isListed := t.desk.replacing[subject{t, id}]
+	return isListed || !r.book.Used(t.Account, id)
+}
+
+// meetsAwaitingCancel reports whether the cancel of a replacement came alone ahead of p, and so ends it.
+// Nobody could tell then what p would be. If it is a guard it stays, as it would have if it had been open.
+func (r *run) meetsAwaitingCancel(p *placement) bool {
+	t, o := p.trader, &p.order
+	if p.id >= t.marked || TermsOf(o).isGuard() {
+		return false
+	}
+	return r.catchesByID(t, p.id) || r.catches(t, book.AwaitedName(o.ClientID), p.id)
+}
+
+// catchesByID is catches for a cancel that names the order by its ID. Such a cancel may have the lower ID of the two.
+func (r *run) catchesByID(t *trader, order unit.ID) bool {
+	return r.catches(t, book.Awaited(order), 0)
+}
+
+// catches reports whether a cancel waits in that scope for the order with that ID. If so it notes that
+// this cancel has ended the order, which the caller must then do.
+func (r *run) catches(t *trader, awaited book.Scope, order unit.ID) bool {
+	replacement := r.book.Marked(t.Account, awaited)
+	if replacement <= order {
+		return false
+	}
+	r.mark(t, awaited.Caught(), replacement)
+	return true
+}
+
+// endedOldOrderAhead reports whether a replacement's cancel came alone, and was what ended its old order.
+func (r *run) endedOldOrderAhead(p *placement) bool {
+	awaited := book.Awaited(p.order.Replaces)
+	if name, byName := p.ReplacedName(p.index); byName {
+		awaited = book.AwaitedName(name)
+	}
+	account := p.trader.Account
+	return r.book.Marked(account, book.Parted(p.id, p.source)) != 0 || r.book.Marked(account, awaited.Caught()) == p.id
+}
+
+// An ending is how many open orders the cancels of one envelope ended.
+type ending struct {
+	position int // of the envelope in the block
+	orders   int
+}
+
+// noting runs the cancels of an envelope, and notes how many open orders they ended.
+func (r *run) noting(t *trader, e posting, cancel func(*trader, posting)) {
+	before := t.OpenCount()
+	cancel(t, e)
+	if ended := before - t.OpenCount(); ended > 0 {
+		t.desk.ended = grow.Append(t.desk.ended, ending{position: e.position, orders: ended})
+	}
+}
+
+// usage is what each lane carried, once the block's cancels have run.
+func (r *run) usage(in Input) []block.Usage {
+	usage := make([]block.Usage, len(in.Work))
+	for lane, work := range in.Work {
+		usage[lane].Work = work
+	}
+	for lane, sound := range in.Sound {
+		usage[lane].Sound = sound
+	}
+	if len(usage) == 0 {
+		return usage
+	}
+	for i := range r.desks {
+		for _, e := range r.desks[i].ended {
+			usage[in.Origins[e.position]].Cancelled += uint32(e.orders)
+		}
+	}
+	return usage
+}

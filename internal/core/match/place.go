@@ -1,0 +1,229 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A placement is an order in an envelope, waiting for the cancels to finish. It has a copy
+// of the order, which may inherit a link or take its size from a position.
+type placement struct {
+	trader *trader
+	posting
+	index        int
+	id           unit.ID
+	order        envelope.Order
+	bracket      unit.ID          // or 0, if it is in none
+	source       unit.Fingerprint // of the envelope; zero for an order that was armed
+	claimed      bool             // a replacement uses its ID among the cancels
+	concluded    bool
+	dormant      bool // it is an exit whose entry has yet to fill
+	replacesExit bool // so it is placed ahead of its turn
+
+	// These are set for an order whose trigger has fired.
+	fired  *envelope.Excerpt // in place of an envelope
+	share  *share            // of the room for triggers
+	filled unit.Lots         // before it last ran out of room
+	heldTo unit.Ticks        // or 0: a limit that is nearer than its own, while the book reopens
+
+	visibility book.Visibility // an order that was marked as dead stays so if it moves to another ladder
+}
+
+func (e posting) placement(t *trader, i int) placement {
+	return placement{trader: t, posting: e, index: i, id: e.ID(i), order: e.Actions[i].Order, source: e.Fingerprint}
+}
+
+// excerpt is the order with its proof, which lasts until the next use of s.
+func (p *placement) excerpt(s *scratch) envelope.Excerpt {
+	if p.fired != nil {
+		return *p.fired
+	}
+	s.path = p.Tree.AppendPath(s.path[:0], p.index)
+	return envelope.Excerpt{Seal: p.Seal, Index: uint8(p.index), Action: p.Actions[p.index], Path: s.path}
+}
+
+// weight is how many times the order counts against its account's limit of open orders.
+func (p *placement) weight() int {
+	if p.fired != nil {
+		return 1 + int(bulkOf(p.fired.Request))
+	}
+	return 1 + int(bulkOf(p.Request))
+}
+
+// conclude ends an order that never met the book.
+func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
+	p.concluded = true
+	out := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: status, Reason: reason}
+	terms := TermsOf(&p.order)
+	_, replacesByName := p.ReplacedName(p.index)
+	isReplacement := replacesByName || p.order.Replaces != 0
+	terms.IsVoidReplacement = isReplacement && status != block.Cancelled
+	r.report(p.trader, out, terms)
+}
+
+// place takes the block's orders in the order they came.
+func (r *run) place() {
+	for position, i := range r.routes {
+		d := &r.desks[i]
+		for d.turnsTaken < len(d.turns) && d.turns[d.turnsTaken].position == uint32(position) {
+			r.takeTurn(d, &d.turns[d.turnsTaken])
+			d.turnsTaken++
+		}
+	}
+	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
+}
+
+func (r *run) takeTurn(d *desk, t *turn) {
+	staged := &t.staged
+	if t.approved() && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
+		r.book.Arrive(staged)
+		return
+	}
+	p := &d.placements[t.placement]
+	if t.approved() { // it was approved only to rest, so it starts again like any other
+		r.book.Unstage(staged)
+		p.trader.discountOutcome()
+		*staged = book.Staged{}
+	}
+	r.settle(p, r.enter(p))
+	if r.unsettled {
+		r.settleExits()
+	}
+}
+
+// crosses reports whether an order at that price would meet a resting one.
+func (r *run) crosses(market unit.Market, side unit.Side, price unit.Ticks) bool {
+	best, found := r.book.BestPrice(market, book.LadderOf(side.Opposite()))
+	return found && side.Accepts(price, best)
+}
+
+// enter checks an order, and lets it trade unless it must wait for its trigger.
+// The outcome is Resting, Armed or Waiting if the order is now to join a ladder.
+func (r *run) enter(p *placement) block.Outcome {
+	o := &p.order
+	out := block.Outcome{ID: p.id, Filled: p.filled, ClientID: o.ClientID, Envelope: p.source, Status: block.Dropped}
+	out.Reason = r.check(p)
+	if out.Reason == refusal.None && p.bracket != 0 {
+		out.Reason = r.checkBracket(p)
+	}
+	switch {
+	case out.Reason == refusal.Expired:
+		out.Status, out.Reason = block.Expired, refusal.None
+	case out.Reason != refusal.None:
+	case p.dormant:
+		out.Status = block.Waiting
+	case o.Trigger != envelope.NoTrigger && p.fired == nil:
+		out.Status = block.Armed
+	default:
+		r.fitToPosition(p)
+		out.Filled, out.Status, out.Reason = r.execute(p)
+	}
+	return out
+}
+
+// settle puts an order on the ladder that its outcome calls for, and reports it.
+func (r *run) settle(p *placement, out block.Outcome) {
+	o := &p.order
+	switch out.Status {
+	case block.Waiting:
+		out.Status, out.Reason = r.rest(p, book.Dormant, o.TriggerPrice, o.Size)
+	case block.Armed:
+		out.Status, out.Reason = r.rest(p, triggerLadder(o), armedAt(o, p.id), o.Size)
+	case block.Resting:
+		out.Status, out.Reason = r.rest(p, book.LadderOf(o.Side), o.Price, o.Size-out.Filled)
+	}
+	r.report(p.trader, out, TermsOf(o))
+	if p.bracket != 0 {
+		r.noteOutcome(p.trader, p.bracket, o.Link, &out)
+	}
+}
+
+func (r *run) check(p *placement) refusal.Code {
+	funds := r.funds(p.trader)
+	if funds == nil {
+		return refusal.UnknownAccount
+	}
+	return r.draft.CheckOrder(funds, p.id, &p.order)
+}
+
+// execute trades what it can of an order, and says whether the remainder may rest.
+// An order that stops while it still crosses never rests, so the book is never crossed.
+func (r *run) execute(p *placement) (filled unit.Lots, status block.Status, reason refusal.Code) {
+	t, o := p.trader, &p.order
+	filled = p.filled
+	if r.tradable(t, o, o.Size) == 0 {
+		return filled, block.Dropped, refusal.NothingToReduce
+	}
+	if o.TimeInForce == envelope.PostOnly {
+		r.clearDeadInFront(o)
+	}
+	if r.crosses(o.Market, o.Side, o.Price) {
+		if o.TimeInForce == envelope.PostOnly {
+			return filled, block.Dropped, refusal.WouldCross
+		}
+		filled, reason = r.take(p)
+		r.noteIfCapped(t, o.Market, reason)
+	}
+	switch {
+	case filled == o.Size:
+		return filled, block.Filled, refusal.None
+	case reason != refusal.None:
+		return filled, block.Dropped, reason
+	case !o.TimeInForce.Rests() || p.heldTo != 0:
+		return filled, block.Dropped, refusal.NoLiquidity
+	case r.draft.BeyondBand(o.Market, o.Side, o.Price):
+		return filled, block.Dropped, refusal.OutsideBand
+	}
+	return filled, block.Resting, refusal.None
+}
+
+// rest puts an order on a ladder, if its account has room for another and can back it.
+func (r *run) rest(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) (block.Status, refusal.Code) {
+	t, o := p.trader, &p.order
+	switch {
+	case t.Weight()+p.weight() > t.funds.MaxOpenOrders():
+		return block.Dropped, refusal.TooManyOrders
+	case ladder.Waits():
+	case o.ReduceOnly:
+		t.restedReduceOnly = true
+	default:
+		backed := r.backs(t, o, left)
+		if !backed {
+			return block.Dropped, refusal.InsufficientMargin
+		}
+	}
+	r.noteIfLastBlock(p)
+	return r.add(p, ladder, price, left), refusal.None
+}
+
+// add puts an order on a ladder.
+func (r *run) add(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) block.Status {
+	staged := r.stage(p, ladder, price, left, &r.scratch)
+	r.book.Arrive(&staged)
+	return statusOn(ladder)
+}
+
+// statusOn is the status of the orders on a ladder.
+func statusOn(ladder book.Ladder) block.Status {
+	switch {
+	case ladder == book.Dormant:
+		return block.Waiting
+	case ladder.Waits():
+		return block.Armed
+	}
+	return block.Resting
+}
+
+// recall makes a placement of an order that waits in the book. The caller must remove
+// the order before it is added again.
+func (r *run) recall(h book.Handle) *placement {
+	o, _ := r.book.Order(h)
+	x := r.excerpts.read(h)
+	p := &placement{trader: r.trader(x.Account), id: x.ID(), order: x.Action.Order, fired: x, filled: o.Filled(), visibility: o.Visibility}
+	p.order.Link = tagged(o.Tag).Link
+	p.bracket = r.book.Bracket(h)
+	return p
+}

@@ -1,0 +1,116 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Orders must meet the book one at a time, in the block's order. But most of what a placement
+// costs concerns only its own account. So these pre-trade checks come before the block's first trade,
+// shard by shard. Every placement uses its ID, and a plain order that its account can easily afford is
+// approved. An approved order is stored and counted as open. All that is left for its turn is to see
+// that it does not cross, and to join its ladder. Any other order is tested in its turn.
+
+// A turn is a placement's place in the block's order. The goroutine that goes through
+// all turns reads nothing else of an approved order, so a turn is small.
+type turn struct {
+	staged    book.Staged // with no Handle unless the order is approved
+	position  uint32      // of its envelope
+	placement uint32      // its index at the desk
+}
+
+func (t *turn) approved() bool { return t.staged.Handle != 0 }
+
+// precheckAt checks a desk's placements, and lists the turns of those that are to meet the book.
+func (r *run) precheckAt(d *desk) {
+	for i := range d.placements {
+		if p := &d.placements[i]; !p.concluded {
+			p.trader.placing += uint32(p.weight())
+		}
+	}
+	index := uint32(0)
+	for placements := range slices.Chunk(d.placements, placementsAhead) {
+		r.prefetchPlacements(d, placements)
+		for i := range placements {
+			r.precheck(&placements[i], index)
+			index++
+		}
+	}
+}
+
+func (r *run) precheck(p *placement, index uint32) {
+	if p.concluded {
+		return
+	}
+	t := p.trader
+	if t.placing > 0 { // this is the first of them
+		t.roomForAll = t.Weight()+int(t.placing) <= t.funds.MaxOpenOrders()
+		t.placing = 0
+	}
+	r.useID(p)
+	if p.concluded || p.replacesExit {
+		return
+	}
+	next := turn{position: uint32(p.position), placement: index}
+	if r.mayApprove(p) {
+		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
+		t.hasApproved = true
+		r.noteIfLastBlock(p)
+		t.countOutcome() // that it rests; see desk.state
+	}
+	r.noteIfTaker(p)
+	t.desk.turns = grow.Append(t.desk.turns, next)
+}
+
+// useID claims a placement's ID, and concludes it if it is to go no further.
+func (r *run) useID(p *placement) {
+	c := granted
+	if !p.claimed {
+		c = r.claim(p.trader, p.id)
+	}
+	switch reason, overtaken := r.overtaken(p.trader, p.id, &p.order); {
+	case !c.fresh():
+		p.concluded = true
+	case p.id <= p.trader.marked && r.voided(p.trader, p.Envelope):
+		r.conclude(p, block.Dropped, refusal.Replayed)
+	case overtaken:
+		r.conclude(p, block.Cancelled, reason)
+	case c == throttled:
+		r.conclude(p, block.Dropped, refusal.RateLimited)
+	case r.meetsAwaitingCancel(p), r.meetsLateCancel(p):
+		r.conclude(p, block.Cancelled, refusal.Replaced)
+	}
+}
+
+// mayApprove reports whether an order is plain, and passes every test for resting with much to spare.
+// The account must have room for all its placements, so that an approved order never takes the
+// place of one that was sent before it.
+func (r *run) mayApprove(p *placement) bool {
+	t, o := p.trader, &p.order
+	plain := o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && !o.ReduceOnly && p.bracket == 0
+	if !plain || !t.roomForAll {
+		return false
+	}
+	if r.draft.CheckOrder(t.funds, p.id, o) != refusal.None || r.draft.BeyondBand(o.Market, o.Side, o.Price) {
+		return false
+	}
+	return r.backsAmply(t, o.Market, o.Side, t.Resting(o.Market, o.Side).Untied+o.Size)
+}
+
+// stage stores an order that may rest, with the proof that a fill will need.
+func (r *run) stage(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots, s *scratch) book.Staged {
+	t, o := p.trader, &p.order
+	x := p.excerpt(s)
+	s.evidence = appendEvidence(s.evidence[:0], &x)
+	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(&x, s.evidence))
+	return r.book.Stage(t.Account, book.Order{
+		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
+		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Visibility: p.visibility,
+	}, evidence)
+}

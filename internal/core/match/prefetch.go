@@ -1,0 +1,82 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// The matcher reads ahead by so many envelopes, placements or drops, so that
+// their cache misses overlap; see book.Hint. Nothing here changes a result.
+const (
+	envelopesAhead  = 32
+	placementsAhead = 48
+	dropsAhead      = 64
+)
+
+// prefetchSenders looks over envelopes whose senders are about to be found.
+func (d *desk) prefetchSenders(envelopes []posting) {
+	var known [envelopesAhead]*trader
+	var sum uint32
+	for _, e := range envelopes {
+		sum += uint32(e.Account[0]) + uint32(len(e.Actions))
+	}
+	for i, e := range envelopes {
+		sum += uint32(e.Actions[0].Kind)
+		known[i] = d.traders[e.Account]
+	}
+	for _, t := range known {
+		if t != nil {
+			sum += t.number
+		}
+	}
+	for i, t := range known {
+		if t != nil && t.funds != nil && t.funds.MayTrade(envelopes[i].Signer) {
+			sum += uint32(t.funds.Equity())
+		}
+	}
+	d.prefetched += sum
+}
+
+// prefetchCancels looks over envelopes whose cancels are about to run.
+func (r *run) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
+	d.hints = d.hints[:0]
+	for i, e := range envelopes {
+		for j := range e.Actions {
+			if a := &e.Actions[j]; senders[i] != nil && (a.Kind == envelope.Cancel || a.Order.Replaces != 0) {
+				d.hints = append(d.hints, book.Hint{Account: senders[i].Account, ID: a.Target + a.Order.Replaces})
+			}
+		}
+	}
+	r.book.PrefetchCancels(d.hints)
+}
+
+// prefetchDrops looks over orders that are about to be dropped.
+func (r *run) prefetchDrops(d *desk, drops []drop) {
+	d.hints = d.hints[:0]
+	for _, o := range drops {
+		d.hints = append(d.hints, book.Hint{Account: o.trader.Account, ID: o.id})
+	}
+	r.book.PrefetchCancels(d.hints)
+}
+
+// prefetchPlacements looks over orders that are about to have their pre-trade checks.
+func (r *run) prefetchPlacements(d *desk, placements []placement) {
+	var sum uint32
+	for i := range placements {
+		p := &placements[i]
+		sum += uint32(p.Key[0]+p.Account[0]+p.Count+p.Signature[63]) + uint32(p.Tree.Len())
+		sum += uint32(p.trader.funds.Markets())
+	}
+	for i := range placements {
+		p := &placements[i]
+		d.path = p.Tree.AppendPath(d.path[:0], p.index)
+	}
+	d.hints = d.hints[:0]
+	for i := range placements {
+		p := &placements[i]
+		sum += uint32(p.trader.funds.Position(p.order.Market))
+		d.hints = append(d.hints, book.Hint{Account: p.trader.Account, ID: p.id, Market: p.order.Market})
+	}
+	r.book.PrefetchStaging(d.hints)
+	d.prefetched += sum
+}

@@ -1,0 +1,166 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// takeRequest deals, among the cancels, with an EIP-712 request that asks what no
+// native envelope can. It reports false for any other, which is treated as native.
+func (r *run) takeRequest(t *trader, e posting) bool {
+	lapsed := e.Lapsed(r.time)
+	if e.Actions[0].Kind.IsAccount() || !lapsed && !e.Request.Type.Modifies() {
+		return false
+	}
+	for i := range e.Actions {
+		if p := e.placement(t, i); lapsed {
+			r.lapse(p)
+		} else {
+			r.modify(p)
+		}
+	}
+	return true
+}
+
+// lapse turns away an action that has come after its request's expiresAfter.
+func (r *run) lapse(p placement) {
+	switch {
+	case !r.claim(p.trader, p.id).fresh():
+	case p.Actions[p.index].Kind == envelope.Place:
+		r.conclude(&p, block.Expired, refusal.None)
+	default:
+		r.answer(p.trader, p.Envelope, p.id, refusal.Expired)
+	}
+}
+
+// modify is replace, except that the old order may go by its client ID, and that
+// the new one may be wanted even if the old has ended.
+func (r *run) modify(p placement) {
+	t, request := p.trader, p.Request
+	if r.targetIsEarly(p.order.Replaces) {
+		return
+	}
+	c := r.claim(t, p.id)
+	if c == early {
+		return
+	}
+	r.endDeadTargets(t, p.Envelope, p.index)
+	if r.endsGuardForNothing(&p, c) {
+		r.expireReplacement(&p, c)
+		return
+	}
+	if r.voided(t, p.Envelope) {
+		r.listReplacement(p, c, refusal.Replayed) // and the old order stays
+		return
+	}
+	if r.overtakesForNothing(&p, c) {
+		r.awaitOldOrder(&p)
+		r.expireReplacement(&p, c)
+		return
+	}
+	code := refusal.OrderClosed
+	item := &request.Items[p.index]
+	if !item.ByName() {
+		r.inherit(&p, p.order.Replaces)
+	} else if h := t.FirstNamed(item.TargetName, p.id); h != 0 {
+		r.inheritFrom(&p, h)
+	}
+	if !item.ByName() {
+		code = r.cancelOrder(t, p.order.Replaces, refusal.Replaced)
+	} else if r.cancelNamed(t, item.TargetName, p.id, c, refusal.Replaced) {
+		code = refusal.None
+	}
+	if request.Always {
+		code = refusal.None
+	}
+	r.listReplacement(p, c, code)
+}
+
+// noop uses up a request's nonce. As on Hyperliquid, what the signer has signed with that
+// nonce is then void, unless it came first, in which case the noop is refused.
+func (r *run) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
+	first, last := e.Request.IDs()
+	switch {
+	case c != granted:
+		return refusal.RateLimited // which only a throttled noop is told
+	case first < r.book.Horizon() || first <= t.throttle:
+		return refusal.NonceTooOld // the book cannot tell whether the nonce was used
+	case r.book.UsedBetween(t.Account, first, last) > 1: // the noop's own ID is one
+		return refusal.Replayed
+	}
+	r.mark(t, book.Voided(e.Signer, e.Request.Nonce), last)
+	r.book.MarkLasting(t.Account, book.PastNoop(e.Signer, e.Request.Nonce), last, r.noopMemory())
+	r.book.LimitPastNoops(t.Account, noopsKept, r.noopMemory())
+	return refusal.None
+}
+
+// noopsKept is how many of an account's noops the book tells apart beyond the nonce window. It bounds that memory.
+const noopsKept = 64
+
+// noopMemory is how long the book remembers an account's noops. It outlasts the orders that
+// were open then, even those that expire by height while blocks come at half their pace.
+func (r *run) noopMemory() unit.Time { return 2 * r.genesis.Rules.MaxSpan() }
+
+// voided reports whether a noop has used up e's nonce, or may have. Below the horizon the book tells apart only
+// the newest noops, and that matters because the cancel in a modification is never too old to act.
+func (r *run) voided(t *trader, e *envelope.Envelope) bool {
+	if e.Request == nil {
+		return false
+	}
+	if _, last := e.Request.IDs(); last < r.book.Horizon() {
+		isVoid := r.book.Marked(t.Account, book.PastNoop(e.Signer, e.Request.Nonce)) != 0
+		mayBeVoid := last <= r.book.MarkedLasting(t.Account, book.OlderNoops, r.noopMemory())
+		return isVoid || mayBeVoid
+	}
+	return r.book.Marked(t.Account, book.Voided(e.Signer, e.Request.Nonce)) != 0
+}
+
+// useWallets tells the ledger of the API wallets that sign for the first time. It never
+// hears of an order that does not fill, and must not let a payment end such an order.
+func (r *run) useWallets(delegated []*envelope.Envelope) {
+	for _, e := range delegated {
+		if r.draft.IsFirstUse(&e.Seal) {
+			r.draft.UseWallet(e.Signer)
+			r.walletsLeftOut = r.walletsLeftOut || r.draft.IsFirstUse(&e.Seal)
+		}
+	}
+}
+
+// isFromUnnotedWallet reports whether e's signer is an API wallet whose first use the block had no room to note.
+func (r *run) isFromUnnotedWallet(e *envelope.Envelope) bool {
+	return r.walletsLeftOut && r.draft.IsFirstUse(&e.Seal)
+}
+
+// refuseOrders carries out the cancels of an unnoted wallet's envelope, and drops its orders: anybody
+// could end them later, by paying the wallet. An order that one of them would replace stays. The orders
+// of such an envelope use no ID and get no outcome, since a later copy of it would cancel that order.
+func (r *run) refuseOrders(t *trader, e posting) {
+	replaces := replacesAny(e.Envelope)
+	for i := range e.Actions {
+		switch kind := e.Actions[i].Kind; {
+		case kind.IsCancel():
+			r.cancelAction(t, e.Envelope, i)
+		case kind == envelope.Place && !replaces:
+			p := e.placement(t, i)
+			c := r.claim(t, p.id)
+			if c.fresh() {
+				r.conclude(&p, block.Dropped, refusal.BlockFull)
+			}
+		}
+	}
+}
+
+// replacesAny reports whether any of an envelope's orders is a replacement.
+func replacesAny(e *envelope.Envelope) bool {
+	if e.Request != nil && e.Request.Type.Modifies() {
+		return true
+	}
+	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool {
+		return a.Kind == envelope.Place && a.Order.Replaces != 0
+	})
+}

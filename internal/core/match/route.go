@@ -1,0 +1,64 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// A posting is an envelope and its position in the block.
+type posting struct {
+	*envelope.Envelope
+	position int
+}
+
+// route puts each envelope in the inbox of its account's desk. It returns those that have an account
+// action or a signer other than their account, in order. The envelopes are scattered in memory, so the
+// crew shares the reading.
+func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelope) {
+	const envelopesPerTask = 1024
+	type stretch struct {
+		special    []*envelope.Envelope
+		placements int
+	}
+	stretches := make([]stretch, (len(envelopes)+envelopesPerTask-1)/envelopesPerTask)
+	r.routes = slices.Grow(r.routes[:0], len(envelopes))[:len(envelopes)]
+	r.crew.Each(len(stretches), func(task int) {
+		var found stretch
+		first := task * envelopesPerTask
+		for i, e := range envelopes[first:min(first+envelopesPerTask, len(envelopes))] {
+			r.routes[first+i] = uint8(shard.Of(e.Account))
+			placements, accountActions := countActions(e)
+			found.placements += placements
+			if accountActions > 0 || e.Signer != e.Account {
+				found.special = append(found.special, e)
+			}
+		}
+		stretches[task] = found
+	})
+
+	placements := 0
+	for _, s := range stretches {
+		special = append(special, s.special...)
+		placements += s.placements
+	}
+	r.book.Reserve(placements)
+	for position, i := range r.routes {
+		r.desks[i].inbox = grow.Append(r.desks[i].inbox, posting{envelopes[position], position})
+	}
+	return special
+}
+
+func countActions(e *envelope.Envelope) (placements, accountActions int) {
+	for i := range e.Actions {
+		switch kind := e.Actions[i].Kind; {
+		case kind == envelope.Place:
+			placements++
+		case kind.IsAccount():
+			accountActions++
+		}
+	}
+	return placements, accountActions
+}

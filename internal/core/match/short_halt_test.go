@@ -1,0 +1,62 @@
+package match_test
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// commitAfter commits a block whose cut comes that long after the last.
+func (v *venue) commitAfter(gap unit.Time) *match.Result {
+	v.time = v.state.Time() + gap
+	return v.commit()
+}
+
+// stopAfterGaps has the index reach a stop in the last of those gaps between cuts. The maker's new bid has been shed, so the book
+// holds at most a stranger's far one. It returns the stop's outcome in that block, and in the next, for which the maker is back.
+func stopAfterGaps(t *testing.T, farBid bool, gaps ...unit.Time) (first, next string) {
+	v := newGuardedVenue(t)
+	stop := v.sign("long", testkit.Place(stopLoss(envelope.IOC, 89_100)))
+	v.commit(stop)
+	if farBid {
+		v.commit(v.bid(50, 89_200))
+	}
+	for _, gap := range gaps[:len(gaps)-1] {
+		v.commitAfter(gap)
+	}
+	v.index = 98_000
+	r := v.commitAfter(gaps[len(gaps)-1])
+	if r.Header.CancelOnly {
+		t.Fatal("so short a halt has made a block cancel-only")
+	}
+	return v.outcome(r, stop), v.outcome(v.commit(v.bid(50, 97_950)), stop)
+}
+
+// Bug 146. Validators take no orders after 1.5 s of silence, so a halt empties the book long before it makes blocks cancel-only.
+func TestAStopWaitsForQuotesAfterAShortHalt(t *testing.T) {
+	const longestOrdinaryGap = 1500 * unit.Millisecond
+	for _, gap := range []unit.Time{longestOrdinaryGap + 1, 3500 * unit.Millisecond, 5 * unit.Second} {
+		for _, farBid := range []bool{false, true} {
+			if first, next := stopAfterGaps(t, farBid, gap); next != "filled" {
+				t.Errorf("after %v, where a far bid is %v, the stop is %q before the maker is back", gap.Duration(), farBid, first)
+			}
+		}
+	}
+	if first, _ := stopAfterGaps(t, false, longestOrdinaryGap); first != "dropped no_liquidity" {
+		t.Errorf("after a gap that closes no lane, the stop is %q", first)
+	}
+}
+
+// A proposer that is still running can date a cut in the middle of a halt. No header then shows how long the halt was.
+func TestAStopWaitsForQuotesAfterAHaltThatFallsAcrossTwoGaps(t *testing.T) {
+	if knownbug.Open(t, 146, "before the maker is back") {
+		return
+	}
+	if first, next := stopAfterGaps(t, true, 1151*unit.Millisecond, 666*unit.Millisecond); next != "filled" {
+		t.Errorf("the stop is %q before the maker is back", first)
+	}
+}

@@ -1,0 +1,96 @@
+package match
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// statements groups the outcomes by account, in one allocation, lists their terms
+// in the same order, and empties the desks. The shards are ranges of addresses,
+// so each desk writes and hashes its own stretch of the lists.
+func (r *run) statements() ([]block.Statement, []Terms, block.List) {
+	var accountsBefore, outcomesBefore [shard.Count + 1]int
+	for i := range r.desks {
+		d := &r.desks[i]
+		accountsBefore[i+1], outcomesBefore[i+1] = accountsBefore[i]+d.reported, outcomesBefore[i]+d.outcomes
+	}
+	accounts, reports := accountsBefore[shard.Count], outcomesBefore[shard.Count]
+	statements, hashes := slices.Grow([]block.Statement(nil), accounts)[:accounts], make([]unit.Hash, merkle.Size(accounts))
+	var outcomes []block.Outcome
+	var terms []Terms
+	r.crew.Do(func() { outcomes = make([]block.Outcome, reports) }, func() { terms = make([]Terms, reports) })
+	r.crew.Each(shard.Count, func(i int) {
+		d := &r.desks[i]
+		d.state(statements[accountsBefore[i]:], outcomes, terms, uint32(outcomesBefore[i]))
+		for j := accountsBefore[i]; j < accountsBefore[i+1]; j++ {
+			d.evidence = statements[j].Append(d.evidence[:0])
+			hashes[j] = merkle.Leaf(d.evidence)
+		}
+		d.empty()
+	})
+	return statements, terms, block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
+}
+
+// state writes a desk's statements, and their outcomes and terms from first on.
+func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, terms []Terms, first uint32) {
+	next := make([]uint32, len(d.roster)) // where each trader's next outcome goes
+	for i, l := range d.listings() {
+		end := first + l.outcomes
+		statements[i] = block.Statement{Account: l.account, First: first, Outcomes: outcomes[first:end:end]}
+		next[l.number], first = first, end
+	}
+	write := func(trader uint32, outcome *block.Outcome, its *Terms) {
+		outcomes[next[trader]] = *outcome
+		terms[next[trader]] = *its
+		next[trader]++
+	}
+	// An approved order that came to rest made no report, to spare the goroutine that took the turns.
+	written := uint32(0)
+	writeTurns := func(end uint32) {
+		for ; written < end; written++ {
+			if t := &d.turns[written]; t.approved() {
+				p := &d.placements[t.placement]
+				rested := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
+				write(p.trader.number, &rested, new(TermsOf(&p.order)))
+			}
+		}
+	}
+	for i := range d.reports {
+		p := &d.reports[i]
+		writeTurns(p.after)
+		write(p.trader, &p.Outcome, &p.terms)
+	}
+	writeTurns(uint32(len(d.turns)))
+}
+
+// A listing is what it takes to sort a trader, in one place.
+type listing struct {
+	lead             uint64 // the account's first bytes, which nearly always decide its place
+	account          unit.Address
+	number, outcomes uint32
+}
+
+// listings returns the desk's traders that have outcomes, by address.
+func (d *desk) listings() []listing {
+	listed := make([]listing, 0, d.reported)
+	for _, t := range d.roster {
+		if t.outcomes > 0 {
+			account := t.Address()
+			listed = append(listed, listing{binary.BigEndian.Uint64(account[:]), account, t.number, t.outcomes})
+		}
+	}
+	slices.SortFunc(listed, func(x, y listing) int {
+		if x.lead != y.lead {
+			return cmp.Compare(x.lead, y.lead)
+		}
+		return bytes.Compare(x.account[:], y.account[:])
+	})
+	return listed
+}

@@ -1,0 +1,385 @@
+package match
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// One wide cancel, one dead-man switch or one closed position can end all of an account's orders, and
+// no smaller cut lessens that work. So such orders are dead at once, but a block sweeps only so many of
+// them out of the book. The others keep their places until a later block sweeps them, or something meets them.
+// A dead order never trades, fires or is replaced, and its outcome gives the reason for which it died.
+//
+// No answer may show such an order. So the block in which it dies marks it in the book, as it does the
+// expired orders and those of lost keys that it has no room to remove. Later blocks do not look at it again.
+//
+// A sweep that has to wait stays in the book. A block resumes it only if it has to do with that account.
+
+// A sweep says which of an account's orders are dead. However many causes there are, the orders are gone through once.
+type sweep struct {
+	// limits has, for each cause, the ID below which it reaches orders. For a closed position or an
+	// emptied account, which may be opened again, it has the arrival number below which it does.
+	limits map[book.Scope]unit.ID
+
+	// These sum the limits up, since most sweeps are of everything.
+	all                    unit.ID
+	reason                 refusal.Code // of all
+	highest                unit.ID      // no order from this ID on is dead
+	hasNames, hasPositions bool
+	wasEmptied             bool
+
+	orders      int  // how many were dead when they were last counted
+	hasNewCause bool // this block has raised a limit
+}
+
+func newSweep() *sweep { return &sweep{limits: map[book.Scope]unit.ID{}} }
+
+// An unswept account is one that waits for its sweep.
+type unswept struct {
+	account unit.Address
+	orders  int // see sweep
+}
+
+// A massCancel is a wide cancel. It reaches an account's orders in a scope, if their IDs are lower than its own.
+type massCancel struct {
+	trader *trader
+	scope  book.Scope
+	id     unit.ID
+}
+
+// kill makes dead the trader's orders in a scope that are below a limit.
+func (t *trader) kill(scope book.Scope, limit unit.ID) {
+	s := t.openSweep()
+	s.hasNewCause = s.hasNewCause || limit > s.limits[scope]
+	s.raise(scope, limit)
+}
+
+// openSweep returns the trader's sweep, which reaches no order if it is new.
+func (t *trader) openSweep() *sweep {
+	if t.sweep == nil {
+		t.sweep = newSweep()
+		t.desk.sweeping = append(t.desk.sweeping, t)
+	}
+	return t.sweep
+}
+
+// raise makes the sweep reach the orders in a scope that are below a limit.
+func (s *sweep) raise(scope book.Scope, limit unit.ID) {
+	s.limits[scope] = max(s.limits[scope], limit)
+	s.highest = max(s.highest, limit)
+	switch {
+	case scope == book.Everything && limit >= s.all:
+		s.all, s.reason = limit, refusal.None
+	case scope == book.DeadMan && limit > s.all:
+		s.all, s.reason = limit, refusal.DeadMan
+	case scope.IsNamed():
+		s.hasNames = true
+	case scope.IsClosed():
+		s.hasPositions = true
+		s.highest = unit.MaxID + 1
+	case scope == book.Emptied:
+		s.wasEmptied = true
+		s.highest = unit.MaxID + 1
+	}
+}
+
+// killOpen makes dead the trader's orders in a scope that are in the book now.
+func (r *run) killOpen(t *trader, scope book.Scope) {
+	t.kill(scope, unit.ID(r.book.Arrivals()+1))
+	r.mayHoldDeadOrders = true
+}
+
+// A death is the outcome that a dead order is due.
+type death struct {
+	status block.Status
+	reason refusal.Code
+}
+
+// deathOf says whether one of a trader's orders is dead, and of what.
+func (r *run) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead bool) {
+	return r.deathIn(t.sweep, h, o)
+}
+
+// deathIn is deathOf, given the trader's sweep, which may be nil.
+func (r *run) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead bool) {
+	switch {
+	case s == nil:
+		return death{}, false
+	case o.ID < s.all:
+		return death{block.Cancelled, s.reason}, true
+	case o.ID < s.limits[book.InMarket(o.Market)]:
+		return death{status: block.Cancelled}, true
+	case s.hasNames && o.ID < s.limits[book.Named(r.book.ClientID(h))]:
+		return death{status: block.Cancelled}, true
+	case s.hasPositions && r.outlivedItsPosition(s, h):
+		return death{block.Dropped, refusal.PositionClosed}, true
+	case s.wasEmptied && unit.ID(r.book.Arrival(h)) < s.limits[book.Emptied]:
+		return death{block.Dropped, refusal.TooManyOrders}, true
+	}
+	return death{}, false
+}
+
+func (r *run) outlivedItsPosition(s *sweep, h book.Handle) bool {
+	o, _ := r.book.Order(h)
+	return o.TiedTo != book.NoPosition && unit.ID(r.book.Arrival(h)) < s.limits[book.Closed(o.Market, o.TiedTo)]
+}
+
+// isDead reports whether an order is in the book only because it has yet to be swept. It changes nothing.
+func (r *run) isDead(h book.Handle) bool {
+	if !r.mayHoldDeadOrders {
+		return false
+	}
+	o, owner := r.book.Order(h)
+	var s *sweep
+	if t := r.desk(owner.Address()).traders[owner.Address()]; t != nil {
+		s = t.sweep
+	} else {
+		s = r.carriedSweepOver(h)
+	}
+	_, dead := r.deathIn(s, h, book.Listing{ID: o.ID, Market: o.Market})
+	return dead
+}
+
+// carriedSweepOver reads from the book as much of an account's sweep as could reach one of its orders. It may return nil.
+func (r *run) carriedSweepOver(h book.Handle) *sweep {
+	o, owner := r.book.Order(h)
+	if r.book.SweepNote(owner, book.Unswept) == 0 {
+		return nil
+	}
+	s := newSweep()
+	for _, scope := range []book.Scope{
+		book.Everything, book.DeadMan, book.InMarket(o.Market), book.Named(r.book.ClientID(h)), book.Closed(o.Market, o.TiedTo), book.Emptied,
+	} {
+		if limit := r.book.SweepNote(owner, scope); limit != 0 {
+			s.raise(scope, limit)
+		}
+	}
+	return s
+}
+
+// endDead removes a dead order, for which end finds the outcome.
+func (r *run) endDead(t *trader, h book.Handle) { r.end(t, h, block.Cancelled, refusal.None) }
+
+// endDeadTargets removes the dead orders that the replacement in action i of e would come upon first.
+// It would otherwise take its part in a bracket from one of them, or miss that a live namesake is a guard.
+func (r *run) endDeadTargets(t *trader, e *envelope.Envelope, i int) {
+	if !r.mayHoldDeadOrders {
+		return
+	}
+	for range r.room.namesakes {
+		h := t.firstReplacedBy(e, i)
+		if h == 0 || !r.isDead(h) {
+			return
+		}
+		r.endDead(t, h)
+	}
+}
+
+// clearDeadInFront removes the dead orders that a post-only order would cross, up to the first live one.
+func (r *run) clearDeadInFront(o *envelope.Order) {
+	if !r.crosses(o.Market, o.Side, o.Price) {
+		return
+	}
+	r.steps = r.steps[:0]
+	for h := range r.book.Orders(o.Market, book.LadderOf(o.Side.Opposite())) {
+		resting, owner := r.book.Order(h)
+		if len(r.steps) == r.room.steps || !o.Side.Accepts(o.Price, resting.Price) {
+			break
+		}
+		t := r.trader(owner.Address())
+		cause, isOver := r.endOf(t, h)
+		if !isOver {
+			break
+		}
+		r.steps = append(r.steps, step{maker: h, owner: t, status: cause.status, reason: cause.reason})
+	}
+	if len(r.steps) > 0 {
+		r.applySteps()
+	}
+}
+
+// endOf says whether one of a trader's orders can never fill, for any of the causes that leave it in the book, and why.
+func (r *run) endOf(t *trader, h book.Handle) (_ death, isOver bool) {
+	o, _ := r.book.Order(h)
+	if cause, dead := r.deathOf(t, h, book.Listing{ID: o.ID, Market: o.Market}); dead {
+		return cause, true
+	}
+	if envelope.Expired(o.Expiry, r.height, r.time) {
+		return death{status: block.Expired}, true
+	}
+	if t.mayHoldUnsigned() && !r.isSigned(t, h, new(envelope.Signers)) {
+		return death{block.Dropped, refusal.KeyNotAllowed}, true
+	}
+	return death{}, false
+}
+
+// resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.
+func (r *run) resumeDeferredWork() {
+	r.book.CarrySweeps(func(work book.Deferred) {
+		if work.Scope == book.Unswept {
+			d := r.desk(work.Account)
+			d.carried = append(d.carried, unswept{work.Account, int(work.Number - 1)})
+		} else {
+			r.mayHoldDeadOrders = true
+		}
+	})
+	for _, work := range r.book.TakeDeferred() {
+		if market, isCapped := work.Scope.CappedMarket(); isCapped {
+			r.wereCapped = append(r.wereCapped, market)
+			continue
+		}
+		t := r.trader(work.Account)
+		switch work.Scope {
+		case book.Review:
+			t.reviewDueSince = work.Number.Time()
+			t.mayBePoorer = true
+		case book.LostKey:
+			t.holdsOrdersOfLostKey = true
+		}
+	}
+}
+
+// resumeSweep gives a trader that this block has just come upon the sweep that it has in the book, if any.
+func (r *run) resumeSweep(t *trader) {
+	for _, work := range r.book.ResumeSweep(t.Account) {
+		if work.Scope == book.Unswept {
+			t.openSweep().orders = int(work.Number - 1)
+		} else {
+			t.openSweep().raise(work.Scope, work.Number)
+		}
+	}
+}
+
+// deferSweeps leaves to the next block the sweeps that this one has begun or resumed and not ended, and lists the orders to mark.
+func (r *run) deferSweeps(d *desk) {
+	for _, t := range d.sweeping {
+		s := t.sweep
+		if s.hasNewCause {
+			listed := len(d.dying)
+			d.dying = slices.AppendSeq(d.dying, r.deadOrders(t))
+			s.orders = len(d.dying) - listed
+		}
+		for scope, limit := range s.limits { // The order does not matter.
+			r.book.Defer(t.Account, scope, limit)
+		}
+		r.book.Defer(t.Account, book.Unswept, unit.ID(s.orders+1))
+	}
+	for _, t := range d.lostKeys {
+		d.dying = slices.AppendSeq(d.dying, r.unsigned(t))
+	}
+}
+
+// markDead takes out of the depth and the lists of open orders all that this block has ended and had no room to remove.
+func (r *run) markDead() {
+	for i := range r.desks {
+		for _, h := range r.desks[i].dying {
+			r.book.MarkDead(h)
+		}
+	}
+	if r.expiriesLeftOver {
+		r.book.MarkExpired(r.height+1, envelope.FirstDeadline, unit.Height(r.time+r.genesis.Rules.BlockInterval))
+	}
+}
+
+// deadOrders yields those of a trader that has a sweep. The caller may remove them.
+func (r *run) deadOrders(t *trader) iter.Seq[book.Handle] {
+	return func(yield func(book.Handle) bool) {
+		for h, o := range t.Before(t.sweep.highest) {
+			t.desk.examined++
+			if _, dead := r.deathOf(t, h, o); dead && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// countDead puts the block's wide cancels into force, and counts the dead orders of the accounts that sent them.
+func (r *run) countDead(d *desk) {
+	for _, c := range d.massCancels {
+		c.trader.kill(c.scope, c.id)
+	}
+	for _, t := range d.sweeping {
+		if !t.sweep.hasNewCause {
+			continue
+		}
+		t.sweep.orders = 0
+		for range r.deadOrders(t) {
+			t.sweep.orders++
+		}
+	}
+}
+
+// chooseSweeps picks the accounts that this block sweeps: those with the fewest dead orders, until the room is used up.
+func (r *run) chooseSweeps() {
+	var accounts []unswept
+	for i := range r.desks {
+		accounts = r.desks[i].appendUnswept(accounts)
+	}
+	slices.SortFunc(accounts, func(x, y unswept) int {
+		return cmp.Or(cmp.Compare(x.orders, y.orders), bytes.Compare(x.account[:], y.account[:]))
+	})
+	orders := 0
+	for _, u := range accounts {
+		if orders >= r.room.sweeps {
+			r.mayHoldDeadOrders = true
+			break
+		}
+		orders += min(u.orders, r.room.sweepsEach)
+		d := r.desk(u.account)
+		d.toSweep = append(d.toSweep, u.account)
+		if u.orders > r.room.sweepsEach {
+			r.mayHoldDeadOrders = true
+			break
+		}
+	}
+	r.enlargeCrew(orders)
+}
+
+// appendUnswept appends the desk's accounts that have a sweep, whether or not this block has touched them.
+func (d *desk) appendUnswept(accounts []unswept) []unswept {
+	for _, u := range d.carried {
+		if d.traders[u.account] == nil {
+			accounts = append(accounts, u)
+		}
+	}
+	for _, t := range d.sweeping {
+		accounts = append(accounts, unswept{t.Address(), t.sweep.orders})
+	}
+	return accounts
+}
+
+func byAddress(x, y *trader) int {
+	first, second := x.Address(), y.Address()
+	return bytes.Compare(first[:], second[:])
+}
+
+// sweepChosen removes the dead orders of the accounts that were chosen.
+func (r *run) sweepChosen(d *desk) {
+	for _, account := range d.toSweep {
+		r.sweepAccount(r.trader(account))
+	}
+	d.sweeping = slices.DeleteFunc(d.sweeping, func(t *trader) bool { return t.sweep == nil })
+}
+
+// sweepAccount ends a trader's sweep, unless it has more dead orders than one block removes.
+func (r *run) sweepAccount(t *trader) {
+	swept := 0
+	for h := range r.deadOrders(t) {
+		if swept == r.room.sweepsEach {
+			t.sweep.orders -= swept
+			return
+		}
+		r.endDead(t, h)
+		swept++
+	}
+	t.sweep = nil
+	r.book.EndSweep(t.Account)
+}

@@ -1,0 +1,241 @@
+package match
+
+import (
+	"iter"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func triggerLadder(o *envelope.Order) book.Ladder {
+	switch {
+	case o.IsTWAP():
+		return book.Scheduled
+	case o.TriggersOnRise():
+		return book.Rising
+	}
+	return book.Falling
+}
+
+// armedAt is an order's place on its triggerLadder when it is first armed.
+func armedAt(o *envelope.Order, id unit.ID) unit.Ticks {
+	if o.IsTWAP() {
+		return unit.Ticks(id.Time())
+	}
+	return o.TriggerPrice
+}
+
+// A dueTrigger is an armed order whose price the index has reached, or a TWAP with a slice due.
+type dueTrigger struct {
+	trader *trader
+	id     unit.ID
+	share  *share // its account's
+}
+
+func (d dueTrigger) claimant() *share { return d.share }
+
+// keepRoomFor holds back a quarter of the room that is left for trades, if anything is due on those kinds of
+// ladder. Otherwise a few dollars of trades that come earlier in the block could use it all.
+func (r *run) keepRoomFor(kinds ...book.Ladder) {
+	r.keptTrades, r.keptRequests = 0, 0
+	if len(r.dueLadders(kinds...)) > 0 {
+		r.keptTrades = r.tradeRoom() / 4
+		r.keptRequests = r.draft.RequestRoom() / 4
+	}
+}
+
+// unkeptTrades is the room for trades that need not be left to what comes later in the block.
+func (r *run) unkeptTrades() int { return max(r.tradeRoom()-r.keptTrades, 0) }
+
+// unkeptRequests is the same for requests.
+func (r *run) unkeptRequests() int { return max(r.draft.RequestRoom()-r.keptRequests, 0) }
+
+// fireTriggers releases the armed orders whose price the index has reached. They come
+// after the placements, and so meet the refreshed quotes. One that finds no room stays armed.
+func (r *run) fireTriggers() {
+	r.keepRoomFor(book.Scheduled)
+	r.fireInPasses(r.listDue(r.room.dueTriggers, book.Falling, book.Rising))
+}
+
+// fireInPasses fires what is due. A trigger may fill an entry, and so arm exits that are due at once. They get a
+// further pass. Each pass needs a trigger that fired in the one before, so the block's room bounds their number.
+func (r *run) fireInPasses(due []dueTrigger) {
+	for ; len(due) > 0; due = r.dueWokenExits() {
+		r.wokenExits = nil
+		serveByShares(&r.ration, due, r.roomToFire, r.fire)
+	}
+}
+
+// roomToFire is the room that is shared among due triggers.
+func (r *run) roomToFire() int { return min(r.triggerRoom(), r.unkeptRequests()) }
+
+// dueWokenExits lists the due exits among those that the last pass armed, in the order in which it did.
+func (r *run) dueWokenExits() (due []dueTrigger) {
+	shares := map[*trader]*share{}
+	for _, exit := range r.wokenExits {
+		h := exit.trader.Find(exit.id)
+		if h == 0 {
+			continue // its position has been closed since
+		}
+		if o, _ := r.book.Order(h); r.reached(o.Market, o.Ladder, o.Price) {
+			due = append(due, dueTrigger{exit.trader, exit.id, r.shareIn(shares, exit.trader)})
+		}
+	}
+	return due
+}
+
+// shareIn finds a trader's share among those of one pass, and adds it if it is not there yet.
+func (r *run) shareIn(shares map[*trader]*share, t *trader) *share {
+	if shares[t] == nil {
+		shares[t] = &share{stake: r.stakeAt(t.Address())}
+	}
+	return shares[t]
+}
+
+// triggerRoom is how many more steps the triggers may take, if each is a trade.
+func (r *run) triggerRoom() int { return min(r.room.triggerSteps, r.unkeptTrades()) }
+
+// listDue lists at most so many triggers on those kinds of ladder, in the order in which they fire.
+// The ladders take turns.
+func (r *run) listDue(most int, kinds ...book.Ladder) (due []dueTrigger) {
+	var turns []func() (book.Handle, bool)
+	for _, ladder := range r.dueLadders(kinds...) {
+		next, stop := iter.Pull(ladder)
+		defer stop()
+		turns = append(turns, next)
+	}
+	shares := map[*trader]*share{}
+	for len(turns) > 0 && len(due) < most {
+		next := turns[0]
+		turns = turns[1:]
+		h, ok := next()
+		if !ok {
+			continue
+		}
+		turns = append(turns, next)
+		o, owner := r.book.Order(h)
+		t := r.trader(owner.Address())
+		due = append(due, dueTrigger{t, o.ID, r.shareIn(shares, t)})
+	}
+	return due
+}
+
+// dueLadders gives the due triggers of each ladder that has any.
+func (r *run) dueLadders(kinds ...book.Ladder) (ladders []iter.Seq[book.Handle]) {
+	for market := range unit.Market(len(r.genesis.Markets)) {
+		for _, ladder := range kinds {
+			if price, ok := r.book.BestPrice(market, ladder); ok && r.reached(market, ladder, price) {
+				ladders = append(ladders, r.dueOn(market, ladder))
+			}
+		}
+	}
+	return ladders
+}
+
+func (r *run) dueOn(market unit.Market, ladder book.Ladder) iter.Seq[book.Handle] {
+	return func(yield func(book.Handle) bool) {
+		for h := range r.book.Orders(market, ladder) {
+			if o, _ := r.book.Order(h); !r.reached(market, ladder, o.Price) || !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// reached reports whether the index, or the clock, has reached a price on a ladder of triggers.
+func (r *run) reached(market unit.Market, ladder book.Ladder, price unit.Ticks) bool {
+	switch ladder {
+	case book.Scheduled:
+		return r.time >= unit.Time(price)
+	case book.Rising:
+		return r.draft.Price(market) >= price
+	}
+	return r.draft.Price(market) <= price
+}
+
+// fire lets a due trigger meet the book. It reports false if the order waits for room.
+//
+// The order stays on its ladder meanwhile. So if the block cuts it short, or it must wait
+// for quotes, it keeps its place, and what is left of it fires again.
+func (r *run) fire(d dueTrigger) bool {
+	if !r.ration.allows(d.share, 1, r.triggerRoom()) {
+		return false
+	}
+	h := d.trader.Find(d.id)
+	if h == 0 {
+		return true // it has ended since it was listed
+	}
+	if r.isDead(h) {
+		return true // it waits to be swept
+	}
+	armed, _ := r.book.Order(h)
+	if r.stranded(armed.Market, tagged(armed.Tag).Side.Opposite()) {
+		return true // it would be wasted on a book that cannot trade in this block
+	}
+	mayWait := r.draft.Reopening() && armed.Ladder != book.Scheduled // a TWAP waits for its next slice instead
+	if mayWait && r.hasNothingToTake(h) {
+		return true // it pays no step, or those that wait would use up the room of those that can fill
+	}
+	r.chargeTriggerStep(d.share)
+
+	p := r.recall(h)
+	p.share = d.share
+	if p.order.IsTWAP() {
+		return r.takeSlice(h, p)
+	}
+	terms := TermsOf(&p.order) // before an exit of the whole position is given its size
+	p.heldTo = r.heldLimit(terms.Market, terms.Side, terms.Price)
+	out := r.enter(p)
+	wouldGoUnguarded := terms.Link == envelope.Entry && out.Filled > 0                 // its exits wait until it ends
+	waitsForIndex := out.Reason == refusal.StalePrices && !r.draft.Stale(terms.Market) // of another market
+	waitsForQuotes := mayWait && lacksQuotes(out.Reason)
+	staysArmed := out.Reason == refusal.BlockFull || (waitsForIndex || waitsForQuotes) && !wouldGoUnguarded
+	if !staysArmed {
+		r.book.Remove(h)
+		r.settle(p, out)
+	} else if traded := out.Filled - armed.Filled(); traded > 0 {
+		r.book.Reduce(h, traded)
+		stillArmed := block.Outcome{ID: d.id, Filled: out.Filled, ClientID: out.ClientID, Status: block.Armed}
+		r.report(d.trader, stillArmed, terms)
+	}
+	r.settleExits()
+	return out.Reason != refusal.BlockFull
+}
+
+// heldLimit is the limit to which a reopening book holds a trigger or a slice, or 0 if its own will do.
+// Makers may not be back yet, and a stranger's standing bid far from the index must not get the order instead.
+func (r *run) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
+	if !r.draft.Reopening() {
+		return 0
+	}
+	limit := r.draft.ReopeningLimit(market, side)
+	if side.Accepts(limit, own) {
+		return 0
+	}
+	return limit
+}
+
+// hasNothingToTake reports whether an armed order can neither rest nor meet a resting one.
+func (r *run) hasNothingToTake(h book.Handle) bool {
+	armed, _ := r.book.Order(h)
+	t := termsAt(r.book, h, &armed, &r.evidence)
+	if limit := r.heldLimit(t.Market, t.Side, t.Price); limit != 0 {
+		return !r.crosses(t.Market, t.Side, limit)
+	}
+	return !t.TimeInForce.Rests() && !r.crosses(t.Market, t.Side, t.Price)
+}
+
+// lacksQuotes reports whether a taker stopped because the book had no more within its limit and the band.
+func lacksQuotes(reason refusal.Code) bool {
+	return reason == refusal.NoLiquidity || reason == refusal.OutsideBand
+}
+
+// chargeTriggerStep uses room that the ration allows, for firing a trigger or for one
+// resting order that a trigger meets.
+func (r *run) chargeTriggerStep(s *share) {
+	r.ration.charge(s, 1, r.triggerRoom())
+	r.room.triggerSteps--
+}

@@ -1,0 +1,326 @@
+// Package config reads and writes a validator's home folder:
+//
+//	config.toml    this validator's own settings
+//	genesis.json   the same on every validator
+//	validator.key  its secret consensus key, unless a remote signer has it
+//	node.key       its secret node key, if genesis gives it one; an observer has only this key
+//	card.json      what it published in order to be in genesis, if it enrolled
+//	data/          all that it stores while it runs
+//
+// Beside the keys, last-signature.json holds what the consensus key has signed.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/internal/serve/census"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// ErrInvalid is wrapped by every complaint about a home folder, but for those
+// about the contents of its genesis.
+var ErrInvalid = errors.New("bad_config")
+
+// Config is config.toml. Validators of one network may differ in all of it.
+type Config struct {
+	LogLevel       slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
+	LogFormat      string     `toml:"log_format" comment:"text or json."`
+	ProposeTimeout Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
+	KeepOutcomes   Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
+	// KeepBlocks turns pruning on. Without it, blocks and fills take about 60 GiB a day at the peak; with it, a week
+	// of them fits in 1 TB. It is off because what every validator has pruned is gone for good. Turn it on if the disk
+	// cannot hold the whole chain. See journal/bug-47-disk-fills.md and journal/bug-111-history-outlasts-blocks.md.
+	KeepBlocks     uint64  `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
+	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
+	Listen         Listen  `toml:"listen" comment:"Where this validator listens, each as host:port."`
+	API            API     `toml:"api"`
+	Signer         Signer  `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
+	Follow         Follow  `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
+	History        History `toml:"history"`
+	Gossip         Gossip  `toml:"gossip"`
+	Prices         Prices  `toml:"prices"`
+	Peers          []Peer  `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
+}
+
+// Listen is the addresses of one validator's own sockets.
+type Listen struct {
+	API       string `toml:"api" comment:"For traders."`
+	Admin     string `toml:"admin" comment:"For the operator. It has no authentication: keep it on loopback."`
+	Consensus string `toml:"consensus" comment:"For other validators: votes and blocks,"`
+	Control   string `toml:"control" comment:"the witness round and repairs,"`
+	Orders    string `toml:"orders" comment:"and order gossip."`
+	// Follow lets observers take traders' connections off this node: one observer served 7,000 clients on under two
+	// cores. It is off because each follower costs upload and checkpoints. Turn it on to run observers, and say in the
+	// [follow] table who may connect. See journal/observers.md.
+	Follow string `toml:"follow" comment:"For the observers that follow this node. Empty lets none."`
+}
+
+// API is how this validator serves traders.
+type API struct {
+	// PublicURL lets traders find this validator, and the trading screen fail over to it. The gain was not measured.
+	// It is off because a listed port draws load and attacks to a voter. Set it if this validator is to serve the
+	// public itself, and not through observers. See journal/observers.md.
+	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
+	// Fallbacks keep the trading screen working while this observer is down. The gain was not measured. There are none
+	// by default, since only the operator knows of other observers. List them if you run several. See
+	// journal/observers.md, which covers observers but not this setting.
+	Fallbacks []string `toml:"fallbacks" comment:"Other observers' public URLs, to which the trading screen served here may fail over."`
+	// Faucet gives test money to whoever asks, so that a newcomer can trade at once; there is no gain to measure. It
+	// is off because it makes money from nothing. Only a devnet turns it on. See journal/attacks.md.
+	Faucet string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
+
+	// TLS hides traders' requests from the network, and lets a browser use WebCrypto, with which the trading screen
+	// checks a commit in 3.9 ms and not 33. Its cost to the node was not measured. It is off because it needs the
+	// operator's certificate. Turn it on for any public port that has no proxy to do it. See
+	// journal/typescript-client.md.
+	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder."`
+	TLSKey         string `toml:"tls_key"`
+
+	ConnectionsPerAddress int            `toml:"connections_per_address" comment:"What one IPv4 address, or one IPv6 /64, may have: open connections,"`
+	CallsPerAddress       int            `toml:"calls_per_address" comment:"calls and streams in progress,"`
+	RequestsPerSecond     int            `toml:"requests_per_second" comment:"and requests a second. Orders are not counted: a request holds thousands, and a stream any number."`
+	Exempt                []netip.Prefix `toml:"exempt" comment:"Addresses without those three limits. List your proxy, if you have one: headers that name a client are not read."`
+}
+
+// Signer says where a remote signer connects, by CometBFT's protocol.
+type Signer struct {
+	// Listen turns the remote signer on. A thief on this machine then cannot take the consensus key, and the signer's
+	// record is a second guard against signing twice. Its delay was not measured. It is off because it needs a second
+	// machine, without which the validator cannot vote. Turn it on where real money is guarded. See
+	// journal/operators.md.
+	Listen   string `toml:"listen" comment:"tcp://HOST:PORT or unix:///PATH. If empty, votes are signed with validator.key."`
+	Identity string `toml:"identity" comment:"Over TCP, the public key in hex by which the signer is known. If empty, the consensus key, as halyard signer uses."`
+}
+
+// IdentityOr is Identity, or else the key given.
+func (s Signer) IdentityOr(key unit.Key) (unit.Key, error) {
+	if s.Identity == "" {
+		return key, nil
+	}
+	err := key.UnmarshalText([]byte(s.Identity))
+	return key, err
+}
+
+// Peer is the addresses at which to dial another validator.
+type Peer struct {
+	Consensus string `toml:"consensus" json:"consensus"`
+	Control   string `toml:"control" json:"control"`
+	Orders    string `toml:"orders" json:"orders"`
+}
+
+// History says how long traders can look back.
+type History struct {
+	Keep         Duration `toml:"keep" comment:"How long fills, trades, funding, transfers, minute candles and the orders that filled can be listed.\nHourly and daily candles are kept for ever."`
+	KeepUnfilled Duration `toml:"keep_unfilled" comment:"And the orders that ended with nothing filled, which are nearly all."`
+}
+
+// Gossip tunes this validator's lane and what it keeps of the others.
+type Gossip struct {
+	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch. 0s suits it to the network: 40ms for 60 validators, 100ms for 150."`
+	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays, except cancels within the lane's quota."`
+	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
+	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take. Twice as much is allowed while this book, or a third of all books, trail."`
+}
+
+// Prices says where index prices come from.
+type Prices struct {
+	Interval Duration `toml:"interval" comment:"How often to poll the sources and report to the network. Only this one needs a restart."`
+	feed.Settings
+}
+
+// Duration is a time.Duration written as in "1m30s".
+type Duration struct{ time.Duration }
+
+// MarshalText writes what time.ParseDuration reads.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText reads what time.ParseDuration does.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// Default is every setting but the peers and the price sources.
+func Default() Config {
+	return Config{
+		LogLevel:  slog.LevelInfo,
+		LogFormat: "text",
+		API: API{
+			ConnectionsPerAddress: 512, CallsPerAddress: 4096, RequestsPerSecond: 5000, Fallbacks: []string{},
+			Exempt: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")},
+		},
+		Follow:         Follow{Upstreams: []string{}, Admit: []unit.Key{}},
+		ProposeTimeout: Duration{3 * time.Second},
+		KeepOutcomes:   Duration{time.Hour},
+		StateSyncAfter: 256,
+		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
+		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
+		Gossip:         Gossip{DirectKiB: 24 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 320},
+		Prices:         Prices{Interval: Duration{500 * time.Millisecond}, Settings: feed.DefaultSettings()},
+	}
+}
+
+// Parse reads a config file. What it leaves out keeps its default.
+func Parse(text []byte) (Config, error) {
+	c := Default()
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return c, fmt.Errorf("line %d: there is no setting %s", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return c, fmt.Errorf("line %d: %w", line, err)
+	}
+	return c, err
+}
+
+// DevnetPrefix begins the chain id of a devnet, whose money is worth nothing.
+const DevnetPrefix = "devnet"
+
+// minKeepBlocks leaves a peer the blocks that follow any ledger on offer. It is also
+// more than archive.MaxUnsaved, the blocks that a restart may have to replay.
+const minKeepBlocks = 64
+
+// checkKeepBlocks requires a node that guards real money to keep the blocks behind all else that it keeps.
+//
+// An outcome is served only with its block. A validator that loses its disk makes its history again from its peers'
+// blocks, so history that outlasted them would vanish as disks were replaced. A day of history, which is the least,
+// also covers the blocks since an anchor, against which the last book is checked (see package recovery).
+func (c *Config) checkKeepBlocks(g *genesis.Genesis) error {
+	if c.KeepBlocks == 0 {
+		return nil
+	}
+	if err := within("keep_blocks", c.KeepBlocks, minKeepBlocks, math.MaxInt32); err != nil {
+		return err
+	}
+	if strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+		return nil
+	}
+	setting, span := "keep_outcomes", c.KeepOutcomes.Duration
+	if !c.IsObserver() && c.History.Keep.Duration > span {
+		setting, span = "history.keep", c.History.Keep.Duration
+	}
+	// Liars need not keep their empty blocks to the pace, and have up to a third of the turns.
+	needed := uint64(span/g.Rules.BlockInterval.Duration()) * 3 / 2
+	if c.KeepBlocks < needed {
+		return fmt.Errorf("keep_blocks is %d; it must be 0, or at least %d to cover the %v of %s", c.KeepBlocks, needed, span, setting)
+	}
+	return nil
+}
+
+// Validate reports all that is wrong with c on the network of g.
+func (c *Config) Validate(g *genesis.Genesis) error {
+	problems := []error{
+		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
+		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
+		c.checkKeepBlocks(g),
+		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
+		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
+		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),
+		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, 0, time.Second),
+		within("gossip.retain_for", c.Gossip.RetainFor.Duration, time.Second, 24*time.Hour),
+		within("gossip.direct_kib_s", c.Gossip.DirectKiB, 1, 1<<24),
+		within("gossip.retain_mib", c.Gossip.RetainMiB, 1, 1<<20),
+		within("prices.interval", c.Prices.Interval.Duration, 10*time.Millisecond, g.Rules.ReportLife.Duration()/2),
+		address("listen.api", c.Listen.API),
+		address("listen.admin", c.Listen.Admin),
+		c.validateFollow(),
+		c.API.validate(),
+		c.Signer.Validate(),
+	}
+	if c.API.Faucet != "" && !strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+		problems = append(problems, fmt.Errorf("api.faucet is set, but %s is not a devnet", g.ChainID))
+	}
+	if c.LogFormat != "text" && c.LogFormat != "json" {
+		problems = append(problems, fmt.Errorf("log_format is %q; it must be text or json", c.LogFormat))
+	}
+	if c.IsObserver() { // it has no peers, and reports no prices
+		return errors.Join(problems...)
+	}
+	problems = append(problems, Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"))
+	if err := c.Prices.Validate(g); err != nil {
+		problems = append(problems, fmt.Errorf("prices: %w", err))
+	}
+	if len(c.Peers) != len(g.Validators) {
+		problems = append(problems, fmt.Errorf("there are %d peers, but genesis has %d validators", len(c.Peers), len(g.Validators)))
+	}
+	for i, p := range c.Peers {
+		problems = append(problems, p.validate(fmt.Sprintf("peers[%d]", i)))
+	}
+	return errors.Join(problems...)
+}
+
+func (a API) validate() error {
+	problems := []error{
+		within("api.connections_per_address", a.ConnectionsPerAddress, 1, math.MaxInt32),
+		within("api.calls_per_address", a.CallsPerAddress, 1, math.MaxInt32),
+		within("api.requests_per_second", a.RequestsPerSecond, 10, 1<<29),
+	}
+	if a.PublicURL != "" && !census.ValidAPI(a.PublicURL) {
+		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", a.PublicURL))
+	}
+	for _, url := range a.Fallbacks {
+		if !census.ValidAPI(url) {
+			problems = append(problems, fmt.Errorf("api.fallbacks has %q; each must be an http or https URL", url))
+		}
+	}
+	if (a.TLSCertificate == "") != (a.TLSKey == "") {
+		problems = append(problems, errors.New("api.tls_certificate and api.tls_key go together"))
+	}
+	return errors.Join(problems...)
+}
+
+// Validate reports what is wrong with s.
+func (s Signer) Validate() error {
+	if _, _, err := remotesigner.ParseAddress(s.Listen); err != nil && s.Listen != "" {
+		return fmt.Errorf("signer.listen: %w", err)
+	}
+	if _, err := s.IdentityOr(unit.Key{}); err != nil {
+		return fmt.Errorf("signer.identity: %w", err)
+	}
+	return nil
+}
+
+// Logger writes to w at the level and in the format that c asks for.
+func (c *Config) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}
+
+func (p Peer) validate(name string) error {
+	return errors.Join(address(name+".consensus", p.Consensus), address(name+".control", p.Control), address(name+".orders", p.Orders))
+}
+
+func address(name, value string) error {
+	_, port, _ := net.SplitHostPort(value) // the port is empty on error
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf("%s is %q; it must be host:port", name, value)
+	}
+	return nil
+}
+
+func within[N int | uint64 | time.Duration](name string, n, low, high N) error {
+	if n < low || n > high {
+		return fmt.Errorf("%s is %v; it must be from %v to %v", name, n, low, high)
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+package config
+
+import (
+	"encoding/json"
+	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+)
+
+// DirectoryFile holds a Directory.
+const DirectoryFile = "network.json"
+
+// A Directory tells the trader commands where a network is.
+type Directory struct {
+	Genesis   string   `json:"genesis"`          // relative to this file
+	Endpoints []string `json:"endpoints"`        // by validator, or else those of observers
+	Follow    []string `json:"follow,omitempty"` // the follow ports of the same nodes
+	Faucet    string   `json:"faucet,omitempty"`
+}
+
+// Write puts d beside the genesis in dir, and returns its path.
+func (d Directory) Write(dir string) (string, error) {
+	d.Genesis = GenesisFile
+	text, _ := json.MarshalIndent(d, "", "  ") // strings always marshal
+	path := filepath.Join(dir, DirectoryFile)
+	return path, durable.WriteFile(path, append(text, '\n'), 0o644)
+}

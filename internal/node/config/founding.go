@@ -1,0 +1,142 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+)
+
+// Independent operators found a network in three steps, and no secret leaves the
+// machine that made it: each Enrols, anyone Assembles, and each Joins.
+
+// cardsFile is beside an assembled genesis, and has a card for each validator.
+const cardsFile = "cards.json"
+
+// joinedFile is beside a validator's keys, and has the hash of the one genesis that they have joined.
+const joinedFile = "joined"
+
+// Enrol makes a home folder with new keys, their card, and a config with no peers yet.
+func Enrol(dir string, claims Claims, c Config) (Card, error) {
+	consensus, node := NewKey(), NewKey()
+	card := claims.Sign(consensus, node)
+	if err := card.Verify(claims.ChainID); err != nil {
+		return card, err
+	}
+	if err := refuseExisting(filepath.Join(dir, KeyFile), filepath.Join(dir, NodeKeyFile), filepath.Join(dir, ConfigFile)); err != nil {
+		return card, err
+	}
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return card, err
+	}
+	return card, errors.Join(
+		writeNewConsensusKey(dir, consensus), WriteKey(filepath.Join(dir, NodeKeyFile), node),
+		WriteConfig(dir, c), writeJSON(filepath.Join(dir, CardFile), card),
+	)
+}
+
+// Assemble lists the cards' validators in g, with equal power and by name, and
+// writes g and the cards into dir. It returns the cards in that order.
+func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
+	cards = slices.SortedFunc(slices.Values(cards), func(a, b Card) int { return cmp.Compare(a.Name, b.Name) })
+	g.Validators = nil
+	for i := range cards {
+		g.Validators = append(g.Validators, cards[i].validator(1))
+	}
+	if err := cmp.Or(checkCards(g, cards), g.Validate(), refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	return cards, errors.Join(writeJSON(filepath.Join(dir, cardsFile), cards), WriteGenesis(filepath.Join(dir, GenesisFile), g))
+}
+
+// checkCards requires that every validator of g has asked to be one, just so.
+func checkCards(g *genesis.Genesis, cards []Card) error {
+	if len(cards) != len(g.Validators) {
+		return fmt.Errorf("%w: there are %d cards for %d validators", ErrCard, len(cards), len(g.Validators))
+	}
+	names := map[string]bool{}
+	for i, v := range g.Validators {
+		if err := cards[i].Verify(g.ChainID); err != nil {
+			return err
+		}
+		if cards[i].validator(v.Power) != v {
+			return fmt.Errorf("%w: validator %d of the genesis is not the one on %s's card", ErrCard, i, cards[i].Name)
+		}
+		if names[v.Name] {
+			return fmt.Errorf("%w: two cards have the name %s", ErrCard, v.Name)
+		}
+		names[v.Name] = true
+	}
+	return nil
+}
+
+// Join completes an enrolled home folder from the folder that Assemble wrote. It
+// trusts nothing there but a genesis with that hash, and writes nothing otherwise.
+func Join(dir, assembled, hash string) (*Home, error) {
+	g, err := ReadGenesis(filepath.Join(assembled, GenesisFile))
+	if err != nil {
+		return nil, err
+	}
+	if g.Hash().String() != hash {
+		return nil, fmt.Errorf("%w: the one in %s has the hash %v, not %v", genesis.ErrInvalid, assembled, g.Hash(), hash)
+	}
+	if old, err := ReadGenesis(filepath.Join(dir, GenesisFile)); !errors.Is(err, fs.ErrNotExist) && (err != nil || old.Hash() != g.Hash()) {
+		return nil, fmt.Errorf("%w: %s already holds another genesis", ErrInvalid, dir)
+	}
+	if err := refuseSecondGenesis(dir, hash); err != nil {
+		return nil, err
+	}
+	var cards []Card
+	if err := readJSON(filepath.Join(assembled, cardsFile), &cards); err != nil {
+		return nil, err
+	}
+	if err := checkCards(g, cards); err != nil {
+		return nil, err
+	}
+	h := &Home{Dir: dir, Genesis: g}
+	if h.Config, err = ReadConfig(dir); err != nil {
+		return nil, err
+	}
+	h.Config.Peers = nil
+	for _, card := range cards {
+		h.Config.Peers = append(h.Config.Peers, card.Peer)
+	}
+	if err := h.complete(); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(filepath.Join(dir, joinedFile), []byte(hash), 0o644); err != nil {
+		return nil, err
+	}
+	return h, errors.Join(WriteConfig(dir, h.Config), WriteGenesis(filepath.Join(dir, GenesisFile), g))
+}
+
+// refuseSecondGenesis keeps a home's keys to one network, even if its genesis has been removed. Votes name only the
+// chain id, so a receipt of one network would be good on any other that had the same name and keys.
+func refuseSecondGenesis(dir, hash string) error {
+	joined, err := os.ReadFile(filepath.Join(dir, joinedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && string(joined) != hash {
+		return fmt.Errorf("%w: the keys in %s have joined another genesis, %s, whose receipts would be good on this one: enrol again", ErrInvalid, dir, joined)
+	}
+	return err
+}
+
+func refuseExisting(paths ...string) error {
+	for _, path := range paths {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s is in the way: use another folder, or remove it", ErrInvalid, path)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,227 @@
+// Package feed reads index prices from the outside world for one validator.
+//
+// A source's price is the middle of its best bid and ask, dated by the source's own
+// clock, and converted to dollars if it is in USDT. The validator reports a market's
+// price only if enough sources are fresh and agree, and otherwise reports 0. A missing
+// price makes a market stale at worst, while a wrong one liquidates people.
+//
+// The block's price is in turn the median of the validators' reports. That guards against
+// lying validators but not against a bad source, which they may all share.
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Settings say where prices come from, and when they are believed.
+type Settings struct {
+	MinSources int      `toml:"min_sources" comment:"A price is reported only if so many sources agree, and they are most of those that have one.\nLower it only for a source that itself combines several venues."`
+	Tolerance  float64  `toml:"tolerance" comment:"A source agrees if it is within this share of the sources' median."`
+	MaxSpread  float64  `toml:"max_spread" comment:"A source has no price while its ask is above its bid by more than this share."`
+	Sources    []Source `toml:"sources,omitempty" comment:"docs/operating.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
+}
+
+// DefaultSettings has no sources.
+func DefaultSettings() Settings { return Settings{MinSources: 3, Tolerance: 0.02, MaxSpread: 0.01} }
+
+// Trusting is for test networks, which make up their prices and serve them from one Server.
+func Trusting(url string) Settings {
+	s := DefaultSettings()
+	s.MinSources = 1
+	s.Sources = []Source{{Preset: "halyard", URL: url}}
+	return s
+}
+
+// Validate reports what is wrong with s for g's markets. With no sources at all, a validator
+// reports nothing. With too few it could only ever report 0, which must be a mistake.
+func (s Settings) Validate(g *genesis.Genesis) error {
+	if s.MinSources < 1 {
+		return errors.New("min_sources must be at least 1")
+	}
+	if !(s.Tolerance > 0 && s.Tolerance < 1) || !(s.MaxSpread > 0 && s.MaxSpread < 1) {
+		return errors.New("tolerance and max_spread must be between 0 and 1")
+	}
+	var needsUSDT bool
+	var withUSDT int
+	urls := map[string]bool{}
+	for i, source := range s.Sources {
+		f, err := source.resolve(g)
+		if err != nil {
+			return fmt.Errorf("sources[%d]: %w", i, err)
+		}
+		if urls[f.URL] {
+			return fmt.Errorf("sources[%d]: it is listed twice, and would vote twice", i)
+		}
+		urls[f.URL] = true
+		needsUSDT = needsUSDT || f.inUSDT()
+		if f.listsUSDT() {
+			withUSDT++
+		}
+	}
+	if n := len(s.Sources); n > 0 && n < s.MinSources {
+		return fmt.Errorf("min_sources is %d, but the number of sources is %d", s.MinSources, n)
+	}
+	if needsUSDT && withUSDT < s.MinSources {
+		return fmt.Errorf("a source is in USDT, so %d must give the price of USDT, and %d do", s.MinSources, withUSDT)
+	}
+	return nil
+}
+
+// Config is what Run needs.
+type Config struct {
+	Settings Settings
+	Genesis  *genesis.Genesis
+	Interval time.Duration // between reports, and between polls of a source
+	Logger   *slog.Logger
+	// Reload, if set, is asked for the settings every few intervals.
+	Reload func() (Settings, error)
+}
+
+// reloadEvery is in intervals.
+const reloadEvery = 10
+
+// Run reads the sources until ctx ends. Each interval it calls report with a new slice of
+// every market's price, which is 0 where it has none. A source that fails is tried again
+// for ever; only invalid settings are an error.
+//
+// Reports begin with the first price, since zeros would replace a report from before a restart
+// that is still good. They begin after MaxAge in any case, as they also carry the validator's load.
+func Run(ctx context.Context, c Config, report func([]unit.Ticks)) error {
+	f, err := start(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer f.running.Wait()
+	if c.Reload != nil {
+		f.running.Go(func() { f.followSettings(ctx) })
+	}
+	started := time.Now()
+	begun := false
+	warning := rate.Sometimes{Interval: time.Minute}
+	for watch.Sleep(ctx, c.Interval) == nil {
+		survey := f.survey()
+		prices := survey.ticks(c.Genesis)
+		warmedUp := len(survey.Sources) > 0 && time.Since(started) > MaxAge
+		begun = begun || warmedUp || slices.Max(prices) > 0
+		if begun {
+			report(prices)
+		}
+		if unpriced := survey.Unpriced(); warmedUp && len(unpriced) > 0 {
+			warning.Do(func() { c.Logger.Warn("too few price sources agree; see halyard prices check", "markets", unpriced) })
+		}
+	}
+	return nil
+}
+
+// Check listens to the sources for a while, and returns what a validator would then make of them.
+func Check(ctx context.Context, c Config, listen time.Duration) (*Survey, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f, err := start(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	err = watch.Sleep(ctx, listen)
+	survey := f.survey()
+	cancel()
+	f.running.Wait()
+	return survey, err
+}
+
+// A feed is the readers of the present settings.
+type feed struct {
+	config  Config
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	settings Settings
+	readers  []*reader // one for each of settings.Sources
+}
+
+func start(ctx context.Context, c Config) (*feed, error) {
+	f := &feed{config: c}
+	if _, err := f.apply(ctx, c.Settings); err != nil {
+		return nil, fmt.Errorf("prices: %w", err)
+	}
+	return f, nil
+}
+
+// apply puts settings in force, and reports whether they are new. A source that has not
+// changed keeps its connection and its quotes, so that adding another leaves no gap.
+func (f *feed) apply(ctx context.Context, settings Settings) (changed bool, err error) {
+	if err := settings.Validate(f.config.Genesis); err != nil {
+		return false, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var readers []*reader
+	for _, source := range settings.Sources {
+		same := func(old Source) bool { return reflect.DeepEqual(old, source) }
+		if i := slices.IndexFunc(f.settings.Sources, same); i >= 0 {
+			readers = append(readers, f.readers[i])
+		} else {
+			readers = append(readers, f.startReader(ctx, source))
+		}
+	}
+	for _, old := range f.readers {
+		if !slices.Contains(readers, old) {
+			old.stop()
+		}
+	}
+	changed = !reflect.DeepEqual(f.settings, settings)
+	f.settings = settings
+	f.readers = readers
+	return changed, nil
+}
+
+func (f *feed) startReader(ctx context.Context, source Source) *reader {
+	format, _ := source.resolve(f.config.Genesis) // Validate has passed it
+	ctx, stop := context.WithCancel(ctx)
+	r := newReader(format, f.config.Interval, f.config.Logger)
+	r.stop = stop
+	f.running.Go(func() { r.run(ctx) })
+	return r
+}
+
+// followSettings runs apart from the reports, so that a slow disk cannot hold them up.
+func (f *feed) followSettings(ctx context.Context) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for watch.Sleep(ctx, reloadEvery*f.config.Interval) == nil {
+		changed := false
+		settings, err := f.config.Reload()
+		if err == nil {
+			changed, err = f.apply(ctx, settings)
+		}
+		if err != nil {
+			warning.Do(func() {
+				f.config.Logger.Warn("the price settings cannot be reloaded, so the old ones stay", "err", err)
+			})
+		}
+		if changed {
+			f.config.Logger.Info("the price settings were reloaded", "sources", len(settings.Sources))
+		}
+	}
+}
+
+func (f *feed) survey() *Survey {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	heard := make([]Heard, len(f.readers))
+	for i, r := range f.readers {
+		heard[i] = r.heard()
+	}
+	return judge(heard, f.settings, f.config.Genesis, time.Now())
+}

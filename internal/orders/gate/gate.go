@@ -1,0 +1,336 @@
+// Package gate decides which envelopes enter this validator's lane. Every
+// API that takes orders passes them through the same Gate.
+//
+// Only the signature check is a duty: one bad signature would void a whole
+// batch at every peer. The rest saves the network useless work and tells the
+// trader early; the book checks it all again.
+//
+// Cheap checks come first. Nothing is remembered of an envelope, or charged to
+// its account, until its signature has proved good. An envelope that the lane
+// will most likely never carry may be checked later instead; see Keeper.
+package gate
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// MaxEnvelopes is how many one request may bring.
+const MaxEnvelopes = 4096
+
+// ErrCatchingUp refuses whatever needs a current ledger.
+var ErrCatchingUp = refusal.Errorf(refusal.CatchingUp, "this validator is behind the chain; try another")
+
+var (
+	errReplayed     = refusal.Errorf(refusal.Replayed, "this validator has already received that very envelope; its outcome will be in a block")
+	errBadSignature = refusal.Errorf(refusal.BadSignature, "the signature is not that key's over these actions; check the chain id")
+)
+
+// Node is the validator behind a Gate. Its methods are called concurrently, for
+// every submission, and must not wait for the book.
+type Node interface {
+	// Ledger is the newest committed state.
+	Ledger() (*ledger.State, unit.Height)
+	// CatchingUp reports whether that state is too old to judge envelopes by.
+	CatchingUp() bool
+	// Admits returns the refusal that Publish would now give, or nil.
+	Admits(*envelope.Envelope) error
+	// Publish puts a verified envelope into the validator's lane. If it refuses with
+	// refusal.PlacementsShed, it has taken the envelope's cancels.
+	Publish(*envelope.Envelope) error
+}
+
+// Gate is safe for concurrent use.
+type Gate struct {
+	node     Node
+	verifier *verifier
+	doubt    *rate.Limiter // of signatures that no caller's credit covers
+
+	recoveries recoveryCores
+	forwarder  Forwarder // nil on a validator
+	keeper     Keeper    // nil on an observer
+	appraiser  Appraiser // nil on an observer
+
+	// mu makes remembering and publishing one step. Otherwise a resend could be
+	// called a replay of an envelope that the lane then refused.
+	mu     sync.Mutex
+	recent *recent
+	// charged has the keys of envelopes that were charged to their accounts, and are not in recent. Anyone who has
+	// seen an envelope can send it again, so it is charged only once.
+	charged *recent
+	limiter *limiter
+}
+
+// New returns a Gate to node's lane. node.Ledger must already work.
+func New(node Node) *Gate {
+	state, _ := node.Ledger()
+	forwarder, _ := node.(Forwarder)
+	keeper, _ := node.(Keeper)
+	appraiser, _ := node.(Appraiser)
+	return &Gate{
+		forwarder: forwarder,
+		keeper:    keeper,
+		appraiser: appraiser,
+
+		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
+		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
+		limiter: newLimiter(), recoveries: newRecoveryCores(),
+	}
+}
+
+// candidate is an envelope on its way through the gate.
+type candidate struct {
+	*envelope.Envelope
+	fingerprint fingerprint
+	cancels     int  // how much of its Weight
+	late        bool // older than the nonce window, which only a cancel survives
+	doubted     bool // its caller had no credit for it
+	verdict     *error
+
+	cancelsPaid, othersPaid bool // by an earlier copy
+}
+
+func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
+	return candidate{
+		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), verdict: verdict,
+		late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
+	}
+}
+
+// key tells an envelope from the same one without its placements.
+func (c candidate) key() fingerprint {
+	if c.CancelsOnly {
+		return c.fingerprint.ofCancels()
+	}
+	return c.fingerprint
+}
+
+// charges is what the envelope takes from its account's allowance of cancels, and from that of other actions.
+func (c candidate) charges() (cancels, others int) {
+	cancels, others = c.cancels, c.Weight()-c.cancels
+	if c.CancelsOnly {
+		cancels, others = max(c.cancels, 1), 0
+	}
+	if c.cancelsPaid {
+		cancels = 0
+	}
+	if c.othersPaid {
+		others = 0
+	}
+	return cancels, others
+}
+
+// credit notes what earlier copies of a candidate have paid. It needs the lock.
+func (g *Gate) credit(c candidate) candidate {
+	c.othersPaid = g.charged.has(c.fingerprint)
+	c.cancelsPaid = c.othersPaid || g.charged.has(c.fingerprint.ofCancels())
+	return c
+}
+
+func (c candidate) refused() bool { return *c.verdict != nil }
+
+var errForgedDeposit = refusal.Errorf(refusal.BadDeposit, "the custodians have not attested a deposit; send the cancels without it")
+
+func (c candidate) hasDeposit() bool {
+	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Deposit })
+}
+
+// Admit publishes what it can, in order, on the credit of ctx's connection. For
+// each envelope it returns nil or the reason why not, and it gives the height of
+// the ledger that it judged by. A refusal may be provisional: see Review.
+func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) {
+	return g.AdmitForwarded(ctx, asWhole(raws))
+}
+
+// AdmitCancels takes only the cancels, as a node that is behind does, even if this one has just caught up.
+// It is for envelopes whose sender is turned away, and gets no verdict.
+func (g *Gate) AdmitCancels(ctx context.Context, raws [][]byte) {
+	v := view{closed: true}
+	v.state, v.height = g.node.Ledger()
+	g.admitInTurns(ctx, asWhole(raws), v)
+}
+
+func asWhole(raws [][]byte) []Forwarded {
+	whole := make([]Forwarded, len(raws))
+	for i, raw := range raws {
+		whole[i].Raw = raw
+	}
+	return whole
+}
+
+// AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
+func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, unit.Height) {
+	v := g.view()
+	return g.admitInTurns(ctx, raws, v), v.height
+}
+
+func (g *Gate) admitInTurns(ctx context.Context, raws []Forwarded, v view) []error {
+	verdicts := make([]error, 0, len(raws))
+	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
+		verdicts = append(verdicts, g.admit(ctx, turn, v)...)
+	}
+	for i := range verdicts {
+		verdicts[i] = v.qualify(verdicts[i])
+	}
+	countVerdicts(verdicts...)
+	return verdicts
+}
+
+// TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
+func TookCancels(verdict error) bool {
+	return verdict == nil || refusal.CodeOf(verdict) == refusal.PlacementsShed
+}
+
+func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
+	state := v.state
+	from := callerOf(ctx)
+	now := unit.TimeOf(time.Now())
+	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
+	for i, raw := range raws {
+		e, err := raw.decode()
+		if err != nil {
+			verdicts[i] = err
+			continue
+		}
+		c, err := v.narrow(newCandidate(e, state, now, &verdicts[i]))
+		if err != nil {
+			verdicts[i] = err
+			continue
+		}
+		candidates = append(candidates, c)
+	}
+	var late []candidate
+	if v.laneIsLate {
+		late = slices.Clone(candidates)
+	}
+	// Replays come before the ledger's checks, which a first copy that has since
+	// filled might fail: its sender must not be told that it came to nothing.
+	candidates = g.siftLocked(candidates, g.checkNew)
+	ledgerCheck := func(deposits bool) func(candidate) error {
+		return func(c candidate) error {
+			if c.hasDeposit() != deposits {
+				return nil
+			}
+			// The ledger lets a cancel carry anything past it, but a forged deposit would void our batch.
+			if deposits && c.cancels > 0 && !c.DepositsAttested(state.Genesis()) {
+				return errForgedDeposit
+			}
+			return v.check(c, now)
+		}
+	}
+	candidates = sift(candidates, ledgerCheck(false))
+	candidates = g.keep(from, candidates)
+	candidates = g.siftLocked(candidates, g.checkRoom)
+
+	// From here on an envelope costs signature checks, and a deposit its custodians' too.
+	staked := g.stake(from, candidates)
+	candidates = g.verifier.sift(slices.Clone(staked))
+	candidates = sift(candidates, ledgerCheck(true))
+	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, v) })
+	for _, c := range staked {
+		from.settle(c)
+	}
+	awaitUpstreams := g.forward(staked)
+	awaitUpstreams()
+	doubtLateCancels(late)
+	return verdicts
+}
+
+// checkRoom refuses what publish would, were the signature good, and so spares
+// an overloaded validator the check. It changes nothing.
+func (g *Gate) checkRoom(c candidate) error {
+	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
+		var err error
+		if c, err = allowance.fit(g.credit(c), time.Now()); err != nil {
+			return err
+		}
+	}
+	return g.node.Admits(c.Envelope)
+}
+
+// stake returns the candidates whose signatures are to be checked.
+func (g *Gate) stake(from *caller, candidates []candidate) []candidate {
+	for i := range candidates {
+		c := &candidates[i]
+		if c.doubted = !from.stake(); c.doubted && !g.doubt.Allow() {
+			*c.verdict = errDoubted
+		}
+	}
+	return slices.DeleteFunc(candidates, candidate.refused)
+}
+
+// sift gives each candidate check's verdict, and returns those that pass.
+func sift(candidates []candidate, check func(candidate) error) []candidate {
+	for _, c := range candidates {
+		*c.verdict = check(c)
+	}
+	return slices.DeleteFunc(candidates, candidate.refused)
+}
+
+func (g *Gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return sift(candidates, check)
+}
+
+func (g *Gate) checkNew(c candidate) error {
+	if g.recent.has(c.fingerprint) {
+		return errReplayed
+	}
+	return nil
+}
+
+func (g *Gate) publish(c candidate, v view) error {
+	if err := g.checkNew(c); err != nil { // a copy may have passed meanwhile
+		return err
+	}
+	now := time.Now()
+	c = g.credit(c)
+	allowance := g.allowanceFor(c, v.state, now)
+	c, err := allowance.fit(c, now)
+	if err != nil {
+		return err
+	}
+	err = g.node.Publish(c.Envelope)
+	if !TookCancels(err) {
+		return err
+	}
+	if err != nil || c.CancelsOnly {
+		// The envelope is not remembered, so that it can be sent again for the sake of the rest.
+		c.Envelope = c.WithoutPlacements()
+		allowance.spend(c, now)
+		g.charged.add(c.key())
+		return admission.ErrPlacementsShed
+	}
+	milestone.Admitted.Passed(c.Nonce.Time())
+	allowance.spend(c, now)
+	if g.forwarder == nil && !v.closed {
+		g.recent.add(c.fingerprint)
+	} else {
+		g.charged.add(c.key()) // It is not yet sure to reach a lane, so it can be sent again.
+	}
+	return nil
+}
+
+func countCancels(e *envelope.Envelope) (n int) {
+	if e.Request != nil && e.Request.Type.Cancels() {
+		return e.Weight()
+	}
+	for i := range e.Actions {
+		if e.Actions[i].Kind.IsCancel() {
+			n++
+		}
+	}
+	return n
+}

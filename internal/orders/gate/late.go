@@ -1,0 +1,76 @@
+package gate
+
+// This file says who pays for a cancel from before the nonce window. Its account's usual allowance
+// never does, because anyone can replay it.
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// The allowance for late cancels that may be replays is no more than what the lane takes
+// of an account's wide cancels on trust, so that it is no way to flood the lane.
+const (
+	unsureInterval = 5 * time.Second
+	unsureBurst    = 8
+)
+
+// An Appraiser is a Node that knows which orders are open.
+type Appraiser interface {
+	// Appraise says what the cancels of an envelope from before the nonce window would end.
+	Appraise(*envelope.Envelope) admission.Effect
+}
+
+// lateAllowances are one account's, for when the allowance that all latecomers share is spent.
+type lateAllowances struct {
+	// useful is for cancels that reach an open order. A replay reaches none, since its first copy has ended them.
+	// There is a limit all the same, or an owner could escape its rate by backdating its cancels.
+	useful *allowance
+	// unseen is as large, and is for cancels of orders that a trailing book cannot know. Replays can spend it.
+	unseen *allowance
+	// unsure is for other cancels that may end orders, and may be replays.
+	unsure *allowance
+}
+
+// allowanceFor returns the allowance that a candidate is charged to. It needs the lock.
+func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) *allowance {
+	if !c.late {
+		return g.limiter.allowance(state, c.Account, now)
+	}
+	shared := g.limiter.latecomers
+	if _, err := shared.fit(c, now); err == nil || g.appraiser == nil {
+		return shared
+	}
+	switch g.appraiser.Appraise(c.Envelope) {
+	case admission.EndsAnOrder:
+		return g.limiter.lateAllowances(state, c, now).useful
+	case admission.MayEndUnseenOrders:
+		return g.limiter.lateAllowances(state, c, now).unseen
+	case admission.MayEndOrders:
+		return g.limiter.lateAllowances(state, c, now).unsure
+	}
+	return shared
+}
+
+// lateAllowances are those of the candidate's account, at its equity in state.
+func (l *limiter) lateAllowances(state *ledger.State, c candidate, now time.Time) *lateAllowances {
+	openOrders, perSecond, exists := state.Limits(c.Account)
+	if !exists {
+		return &lateAllowances{useful: l.latecomers, unseen: l.latecomers, unsure: l.latecomers}
+	}
+	a := l.allowance(state, c.Account, now)
+	if a.late == nil {
+		a.late = &lateAllowances{
+			useful: newAllowance(openOrders, perSecond), unseen: newAllowance(openOrders, perSecond), unsure: newAllowance(0, 0),
+		}
+		a.late.unsure.cancels = rate.NewLimiter(rate.Every(unsureInterval), unsureBurst)
+	}
+	a.late.useful.earn(openOrders, perSecond, now)
+	a.late.unseen.earn(openOrders, perSecond, now)
+	return a.late
+}

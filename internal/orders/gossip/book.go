@@ -1,0 +1,123 @@
+package gossip
+
+// This file tells admission what the book does: which orders are open, which
+// envelopes blocks have taken, and how long matching takes.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// maxBookNews bounds the blocks that admission has yet to hear of. Beyond it the book waits.
+	maxBookNews = 64
+
+	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
+	statementsAtOnce = 256
+	envelopesAtOnce  = 1024
+
+	// A new book's orders are counted in parts of ordersAtOnce, of which partsAhead may wait.
+	ordersAtOnce = 4096
+	partsAhead   = 64
+)
+
+type listedOrder struct {
+	account unit.Address
+	id      unit.ID
+	name    unit.ClientID
+	market  unit.Market
+}
+
+// followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
+func (g *Gossip) followBook(ctx context.Context) {
+	defer close(g.stopped)
+	for {
+		select {
+		case tell := <-g.bookNews:
+			tell()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gossip) postBookNews(tell func()) {
+	select {
+	case g.bookNews <- tell:
+	case <-g.stopped:
+	}
+}
+
+// Matched says that the book took that long to match a block of that work.
+func (g *Gossip) Matched(work lane.Work, took time.Duration) {
+	g.postBookNews(func() {
+		g.write(func(now unit.Time) {
+			g.capacity.Matched(work, span(took))
+			g.updateTerms(now)
+		})
+	})
+}
+
+// Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
+// Markets has the market of each outcome, by its sequence in the block.
+func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market) {
+	g.postBookNews(func() {
+		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
+			g.write(func(unit.Time) { g.queue.Committed(part) })
+		}
+		for part := range slices.Chunk(statements, statementsAtOnce) {
+			g.write(func(unit.Time) { g.queue.Followed(part, markets) })
+		}
+		g.write(func(unit.Time) { g.queue.Reached(cutTime) })
+	})
+}
+
+// Fetched gives the statements of a block with that time. They came from a peer, because the book has not followed the block.
+func (g *Gossip) Fetched(cutTime unit.Time, statements []block.Statement) {
+	g.postBookNews(func() {
+		for part := range slices.Chunk(statements, statementsAtOnce) {
+			g.write(func(now unit.Time) { g.queue.Fetched(cutTime, part, now) })
+		}
+	})
+}
+
+// Summarise reads a book that is about to replace this validator's. It is given a function that
+// lists every open order. Once the book is in place, the caller calls what Summarise returned.
+//
+// The orders are counted on another goroutine, beside the restoring of the book that lists them.
+func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time)) {
+	summary := admission.NewBook()
+	parts := make(chan []listedOrder, partsAhead)
+	var counting sync.WaitGroup
+	counting.Go(func() {
+		for part := range parts {
+			for _, o := range part {
+				summary.Add(o.account, o.id, o.name, o.market)
+			}
+		}
+	})
+	var part []listedOrder
+	list(func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
+		part = append(part, listedOrder{account, id, name, market})
+		if len(part) == ordersAtOnce {
+			parts <- part
+			part = make([]listedOrder, 0, ordersAtOnce)
+		}
+	})
+	parts <- part
+	close(parts)
+	counting.Wait()
+	return func(cutTime unit.Time) {
+		g.postBookNews(func() {
+			g.write(func(now unit.Time) { g.queue.Adopt(summary, cutTime, now) })
+		})
+	}
+}

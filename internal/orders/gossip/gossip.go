@@ -1,0 +1,406 @@
+// Package gossip moves lanes between validators.
+//
+// An origin pushes each batch once to every peer on the orders mesh, through
+// relays if its lane is busy. Adverts of how far each lane has got, and pulls for what is
+// missing, go on the control mesh, so that order traffic cannot delay its own repair. All
+// the rules are in package lane; this one adds the clock, the goroutines and the sockets.
+package gossip
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/base/cputime"
+	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
+	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/internal/store/cutlog"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Defaults for what a Config leaves zero.
+const (
+	DefaultRetainBytes = 320 << 20
+	DefaultRetainFor   = 2 * time.Minute
+)
+
+// defaultSealInterval grows with the network, so that a validator gets no more
+// than so many batches a second. Each costs it a packet and a signature.
+func defaultSealInterval(validators int) time.Duration {
+	const least, batchesPerSecond = 25 * time.Millisecond, 1500
+	return max(least, time.Duration(validators)*time.Second/batchesPerSecond)
+}
+
+// tickInterval paces adverts and repair.
+const tickInterval = 50 * time.Millisecond
+
+// Errors of Read and Judge.
+var (
+	ErrBadCut   = lane.ErrBadCut
+	ErrTooLarge = lane.ErrTooLarge
+	ErrNotLevel = lane.ErrNotLevel
+)
+
+// Span is one block's input.
+type Span = lane.Span
+
+// Config is what a Gossip needs.
+type Config struct {
+	Genesis         *genesis.Genesis
+	Self            unit.Validator
+	Key             ed25519.PrivateKey
+	Orders, Control mesh.Network  // not yet started; kinds 1 to 15 of each are gossip's
+	Cuts            *cutlog.Log   // where the cuts that this validator witnesses or follows are saved
+	SealInterval    time.Duration // the longest that an envelope waits for its batch
+	DirectRate      int           // the upload in bytes a second beyond which this validator's lane goes through relays
+	// The batches of committed blocks are kept for laggards within both of these.
+	// Until a quorum's books are past them they may take twice RetainBytes.
+	RetainBytes int
+	RetainFor   time.Duration
+	Logger      *slog.Logger // optional
+	// Caught, if set, hears of each forked lane and void batch. It must not block.
+	Caught func(conduct.Lie)
+	Known  *signature.Memory // optional; it learns of the signatures that are verified
+	Seal   lane.Sealer       // optional
+	// Wary, if set, reports whether liars may be spoiling turns just now; see branches.go.
+	Wary func() bool
+	// CPU, if set, gives the processor time that the whole validator has used, for its measure of its capacity.
+	CPU func() cputime.Reading
+	// RestoredTo is the newest block of the last archive that the operator restored from a copy, or 0; see Forgotten.
+	RestoredTo unit.Height
+	// LastIncarnation is what an earlier run last gave to SaveIncarnation, or 0. Both are optional; see restarts.go.
+	LastIncarnation uint64
+	SaveIncarnation func(uint64)
+}
+
+// Stats counts what gossip has done since it started, and what it holds now.
+type Stats struct {
+	Sealed         uint64 // batches of our own
+	Entrusted      uint64 // those of them that went through relays
+	Received       uint64 // batches from peers, whatever became of them
+	ReceivedBytes  uint64
+	Duplicates     uint64
+	DuplicateBytes uint64
+	Kept           uint64 // each is distinct from all that were held when it came
+	KeptBytes      uint64
+	Vouched        uint64 // those of them that were not verified, because a committed block vouched for them
+	Dropped        uint64 // for want of room, or because no block can use them
+	Void           uint64
+	Forged         uint64 // also those that could not be parsed
+	Pulls          uint64 // stretches of a lane asked for
+	ServedBytes    uint64 // in answer to pulls, or spread
+
+	Load block.Load // as last reported
+
+	Backlog       lane.Work // ours, not yet committed
+	Loose         lane.Work // everyone's, not known to be committed
+	RetainedBytes int
+}
+
+// Gossip is one validator's end of all lanes. Any goroutine may call its methods.
+type Gossip struct {
+	cfg       Config
+	started   time.Time
+	sealWake  signal
+	checkWake signal // there is something to verify
+	checkNow  signal // and it should not wait for more
+	pullWake  signal
+	dueWake   signal // admission has signatures to be checked
+	diskWake  signal // the book may need batches that were saved before the last start
+
+	bookNews chan func()   // for followBook to carry out, in order
+	stopped  chan struct{} // closed when followBook has ended
+
+	writerMu   sync.Mutex // apart from mu, so that traders do not wait for peers
+	writer     *lane.Writer
+	queue      *admission.Queue
+	terms      admission.Terms
+	shortLog   *rate.Limiter // of the lines that say that the lane is short of room
+	load       block.Load
+	capacity   capacity
+	starvation starvation
+	relayed    []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
+
+	directUpload, forwardUpload *rate.Limiter // in bytes
+
+	vouchedWork atomic.Int64 // that was taken unverified since the last report
+	abstains    atomic.Bool  // see Abstain
+	isStarved   atomic.Bool  // see starved.go
+
+	waitsBehindRestarts atomic.Bool // see restarts.go
+
+	mu      sync.Mutex
+	store   *lane.Store
+	peers   []peer
+	inbox   inbox
+	parking bool // the book trails, so pushed batches are not verified
+	readers []*reader
+	router  *router
+	repair  repair
+	ration  ration
+	doubt   doubt
+	stats   Stats
+
+	bookGivenUp  bool        // since Forgotten said so, and until there is another book
+	giveWayUntil unit.Time   // or 0; see giveway.go
+	reloaded     unit.Height // the last block whose batches have been read back from the disk; see disk.go
+}
+
+// New registers gossip's handlers, so call it before starting the meshes.
+func New(cfg Config) *Gossip {
+	cfg.SealInterval = cmp.Or(cfg.SealInterval, defaultSealInterval(len(cfg.Genesis.Validators)))
+	cfg.DirectRate = cmp.Or(cfg.DirectRate, DefaultDirectRate)
+	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, DefaultRetainBytes)
+	cfg.RetainFor = cmp.Or(cfg.RetainFor, DefaultRetainFor)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	n, now := len(cfg.Genesis.Validators), time.Now()
+	g := &Gossip{
+		cfg: cfg, started: now,
+		sealWake: newSignal(), checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(),
+		writer:   lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
+		shortLog: rate.NewLimiter(1, 1),
+		queue:    admission.New(cfg.Self, cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
+		capacity: capacity{Capacity: budget.NewCapacity(cfg.Genesis.Rules.BlockInterval)},
+		dueWake:  newSignal(),
+		diskWake: newSignal(),
+		bookNews: make(chan func(), maxBookNews),
+		stopped:  make(chan struct{}),
+		store:    lane.NewStore(n),
+		peers:    newPeers(n),
+		inbox:    newInbox(n),
+		ration:   newRation(n),
+		repair:   repair{requests: map[stretch]*request{}},
+		router:   newRouter(cfg.Genesis.Validators, cfg.Self),
+
+		directUpload:  rate.NewLimiter(rate.Limit(cfg.DirectRate), int(float64(cfg.DirectRate)*directBurst.Seconds())),
+		forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
+	}
+	g.writer.Sealer = cfg.Seal
+	g.waitsBehindRestarts.Store(cfg.LastIncarnation > 0)
+	cfg.Orders.Handle(mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
+	cfg.Orders.Handle(mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
+	cfg.Orders.Handle(mesh.KindEntrust, mesh.Decoded(g.onEntrusted))
+	cfg.Orders.Handle(mesh.KindForward, func(from int, msg []byte) { g.onForwarded(unit.Validator(from), msg) })
+	cfg.Control.Handle(mesh.KindMissed, mesh.Decoded(g.onMissed))
+	cfg.Orders.Handle(mesh.KindServed, mesh.Decoded(g.onServed))
+	cfg.Control.Handle(mesh.KindAdvert, mesh.Decoded(g.onAdvert))
+	cfg.Control.Handle(mesh.KindPull, mesh.Decoded(g.onPull))
+	cfg.Control.Handle(mesh.KindForks, mesh.Decoded(g.onForks))
+	return g
+}
+
+// Run seals, verifies and repairs until ctx ends.
+func (g *Gossip) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { g.sealLoop(ctx) })
+	running.Go(func() { g.verifyLoop(ctx) })
+	running.Go(func() { g.followBook(ctx) })
+	running.Go(func() { g.checkDueLoop(ctx) })
+	running.Go(func() { g.reloadLoop(ctx) })
+
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for tick := 0; ; {
+		select {
+		case <-ticker.C:
+			tick++
+			g.advertise(tick)
+			g.probe(tick)
+			g.tickQueue()
+		case <-g.pullWake:
+		case <-ctx.Done():
+			return
+		}
+		g.pull()
+	}
+}
+
+// Choose is the newest level cut after from whose batches are all here and
+// verified, with at most that much work.
+func (g *Gossip) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	credits = g.holdBack(from, credits)
+	g.explainForks()
+	return g.store.Choose(from, credits, room)
+}
+
+// Fallback is the cut to try when that of Choose has failed; see lane.Store.Fallback.
+func (g *Gossip) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.explainForks()
+	return g.store.Fallback(from, credits, room)
+}
+
+// LeftWaiting is how long the batches above a cut have been here; see lane.Store.WaitingSince.
+func (g *Gossip) LeftWaiting(cut block.Cut) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return max(g.now()-g.store.WaitingSince(cut), 0).Duration()
+}
+
+// A reader is a call of Read that is waiting.
+type reader struct {
+	walk   *lane.Walk
+	source unit.Validator
+	done   signal
+}
+
+// Read returns what the lanes carry after from and up to to. It waits until all
+// of that is here, pulling from source first and then from others. Every batch has
+// been verified, unless a committed block vouches for it. Judge refuses a cut with one of those.
+//
+// It is safe on any cuts. It fails with ErrBadCut or ErrTooLarge as soon as
+// that shows, and waits until ctx ends for a batch that nobody has.
+func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (Span, error) {
+	g.mu.Lock()
+	began := g.now()
+	r := &reader{walk: g.store.Walk(from, to, began), source: source, done: newSignal()}
+	if !r.walk.Done() {
+		g.readers = append(g.readers, r)
+		g.mu.Unlock()
+		g.checkNow.raise()
+		firstPull := time.AfterFunc(gapGrace.Duration(), g.pullWake.raise)
+		r.done.wait(ctx)
+		firstPull.Stop()
+		g.mu.Lock()
+		g.readers = slices.DeleteFunc(g.readers, func(other *reader) bool { return other == r })
+		g.noteWithheld(r.walk.Pulled(), g.now()-began)
+	}
+	g.store.Close(r.walk)
+	if !r.walk.Done() {
+		g.mu.Unlock()
+		return Span{}, ctx.Err()
+	}
+	batches, err := r.walk.Batches()
+	g.mu.Unlock()
+	return lane.Merge(batches, len(g.peers)), err
+}
+
+// wakeReaders must follow every addition to the store.
+func (g *Gossip) wakeReaders() {
+	for _, r := range g.readers {
+		if r.walk.Done() {
+			r.done.raise()
+		}
+	}
+}
+
+// Judge, after a Read of the same cuts, returns ErrNotLevel if to leaves out
+// batches that had long been here when its freshest arrived.
+func (g *Gossip) Judge(from, to block.Cut, credits lane.Credits) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.store.Judge(from, to, credits)
+}
+
+// A Ledger is what gossip needs to know of a committed state.
+type Ledger interface {
+	Cut() block.Cut
+	Time() unit.Time
+	Budget() budget.Budget
+	CancelOnly() bool
+}
+
+// Committed gives the newest state of the ledger: first at start-up, then after each block.
+// Usage is what that block's witnesses vouch for, and nil if it had none or is not at hand.
+func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage) {
+	cut := state.Cut()
+	share := state.Budget().Lanes[g.cfg.Self]
+	var work lane.Work
+	for _, used := range usage {
+		work += used.Work
+	}
+	g.write(func(now unit.Time) {
+		g.writer.Committed(cut[g.cfg.Self], share.Credit)
+		g.reviewRestarts(cut[g.cfg.Self])
+		g.capacity.Committed(state.Budget(), state.Time(), work, state.CancelOnly())
+		g.terms = admission.Terms{
+			Rate: share.Rate, Total: state.Budget().Total, CancelOnly: state.CancelOnly(), CutTime: state.Time(),
+		}
+		g.updateTerms(now)
+	})
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.setShares(state.Budget())
+	g.store.Commit(height, cut, g.now())
+	for _, tip := range g.store.Vouch(height, usage) {
+		g.takeVouchedFromInbox(tip)
+	}
+	g.wakeReaders()
+	g.diskWake.raise() // It may have witnessed this block before its last start.
+	g.reviewParked()
+	quorumPast := g.quorumBookHeight()
+	g.store.Prune(lane.Retention{For: span(g.cfg.RetainFor), Bytes: g.cfg.RetainBytes}, quorumPast, g.now())
+	g.cfg.Cuts.Committed(height, cut, quorumPast)
+}
+
+// Followed says that the book is now at this height and cut, by applying a
+// block or by starting there. From the first call on, the batches of the next
+// committed blocks are fetched without waiting for a Read.
+func (g *Gossip) Followed(height unit.Height, cut block.Cut) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.bookGivenUp = false
+	g.store.Follow(height, cut)
+	g.diskWake.raise()
+	g.reviewParked()
+}
+
+// Stats returns the counters.
+func (g *Gossip) Stats() Stats {
+	g.writerMu.Lock()
+	backlog := g.writer.Backlog()
+	load := g.load
+	g.writerMu.Unlock()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	stats := g.stats
+	stats.Load = load
+	stats.Backlog, stats.Loose, stats.RetainedBytes = backlog, g.store.LooseWork(), g.store.RetainedBytes()
+	return stats
+}
+
+// now is a monotonic clock, for every time that is not signed.
+func (g *Gossip) now() unit.Time { return unit.TimeOf(g.started) + span(time.Since(g.started)) }
+
+func span(d time.Duration) unit.Time { return unit.Time(d.Microseconds()) }
+
+// A signal wakes one goroutine. Raising it twice is the same as raising it once.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports false if ctx ended first.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,70 @@
+package gossip
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// holdingTwoEach returns validator 0 of 7, which has two batches of each other lane. They came three hours and one hour ago.
+// The peers advertise so many of them, or are not heard if that is negative.
+func holdingTwoEach(t *testing.T, advertised [6]int) *Gossip {
+	const size, hour = 7, 3600 * unit.Second
+	g := told(t)
+	for v := 1; v < size; v++ {
+		origin := lanetest.Origin{Self: unit.Validator(v), Key: testkit.ValidatorKey(v), Tip: block.Tip{Incarnation: 1}}
+		for _, age := range []unit.Time{3 * hour, hour} {
+			g.store.Add(lane.Checked{Batch: origin.Next(0), Verdict: lane.Sound}, lane.Direct, g.now()-age)
+		}
+		peer, count := &g.peers[v], advertised[v-1]
+		peer.advertised = 0
+		if count >= 0 {
+			peer.heads = slices.Repeat([]place{{1, uint64(count)}}, size)
+			peer.heads[v] = place{1, 2}      // It has all of its own lane.
+			peer.advertised = g.now() + hour // however slow the machine
+		}
+	}
+	return g
+}
+
+// Two of seven may lie, and a block needs four validators to save it.
+func TestACutCanStopAtWhatEnoughValidatorsHold(t *testing.T) {
+	const ever = 24 * time.Hour
+	for name, c := range map[string]struct {
+		advertised   [6]int
+		longest      time.Duration
+		read         uint64 // of every lane
+		needsLaggard bool
+		isHeld       bool
+	}{
+		"nobody lags":                     {[6]int{2, 2, 2, 2, 2, 2}, ever, 2, false, true},
+		"one lags":                        {[6]int{2, 2, 2, 2, 2, 0}, ever, 2, false, true},
+		"two are down":                    {[6]int{2, 2, 2, 2, -1, -1}, ever, 2, false, true},
+		"two lag, and two others may lie": {[6]int{2, 2, 2, 2, 1, 0}, ever, 1, true, true},
+		"two lag, and two are down":       {[6]int{2, 2, 1, 1, -1, -1}, ever, 1, true, true},
+		"liars advertise nothing":         {[6]int{2, 2, 2, 2, 0, 0}, 2 * time.Hour, 1, true, false},
+	} {
+		g := holdingTwoEach(t, c.advertised)
+		from := make(block.Cut, len(g.peers))
+		credits := g.OnlyHeld(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)), c.longest)
+		cut := g.Choose(from, credits, lane.MaxBlockWork)
+		if slices.ContainsFunc(cut[1:], func(tip block.Tip) bool { return tip.Number != c.read }) {
+			t.Errorf("if %s, the cut is %v; want %d batches of each lane", name, cut, c.read)
+		}
+		if err := g.Judge(from, cut, nil); err != nil {
+			t.Errorf("if %s: %v", name, err)
+		}
+		if got := g.NeedsLaggard(from); got != c.needsLaggard {
+			t.Errorf("if %s, NeedsLaggard is %v", name, got)
+		}
+		if got := g.IsHeld(from, cut); got != c.isHeld {
+			t.Errorf("if %s, IsHeld is %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// advertTicks is how often each peer gets an advert. Peers take turns, so in
+	// a large network somebody's advert arrives on every tick.
+	advertTicks = 6
+
+	// advertLife is how long a silent peer's advert is believed.
+	advertLife = 5 * unit.Second
+)
+
+// A peer is what is known of one validator.
+type peer struct {
+	advert
+	advertised unit.Time
+	previous   []place // the heads in its advert before that
+	earlier    []place // the heads in the one before that, or else the same
+
+	// A claim is ripe once what it names has had time to arrive unasked.
+	ripe, ripening []place
+	ripeningSince  unit.Time
+
+	branches [views]branches
+
+	ignoredUntil    unit.Time // it sent a forged batch
+	suspectUntil    unit.Time // its lane had a void batch
+	shunnedUntil    unit.Time // it did not deliver what it advertised
+	mistrustedUntil unit.Time // the same, for longer
+	emptyUntil      unit.Time // it failed to fill a gap, which unlike a lead is no matter of branches
+	withholdsUntil  unit.Time // its lane had to be pulled for a cut; see withheld.go
+	exposedUntil    unit.Time // a fork of its lane was passed on
+	complainedUntil unit.Time // it was told of a batch of its lane that had to be pulled
+
+	supply supply
+
+	allowance   *rate.Limiter // of bytes served to it
+	forkChecks  *rate.Limiter // of its proofs of forks that are verified
+	share       *rate.Limiter // of the work that it sends which counts in the capacity
+	relayChecks *rate.Limiter // of the batches of its lane that are entrusted or forwarded to this validator
+	entrustable *rate.Limiter // of the work of its lane that this validator forwards
+}
+
+// ripen makes the ripening claim ripe. An advert that has come meanwhile is next, and counts from when it came.
+func (p *peer) ripen() {
+	p.ripe, p.ripening = p.ripening, nil
+	if p.advertised > p.ripeningSince {
+		p.ripening, p.ripeningSince = p.heads, p.advertised
+	}
+}
+
+func newPeers(n int) []peer {
+	peers := make([]peer, n)
+	for i := range peers {
+		peers[i].allowance = rate.NewLimiter(maxServeRate, 2*maxAnswerBytes)
+		peers[i].forkChecks = rate.NewLimiter(rate.Limit(forkChecksPerLane*n), forkChecksPerLane*n)
+		peers[i].relayChecks = rate.NewLimiter(maxRelayChecks, maxRelayChecks)
+		peers[i].entrustable = rate.NewLimiter(rate.Limit(lane.MaxBlockWork), int(lane.MaxBlockWork))
+		peers[i].share = rate.NewLimiter(rate.Limit(lane.MaxBlockWork), int(lane.MaxBlockWork))
+	}
+	return peers
+}
+
+func (g *Gossip) ownAdvert() advert {
+	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
+	a.tips, a.restarts = g.ownTips()
+	a.oldest, a.book, _ = g.store.Heights()
+	if g.bookGivenUp {
+		a.book = 0 // or other books would count it as waiting with them
+	}
+	for i := range a.heads {
+		head, _ := g.store.Head(unit.Validator(i))
+		a.heads[i] = place{head.Incarnation, head.Number}
+	}
+	return a
+}
+
+func (g *Gossip) advertise(tick int) {
+	g.mu.Lock()
+	a := g.ownAdvert()
+	g.peers[g.cfg.Self].advert, g.peers[g.cfg.Self].advertised = a, g.now()
+	g.mu.Unlock()
+
+	msg, n := a.Append(nil), len(g.peers)
+	period := advertTicks
+	if g.IsStarved() {
+		period *= 2
+	}
+	for offset := 1 + tick%period; offset < n; offset += period {
+		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
+	}
+	if g.cfg.Wary != nil && g.cfg.Wary() {
+		g.advertiseTips(tick, &advert{tips: a.tips, restarts: a.restarts})
+	}
+}
+
+func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(a.tips) == len(g.peers) {
+		g.onTips(from, nextBranch, a.tips)
+		g.onTips(from, latestBranch, a.restartedTips())
+	}
+	if len(a.heads) != len(g.peers) {
+		return
+	}
+	p := &g.peers[from]
+	p.earlier, p.previous = p.previous, p.heads
+	if p.earlier == nil {
+		p.earlier = p.previous
+	}
+	p.advert, p.advertised = *a, g.now()
+	if p.ripening == nil {
+		p.ripening, p.ripeningSince = a.heads, p.advertised
+	}
+}
+
+// Behind reports whether this validator still lacks batches that f+1 peers had
+// two adverts ago, in the lanes of f+1 origins. Its own cut would then not be level,
+// and it cannot judge another's. One lane would not do: liars could give theirs
+// to a single honest peer, and so have all the others stand aside.
+func (g *Gossip) Behind() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	validators, now := g.cfg.Genesis.Validators, g.now()
+	enough, lacking := validators.OneHonest(), int64(0)
+	for origin := range unit.Validator(len(g.peers)) {
+		head, room := g.store.Head(origin)
+		if !room || g.store.Forked(origin) {
+			continue
+		}
+		var ahead int64
+		for i := range g.peers {
+			if p := &g.peers[i]; p.earlier != nil && now-p.advertised <= advertLife && head.Before(p.earlier[origin].tip()) {
+				ahead += validators[i].Power
+			}
+		}
+		if ahead >= enough {
+			lacking += validators[origin].Power
+		}
+	}
+	return lacking >= enough
+}
+
+// BookHeight is the height of the book that peer last advertised, or 0.
+func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if int(peer) >= len(g.peers) {
+		return 0
+	}
+	return g.peers[peer].book
+}
+
+// quorumBookHeight is the greatest height that a quorum's books claim to have reached.
+func (g *Gossip) quorumBookHeight() unit.Height {
+	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Height { return g.peers[v].book })
+}
+
+// quorumHeard is the latest time since which a quorum has been heard from, this validator included. It is 0 if none ever has.
+func (g *Gossip) quorumHeard() unit.Time {
+	now := time.Now()
+	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Time {
+		if v == int(g.cfg.Self) {
+			return unit.TimeOf(now)
+		}
+		if heard := g.cfg.Control.LastHeard(v); !heard.IsZero() {
+			// Only the age of that reading is right, since the wall clock may have been set after the process began.
+			return unit.TimeOf(now) - span(now.Sub(heard))
+		}
+		return 0
+	})
+}
+
+// reachedByQuorum is the greatest value that the figures of a quorum all reach.
+func reachedByQuorum[T cmp.Ordered](validators genesis.Validators, figureOf func(validator int) T) T {
+	return reachedBy(validators.Quorum(), validators, figureOf)
+}
+
+// reachedBy is the greatest value that the figures of that much power all reach.
+func reachedBy[T cmp.Ordered](power int64, validators genesis.Validators, figureOf func(validator int) T) (reached T) {
+	type entry struct {
+		figure T
+		power  int64
+	}
+	entries := make([]entry, len(validators))
+	for v := range validators {
+		entries[v] = entry{figureOf(v), validators[v].Power}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.figure, a.figure) })
+	missing := power
+	for _, e := range entries {
+		missing -= e.power
+		if missing <= 0 {
+			return e.figure
+		}
+	}
+	return reached
+}

@@ -1,0 +1,372 @@
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
+	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// Rounds begin gatherTime apart, unless a pool of poolWork has formed or a Read
+	// is waiting: the larger the pool, the less each signature costs. A round's own
+	// length counts as gathering, so pools grow past that only when the CPU is short.
+	// For a Read, time matters more, so pools of hurriedWork are spread over the cores.
+	gatherTime            = 15 * time.Millisecond
+	poolWork    lane.Work = 8192
+	hurriedWork lane.Work = 2048
+
+	// roundWork is the most that one core verifies before the results are stored.
+	roundWork = poolWork
+
+	maxVerifyCores = 8
+
+	// penalty is how long a peer that sent a forged batch is ignored, and how
+	// long a lane that had a void one is verified apart from the others.
+	penalty = 10 * unit.Second
+)
+
+func (g *Gossip) onBatch(from unit.Validator, route lane.Route, raw []byte) {
+	b, _ := lane.Parse(raw)
+	g.takeIn(from, route, b, len(raw))
+}
+
+// takeIn queues a batch of so many bytes for its verdict. The batch is nil if it was malformed or forged.
+func (g *Gossip) takeIn(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) {
+	parked := g.enqueue(from, route, b, bytes)
+	if parked {
+		g.overhear(b)
+	}
+}
+
+// enqueue does the part of takeIn that needs the lock, and reports whether it parked the batch.
+func (g *Gossip) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) (parked bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stats.Received++
+	g.stats.ReceivedBytes += uint64(bytes)
+	if b == nil || int(b.Origin) >= len(g.peers) || (route == lane.Direct && b.Origin != from) {
+		g.punish(from)
+		return false
+	}
+	if g.inbox.repeats(from, route, b.Hash) || g.store.Holds(b) {
+		g.countDuplicate(b)
+		return false
+	}
+	if g.takeVouched(b, route) {
+		g.noteSupplied(from, b)
+		return false
+	}
+	// Whether a relayed batch has a place may depend on those queued before it.
+	useless := route == lane.Direct && !g.store.Admits(b)
+	if useless || g.now() < g.peers[from].ignoredUntil {
+		g.stats.Dropped++
+		return false
+	}
+	d := &delivery{from: from, route: route, checked: lane.Checked{Batch: b}}
+	put := g.deliver
+	if g.parking && route == lane.Direct && g.store.MayBeVouched(b) {
+		put = g.park
+		d.overheard = true
+	}
+	if !put(d) {
+		g.stats.Dropped++
+		return false
+	}
+	return d.overheard
+}
+
+func (g *Gossip) countDuplicate(b *lane.Batch) {
+	g.stats.Duplicates++
+	g.stats.DuplicateBytes += uint64(len(b.Raw))
+}
+
+func (g *Gossip) onServed(from unit.Validator, s *served) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.deliver(&delivery{from: from, route: lane.Relayed, served: s})
+}
+
+func (g *Gossip) deliver(d *delivery) bool {
+	idle := g.inbox.work == 0
+	if !g.inbox.put(d, g.now()) {
+		return false
+	}
+	if idle {
+		g.checkWake.raise()
+	}
+	if g.inbox.work >= poolWork || len(g.readers) > 0 {
+		g.checkNow.raise()
+	}
+	return true
+}
+
+// punish is for a peer that sent what no honest validator would have kept.
+func (g *Gossip) punish(from unit.Validator) {
+	g.stats.Forged++
+	if p := &g.peers[from]; g.now() >= p.ignoredUntil {
+		p.ignoredUntil = g.now() + penalty
+		g.cfg.Logger.Warn("ignoring a peer that sent a forged batch", "peer", from, "for", penalty.Duration())
+	}
+}
+
+func (g *Gossip) verifyLoop(ctx context.Context) {
+	gathered := time.NewTimer(gatherTime)
+	defer gathered.Stop()
+	for g.checkWake.wait(ctx) {
+		select {
+		case <-gathered.C:
+		case <-g.checkNow:
+		case <-ctx.Done():
+			return
+		}
+		for more := true; more && ctx.Err() == nil; {
+			gaveWay := g.awaitMatch(ctx)
+			gathered.Reset(gatherTime)
+			more = g.verifyRound(verifyCores(), roundWork)
+			if gaveWay {
+				g.caughtUp()
+			}
+		}
+	}
+}
+
+// verifyCores leaves one core to the matcher, for which every block waits, unless there are only two.
+func verifyCores() int {
+	all := runtime.GOMAXPROCS(0)
+	return min(max(all-1, 2), all, maxVerifyCores)
+}
+
+// verifyRound verifies and stores about so much of the inbox for each core, and reports whether it left any.
+func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
+	g.mu.Lock()
+	deliveries := g.inbox.take(each * lane.Work(cores))
+	more = g.inbox.work > 0
+	g.markDuplicates(deliveries)
+	pools := g.pool(deliveries, cores)
+	g.mu.Unlock()
+
+	var verifying sync.WaitGroup
+	for i, p := range pools {
+		if i < len(pools)-1 {
+			verifying.Go(func() { g.verify(p) })
+		} else {
+			g.verify(p)
+		}
+	}
+	verifying.Wait()
+	g.meter(pools, cores)
+
+	g.mu.Lock()
+	now := g.now()
+	for _, d := range deliveries {
+		g.accept(d, now)
+	}
+	g.wakeReaders()
+	g.mu.Unlock()
+
+	g.tellQueue(deliveries)
+	return more
+}
+
+// markDuplicates sees that a batch which several peers have sent is verified once.
+func (g *Gossip) markDuplicates(deliveries []*delivery) {
+	originals := make(map[unit.Hash]*delivery, len(deliveries))
+	for _, d := range deliveries {
+		if !d.unverified() {
+			continue
+		}
+		d.original = originals[d.checked.Hash]
+		d.duplicate = d.original != nil || g.store.Holds(d.checked.Batch)
+		if !d.duplicate {
+			originals[d.checked.Hash] = d
+		}
+	}
+}
+
+// tellQueue lets admission know what other lanes carry. A batch that the store has refused will reach no block, and
+// costs its sender no credit, so admission must keep nothing of it either.
+func (g *Gossip) tellQueue(deliveries []*delivery) {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	now := unit.TimeOf(time.Now())
+	for _, d := range deliveries {
+		isNews := d.kept && !d.overheard
+		if contents := d.checked.Contents; isNews && d.checked.Verdict == lane.Sound && contents != nil {
+			g.queue.Heard(d.checked.Origin, d.checked.Stamp, contents.Envelopes, now)
+		}
+	}
+}
+
+// meter counts pools that have been verified towards the capacity.
+func (g *Gossip) meter(pools []*pool, cores int) {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	for _, p := range pools {
+		if p.kind != withinShare {
+			g.capacity.unmetered += p.took
+			continue
+		}
+		g.capacity.Verifying.Observe(p.work, span(p.took/time.Duration(cores)))
+		g.capacity.work += p.work
+		g.queue.Carried(p.work)
+	}
+}
+
+// A pool is batches of one kind whose signatures are verified together.
+type pool struct {
+	kind    poolKind
+	batches []*lane.Checked
+	work    lane.Work
+	took    time.Duration
+}
+
+type poolKind uint8
+
+const (
+	withinShare poolKind = iota
+	beyondShare          // the sender has sent more than its lane could commit
+	suspect              // the lane has had bad signatures, which would slow the others
+	poolKinds
+)
+
+func (g *Gossip) verify(p *pool) {
+	began := time.Now()
+	lane.Verify(g.cfg.Genesis, g.cfg.Known, p.batches)
+	p.took = time.Since(began)
+}
+
+// pool divides the batches into about as many pools as there is work for cores. The suspects all share one.
+func (g *Gossip) pool(deliveries []*delivery, cores int) (pools []*pool) {
+	var total lane.Work
+	for _, d := range deliveries {
+		if d.unverified() {
+			total += d.work()
+		}
+	}
+	size := poolSize(total, cores, len(g.readers) > 0)
+	var filling [poolKinds]*pool
+	for _, d := range deliveries {
+		if !d.unverified() {
+			continue
+		}
+		kind := g.chargeSender(d)
+		p := filling[kind]
+		if p == nil || (p.work >= size && kind != suspect) {
+			p = &pool{kind: kind}
+			filling[kind] = p
+			pools = append(pools, p)
+		}
+		p.batches = append(p.batches, &d.checked)
+		p.work += d.work()
+	}
+	return pools
+}
+
+// chargeSender takes a batch's work from its sender's share if it can, and says in which kind of pool the batch belongs.
+func (g *Gossip) chargeSender(d *delivery) poolKind {
+	if g.now() < g.peers[d.checked.Origin].suspectUntil {
+		return suspect
+	}
+	covered := g.peers[d.from].share.AllowN(time.Now(), int(d.work()))
+	if covered {
+		return withinShare
+	}
+	return beyondShare
+}
+
+// poolSize divides work evenly into pools of about the size wanted, but no more than there are cores.
+func poolSize(total lane.Work, cores int, hurried bool) lane.Work {
+	wanted := poolWork
+	if hurried {
+		wanted = hurriedWork
+	}
+	pools := min(max((total+wanted/2)/wanted, 1), lane.Work(cores))
+	return total/pools + 1
+}
+
+// waited is how long a batch has been in the inbox, from whichever peer. A witness that gives way to a match must not
+// add that time to the hiding of a cancel. A longer wait does not count, since the proposer may be as far behind, and a
+// liar can prolong it. But all the time for which the batch was parked does.
+func (g *Gossip) waited(d *delivery, now unit.Time) unit.Time {
+	if d.served != nil {
+		return 0
+	}
+	var longest unit.Time
+	for _, held := range g.inbox.pending[d.checked.Hash] { // The first copy may be a liar's, and not the parked one.
+		wait := now - held.received
+		if !held.parked {
+			wait = min(wait, held.parkedFor+longestGiveWay)
+		}
+		longest = max(longest, wait)
+	}
+	return longest
+}
+
+func (g *Gossip) accept(d *delivery, now unit.Time) {
+	d.checked.Waited = g.waited(d, now)
+	g.inbox.done(d)
+	if d.vouched {
+		return
+	}
+	if d.duplicate {
+		if d.original == nil || g.store.Holds(d.checked.Batch) {
+			g.countDuplicate(d.checked.Batch)
+			return
+		}
+		// The original was not kept. This copy may come at a point where a cut names it.
+		d.checked = d.original.checked
+	}
+	if d.served != nil {
+		g.answered(d.from, d.served.sent, now)
+		return
+	}
+	if d.route == lane.Own {
+		g.store.Add(d.checked, lane.Own, now)
+		return
+	}
+	switch d.checked.Verdict {
+	case lane.Forged:
+		g.punish(d.from)
+		return
+	case lane.Void:
+		g.stats.Void++
+		g.peers[d.checked.Origin].suspectUntil = now + penalty
+		g.accuse(conduct.VoidBatch, &d.checked.Header, d.checked.Raw)
+	}
+	if d.route == lane.Direct {
+		milestone.Verified.Passed(d.checked.Stamp)
+	}
+	if rival := g.store.Rival(d.checked.Batch); rival != nil {
+		g.expose(&lane.Fork{rival.SignedHeader(), d.checked.SignedHeader()}, now)
+	}
+	if !g.store.Add(d.checked, d.route, now) {
+		g.stats.Dropped++
+		return
+	}
+	if d.route == lane.Relayed {
+		g.complain(d.checked.Batch, now)
+		g.noteSupplied(d.from, d.checked.Batch)
+	}
+	d.kept = true
+	g.stats.Kept++
+	g.stats.KeptBytes += uint64(len(d.checked.Raw))
+}
+
+// accuse reports something that the origin of a batch signed and should not have.
+func (g *Gossip) accuse(kind conduct.Kind, h *lane.Header, proof ...[]byte) {
+	if g.cfg.Caught == nil {
+		return
+	}
+	g.cfg.Caught(conduct.Lie{
+		Validator: h.Origin, Kind: kind, Time: unit.TimeOf(time.Now()),
+		Detail: fmt.Sprintf("batch %d of incarnation %d", h.Number, h.Incarnation),
+		Proof:  proof,
+	})
+}

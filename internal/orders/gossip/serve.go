@@ -1,0 +1,152 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// maxAnswerBytes bounds the answer to one pull, and the queue behind which
+	// one is still begun. maxServeRate bounds one peer's answers, in bytes a second.
+	maxAnswerBytes = 2 << 20
+	maxServeRate   = 32 << 20
+
+	// A batch that has been here for rareAfter should be in others' adverts.
+	// If it is not, a witness passes it on to spreadFanout of them.
+	rareAfter    = 2 * unit.Second
+	spreadFanout = 4
+
+	// reminders is about how many honest witnesses send a proposer each lane that it left out.
+	reminders = 4
+	// A proposer tries again about 900 ms after a refusal. A batch that is remindAfter
+	// old at the first attempt would be too old to leave out by then, so it is sent too.
+	remindAfter = 300 * unit.Millisecond
+)
+
+func (g *Gossip) onPull(from unit.Validator, p *pull) {
+	if len(p.wants) > 0 && g.canServe(from) {
+		for _, b := range g.answer(from, p.wants) {
+			g.cfg.Orders.Send(int(from), mesh.KindRelay, b.Raw)
+		}
+		g.answerFromDisk(from, p.wants)
+	}
+	g.cfg.Orders.Send(int(from), mesh.KindServed, (&served{p.sent}).Append(nil))
+}
+
+func (g *Gossip) canServe(to unit.Validator) bool {
+	return g.cfg.Orders.Connected(int(to)) && g.cfg.Orders.Queued(int(to)) < maxAnswerBytes
+}
+
+func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.Batch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, allowance := time.Now(), g.peers[to].allowance
+	room, size := min(maxAnswerBytes, int(allowance.TokensAt(now))), 0
+	for _, want := range wants {
+		for b := range g.store.Find(want) {
+			if size >= room {
+				break
+			}
+			rationed := g.store.Settled(b) && !g.scarce(g.store.BlockOf(b))
+			if rationed && !g.ration.take(to, len(b.Raw), now) {
+				break
+			}
+			batches = append(batches, b)
+			size += len(b.Raw)
+		}
+	}
+	allowance.ReserveN(now, size)
+	g.stats.ServedBytes += uint64(size)
+	return batches
+}
+
+// Remind sends a proposer the batches for which Judge refused its cut, so that
+// its next cut can hold them. Pulling is not enough: a liar may have given them
+// to this validator alone, while other liars keep the proposer's pulls busy.
+func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits) {
+	if proposer == g.cfg.Self || !g.canServe(proposer) {
+		return
+	}
+	for _, b := range g.answer(proposer, g.toRemindOf(from, to, credits)) {
+		g.cfg.Orders.Send(int(proposer), mesh.KindRelay, b.Raw)
+	}
+}
+
+// toRemindOf picks this validator's share of what a cut left out.
+func (g *Gossip) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Want {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	validators := g.cfg.Genesis.Validators
+	omissions, _ := g.store.Omissions(from, to, credits, remindAfter)
+	var omitted int64
+	var wants []lane.Want
+	for _, o := range omissions {
+		if o.Age > lane.LevelTolerance {
+			omitted += validators[o.Origin].Power
+		}
+		if rand.IntN(g.honestHolders(o.First)) < reminders {
+			wants = append(wants, o.Want)
+		}
+	}
+	if omitted >= validators.OneHonest() {
+		return nil // Liars alone cannot cause that. The proposer is behind, and will borrow a cut.
+	}
+	return wants
+}
+
+// honestHolders estimates how many honest validators hold b, counting this one,
+// if a third of all validators claim to and do not.
+func (g *Gossip) honestHolders(b *lane.Batch) int {
+	claims := 0
+	for i := range g.peers {
+		if g.advertised(i, b) {
+			claims++
+		}
+	}
+	return max(claims-len(g.peers)/3, 1)
+}
+
+// Spread passes on the batches between two cuts that few others have. A witness
+// calls it before it signs, since it may be their only honest holder, and books would
+// have to wait if it went down. It sends nothing for batches that came straight from their origins in good time.
+func (g *Gossip) Spread(from, to block.Cut) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	rare := g.store.Rare(from, to, g.now()-rareAfter, g.common)
+	if len(rare) == 0 {
+		return
+	}
+	order := rand.Perm(len(g.peers))
+	for _, b := range rare {
+		sent := 0
+		for _, i := range order {
+			lacks := i != int(b.Origin) && !g.advertised(i, b)
+			if sent < spreadFanout && lacks && g.canServe(unit.Validator(i)) && g.cfg.Orders.Send(i, mesh.KindRelay, b.Raw) {
+				sent++
+				g.stats.ServedBytes += uint64(len(b.Raw))
+			}
+		}
+	}
+}
+
+// common reports whether some honest validator other than this one has advertised b.
+func (g *Gossip) common(b *lane.Batch) bool {
+	var power int64
+	for i := range g.peers {
+		if i != int(g.cfg.Self) && g.advertised(i, b) {
+			power += g.cfg.Genesis.Validators[i].Power
+		}
+	}
+	return power >= g.cfg.Genesis.Validators.OneHonest()
+}
+
+// advertised reports whether a peer claims to hold b. Adverts carry no hashes,
+// so on a forked lane they prove nothing.
+func (g *Gossip) advertised(peer int, b *lane.Batch) bool {
+	return !g.store.Forked(b.Origin) && g.peers[peer].reaches(b.Origin, b.Tip())
+}

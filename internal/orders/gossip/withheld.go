@@ -1,0 +1,153 @@
+package gossip
+
+// A liar can give batches of its lane to the next proposer alone. The witnesses must then pull them, and the honest
+// proposer misses its deadline. Every witness sees which lane that was. In its own cuts it then reads that lane
+// only as far as others say that they have it.
+//
+// Other lanes are read as soon as they arrive, since waiting for adverts would delay their cancels. But each liar has a
+// lane to spend, so after a wasted turn a proposer treats all lanes in that way. So does one whose own turn was wasted lately.
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A cut whose reading waits for slowPull has put its turn in danger.
+	slowPull = 150 * unit.Millisecond
+	// withheldMemory is how long a lane is held back after it has spoiled a cut.
+	withheldMemory = 120 * unit.Second
+	// What a validator has held for spreadTime, the others have had time to hear of and to pull, and are about to insist on.
+	spreadTime = lane.LevelTolerance - 250*unit.Millisecond
+)
+
+// noteWithheld follows the reading of a cut, which took that long, and for which those lanes had to be pulled.
+func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
+	validators := g.cfg.Genesis.Validators
+	var power int64
+	for _, origin := range pulled {
+		power += validators[origin].Power
+	}
+	ownGossipIsLate := power >= validators.OneHonest()
+	if took < slowPull || ownGossipIsLate || g.IsStarved() {
+		return
+	}
+	for _, origin := range pulled {
+		g.peers[origin].withholdsUntil = g.now() + withheldMemory
+	}
+}
+
+// holdBack lowers the credits of the lanes that have spoiled a cut, to what enough witnesses have.
+// On a starved host any lane may have come late, and a cut that left out its last batches would seldom be level.
+func (g *Gossip) holdBack(from block.Cut, credits lane.Credits) lane.Credits {
+	if g.IsStarved() {
+		return credits
+	}
+	return g.limitToSpread(from, credits, func(p *peer) bool { return g.now() < p.withholdsUntil })
+}
+
+// OnlySpread lowers every lane's credit to what enough witnesses have, so that they need pull nothing for the cut.
+func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.limitToSpread(from, credits, func(*peer) bool { return true })
+}
+
+// limitToSpread lowers the credit of each distrusted origin's lane to what is widely held, or has been here for so
+// long that it should be. The second part keeps the cut level when some validators lag.
+//
+// No witness insists on a lane that has forked or restarted, once it has the proof. Each such lane may be held by
+// other witnesses than the next, so only one is read, which is drawn by lot.
+func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts func(*peer) bool) lane.Credits {
+	spread := slices.Clone(credits)
+	var rare []rareLane
+	readsAFork := false
+	for _, i := range rand.Perm(len(credits)) {
+		origin := unit.Validator(i)
+		if !distrusts(&g.peers[origin]) {
+			continue
+		}
+		g.store.NoteRestart(origin, from[origin])
+		widely, byMost := g.heldWork(origin, from[origin])
+		old := g.store.WorkHeldSince(origin, from[origin], g.now()-spreadTime)
+		isForked := g.store.ForkedAfter(origin, from[origin])
+		switch {
+		case !isForked && g.store.SingleSince(origin) > g.now()-spreadTime:
+			spread[origin] = 0 // Those who were on another branch have yet to fetch this one.
+		case !isForked:
+			spread[origin] = max(widely, min(old, byMost))
+			if old > spread[origin] {
+				rare = append(rare, rareLane{origin, old - spread[origin]})
+			}
+		case readsAFork:
+			spread[origin] = 0
+		default:
+			spread[origin] = widely
+			readsAFork = widely > 0
+		}
+	}
+	for _, l := range g.worthReading(rare) {
+		spread[l.origin] += l.work
+	}
+	for origin := range spread {
+		spread[origin] = min(spread[origin], credits[origin])
+	}
+	return spread
+}
+
+// A rareLane has so much work that has long been here, though most validators do not say that they have it.
+type rareLane struct {
+	origin unit.Validator
+	work   lane.Work
+}
+
+// worthReading picks the rare lanes whose old batches the witnesses should have all the same. Liars can give this
+// validator more than it can pass on in time, so that is one batch's worth in all. If the lanes are too many to be
+// liars', it is the peers that lag, and all are read.
+func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
+	validators := g.cfg.Genesis.Validators
+	var power int64
+	room := lane.MaxBatchWork
+	for _, l := range rare {
+		power += validators[l.origin].Power
+		if l.work <= room {
+			room -= l.work
+			picked = append(picked, l)
+		}
+	}
+	if power >= validators.OneHonest() {
+		return rare
+	}
+	return picked
+}
+
+// heldWork is how much of this validator's branch after from is widely held, and how much most validators have long held.
+// Widely is by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its
+// own batches or is one of the liars.
+//
+// Neither goes by the newest adverts, so that the rest have had time to chase the batches. Otherwise liars could give
+// each of their lanes to different validators, and leave none that has them all.
+func (g *Gossip) heldWork(origin unit.Validator, from block.Tip) (widely, byMost lane.Work) {
+	const recently, longAgo = 2, keptTips - 1 // in adverts
+	validators := g.cfg.Genesis.Validators
+	through := g.store.WorkThrough(origin, from)
+	var all lane.Work
+	for _, work := range through {
+		all = max(all, work)
+	}
+	heldBy := func(power int64, ago int) lane.Work {
+		return reachedBy(power, validators, func(v int) lane.Work {
+			if v == int(g.cfg.Self) || v == int(origin) {
+				return all
+			}
+			views := &g.peers[v].branches
+			return max(views[nextBranch].workHeld(origin, through, ago), views[latestBranch].workHeld(origin, through, ago))
+		})
+	}
+	mostFaulty := validators.OneHonest() - 1
+	return heldBy(mostFaulty+validators.OneHonest(), recently), heldBy(validators.Power()/2+1, longAgo)
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on the backlog.
+const (
+	// A book that trails by more than maxBacklog blocks is lost. Empty ones do not count,
+	// since they are all that is committed while every book waits.
+	maxBacklog = archive.KeptSteps
+	// keptStates is how far back a book can be adopted. States share all that
+	// did not change between them.
+	keptStates = 64
+	// LedgerPeriod is the distance between the heights whose ledgers are offered to peers.
+	LedgerPeriod = 16
+)
+
+// step is what the book needs of one committed block.
+type step struct {
+	committed time.Time
+	proposer  unit.Validator
+	header    *block.Header // nil for an empty block
+	cut       block.Cut
+	after     *ledger.State // nil once older than keptStates, or than the book
+}
+
+// backlog is the most recent committed blocks. It has its own lock so that
+// consensus never waits for a match.
+type backlog struct {
+	first  unit.Height
+	began  time.Time
+	newest *watch.Value[unit.Height]
+
+	mu    sync.Mutex
+	steps map[unit.Height]step
+	// Every block above floor is known. One that is not in steps was empty.
+	floor  unit.Height
+	full   []unit.Height // of the steps that are not empty, in order
+	passed unit.Height   // by the book, so that the ledgers before it are not kept
+}
+
+// newBacklog begins after the block of that height, of which it knows only the ledger.
+func newBacklog(height unit.Height, after *ledger.State) *backlog {
+	return &backlog{
+		first: height, began: time.Now(), newest: watch.New(height), steps: map[unit.Height]step{height: {after: after}}, floor: height,
+	}
+}
+
+// recall extends a new backlog back to the block of that height. It is given all the blocks since that were not empty.
+func (b *backlog) recall(height unit.Height, since []archive.Step) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.floor = height
+	for _, s := range since {
+		committed := s.Header.Time.Clock() // near enough
+		b.steps[s.Header.Height] = step{committed, s.Proposer, &s.Header, s.Cut, b.steps[s.Header.Height].after}
+		b.full = append(b.full, s.Header.Height)
+	}
+}
+
+func (b *backlog) add(height unit.Height, s step) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.steps[height] = s
+	if b.steps[height-maxBacklog].header == nil {
+		delete(b.steps, height-maxBacklog)
+	}
+	if s.header != nil {
+		b.full = append(b.full, height)
+	}
+	if len(b.full) > maxBacklog {
+		b.floor = b.full[0]
+		b.full = b.full[1:]
+		delete(b.steps, b.floor)
+	}
+	if old, ok := b.steps[height-keptStates]; ok {
+		old.after = nil
+		b.steps[height-keptStates] = old
+	}
+	b.newest.Store(height)
+}
+
+// pass forgets the ledgers before the book's height, other than the one that peers may be offered.
+// No older book can be adopted while this one lasts, and each ledger pins all that its block changed.
+func (b *backlog) pass(height unit.Height) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.passed = height
+	offered := height - height%LedgerPeriod
+	for old := height - min(height, keptStates); old < height; old++ {
+		if s := b.steps[old]; s.after != nil && old != offered {
+			s.after = nil
+			b.steps[old] = s
+		}
+	}
+}
+
+// oldestState is the first height from which all ledgers are still kept.
+func (b *backlog) oldestState() unit.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(max(b.newest.Load()+1, b.first+keptStates)-keptStates, b.passed)
+}
+
+func (b *backlog) get(height unit.Height) (step, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s, listed := b.steps[height]
+	if s.committed.IsZero() {
+		s.committed = b.began
+	}
+	return s, listed || (b.floor < height && height <= b.newest.Load())
+}
+
+// lastOldEmpty is given the height of an empty block. If that is too old to be listed, it returns
+// the last of the run of such blocks, which may be very long. Otherwise it returns the same height.
+func (b *backlog) lastOldEmpty(height unit.Height) unit.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	newest := b.newest.Load()
+	last := max(b.first, newest-min(newest, maxBacklog))
+	if next, _ := slices.BinarySearch(b.full, height); next < len(b.full) {
+		last = min(last, b.full[next]-1)
+	}
+	return max(last, height)
+}

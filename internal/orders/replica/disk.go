@@ -1,0 +1,300 @@
+package replica
+
+// This file makes the book outlive a restart. It holds to one rule: the book is never at a height that could
+// not be reached again from this validator's own disk. So
+//
+//   - a block is committed to the book, and its outcomes are shown, only once its batches are synced;
+//   - a book that is fetched or reset is announced only once its checkpoint is synced;
+//   - a checkpoint replaces the last, and frees the batches before it, only once their outcomes are synced.
+//
+// A restart needs no replay of its own. It reads the checkpoint, and the book then follows the committed blocks as any
+// trailing book does, with the same check against each header. It changes nothing on disk that a second crash would need.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The period is the distance between two checkpoints. It bounds the batches on disk and the time of a replay.
+const (
+	// A block takes time to replay however little it holds, and a small book takes little to write. So a period has
+	// one block that is not empty for every itemsPerBlock orders and records, but from periodBlocks to mostPeriodBlocks.
+	periodBlocks     = 64
+	mostPeriodBlocks = 512
+	itemsPerBlock    = 1000
+	// It has about workPerItem units of work for each order and each record of the ledger, so that checkpoints
+	// cost a fixed share of all work. At the design peak that is over a minute. It has at least leastPeriodWork.
+	workPerItem     = 4
+	leastPeriodWork = 4_000_000
+
+	// If a checkpoint takes maxPeriods to write, the book waits for it.
+	maxPeriods = 2
+)
+
+// Disk is what a validator's book needs in order to outlive the process.
+type Disk struct {
+	Store *savedbook.Store
+	// Since is the blocks that were not empty, from the store's checkpoint to the ledger that New is given.
+	// The caller has had the store disregard a checkpoint from which they do not lead there.
+	Since []archive.Step
+	// SaveCut begins to save the batches between two cuts, which have been read.
+	SaveCut func(height unit.Height, from, to block.Cut) (wait func() error)
+	// SyncOutcomes returns once all that Publish has been given is on disk.
+	SyncOutcomes func() error
+	// Phase, from 0 to 1, is how much of its first period a new book skips.
+	// Validators differ in it, so that only a few are writing a checkpoint at any time.
+	Phase float64
+}
+
+// saving is the state of the book's copy on disk.
+type saving struct {
+	// awaited is the checkpoint while it is ahead of the ledger, which the engine has yet to replay or fetch.
+	awaited atomic.Pointer[savedbook.Label]
+	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
+	progress *watch.Value[float64]
+	failure  *watch.Value[error]
+	// replaysTo is the newest block that was committed when the checkpoint was read. Only the follower uses it.
+	replaysTo unit.Height
+
+	label   *savedbook.Label // of the checkpoint to restore; Replica.mu guards it
+	genesis *genesis.Genesis
+}
+
+// findSavedBook is the part of New that looks at the disk.
+func (r *Replica) findSavedBook(height unit.Height, state *ledger.State) {
+	r.saving.progress = watch.New(0.0)
+	r.saving.failure = watch.New[error](nil)
+	r.saving.genesis = state.Genesis()
+	if r.cfg.Disk == nil {
+		return
+	}
+	switch label := r.cfg.Disk.Store.Label(); {
+	case label == nil:
+	case label.Height <= height:
+		r.backlog.recall(label.Height, r.cfg.Disk.Since)
+		r.beginRestoring(label)
+	default:
+		r.saving.awaited.Store(label)
+		r.meetSavedBook(height, state)
+	}
+}
+
+// meetSavedBook is told of each committed ledger. It settles the fate of a checkpoint that was ahead of the last.
+func (r *Replica) meetSavedBook(height unit.Height, state *ledger.State) {
+	label := r.saving.awaited.Load()
+	if label == nil {
+		return
+	}
+	stillAhead := height < label.Height && state.Time() <= label.Time
+	if stillAhead {
+		return
+	}
+	r.saving.awaited.Store(nil)
+	if height == label.Height && state.Root() == label.Ledger {
+		r.beginRestoring(label)
+		return
+	}
+	r.distrustSavedBook(fmt.Errorf("it is of height %d of another chain", label.Height))
+}
+
+// beginRestoring has the follower read the checkpoint. Any book that there is by now began empty, and is further behind.
+func (r *Replica) beginRestoring(label *savedbook.Label) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saving.label = label
+	r.matcher, r.state, r.trials = nil, nil, nil
+	r.Position.Store(Position{Restoring: true, Height: label.Height})
+}
+
+// distrustSavedBook gives up the checkpoint. Another is due as soon as there is a book.
+func (r *Replica) distrustSavedBook(why error) {
+	r.cfg.Logger.Error("the saved book is of no use", "why", why)
+	r.cfg.Disk.Store.Disregard()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saving.progress.Store(1)
+}
+
+// restore makes the checkpoint the book. If it is damaged there is then no book, and peers are asked for one.
+func (r *Replica) restore(height unit.Height) {
+	r.mu.RLock()
+	label := r.saving.label
+	r.mu.RUnlock()
+	began := time.Now()
+	var matcher *match.Matcher
+	var adopted func(unit.Time)
+	state, err := r.cfg.Disk.Store.Read(r.saving.genesis, label.Ledger, func(book io.Reader) (err error) {
+		matcher, adopted, err = r.readBook(r.saving.genesis, book)
+		return err
+	})
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.Position.Load().Restoring {
+		return // A reset came first.
+	}
+	if err != nil {
+		r.cfg.Logger.Error("the saved book is of no use", "why", err)
+		r.cfg.Disk.Store.Disregard()
+		r.Position.Store(Position{Height: height})
+		return
+	}
+	r.saving.replaysTo = r.backlog.newest.Load()
+	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
+		"blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
+	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
+	r.matcher = matcher
+	adopted(state.Time())
+	r.arrive(height, state)
+}
+
+// saveCut begins to save the batches of a committed block, which follows that cut.
+func (r *Replica) saveCut(s step, from block.Cut) (wait func() error) {
+	if r.cfg.Disk == nil {
+		return func() error { return nil }
+	}
+	return r.cfg.Disk.SaveCut(s.header.Height, from, s.cut)
+}
+
+// saveEmpty saves a new, empty book, and reports whether it may be used. If not, Follow fails.
+func (r *Replica) saveEmpty(height unit.Height, state *ledger.State, matcher *match.Matcher) bool {
+	if r.cfg.Disk == nil {
+		return true
+	}
+	if label := r.saving.awaited.Load(); label != nil && label.Height > height {
+		return true // The chain is being replayed, and the disk has a later book.
+	}
+	r.saving.awaited.Store(nil)
+	err := r.saveCheckpoint(context.Background(), height, &captured{matcher.Checkpoint(), state})
+	if err != nil {
+		r.saving.failure.Store(err)
+	}
+	return err == nil
+}
+
+func (r *Replica) awaitFailure(ctx context.Context) error {
+	failure, err := r.saving.failure.Await(ctx, func(err error) bool { return err != nil })
+	return cmp.Or(failure, err)
+}
+
+// saveAsRead has read take a peer's checkpoint of that height, and saves those same bytes if it succeeds.
+func (r *Replica) saveAsRead(height unit.Height, state *ledger.State, checkpoint io.Reader, read func(io.Reader) error) error {
+	if r.cfg.Disk == nil {
+		return read(checkpoint)
+	}
+	draft, err := r.cfg.Disk.Store.Begin(context.Background(), height, state)
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	if err := read(io.TeeReader(checkpoint, draft)); err != nil {
+		return err
+	}
+	// A validator that is current fetches a book only if the one on its disk is behind, or is of another chain.
+	if awaited := r.saving.awaited.Swap(nil); awaited != nil {
+		r.cfg.Disk.Store.Disregard()
+	}
+	return r.commitDraft(draft)
+}
+
+func (r *Replica) commitDraft(draft *savedbook.Draft) error {
+	if err := r.cfg.Disk.SyncOutcomes(); err != nil {
+		return err
+	}
+	return draft.Commit()
+}
+
+// saveCheckpoint writes and releases what has been captured.
+func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *captured) error {
+	defer c.Release()
+	draft, err := r.cfg.Disk.Store.Begin(ctx, height, c.state)
+	if err == nil {
+		defer draft.Close()
+		_, err = c.WriteTo(draft)
+	}
+	if err == nil {
+		err = r.commitDraft(draft)
+	}
+	if err != nil {
+		return fmt.Errorf("saving the book of height %d: %w", height, err)
+	}
+	return nil
+}
+
+// beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
+func (r *Replica) beginPeriod() {
+	if r.cfg.Disk != nil {
+		r.saving.progress.Store(r.cfg.Disk.Phase)
+	}
+}
+
+// noteProgress counts a block that the book has followed. Its caller holds the lock.
+func (r *Replica) noteProgress(usage []block.Usage, state *ledger.State) {
+	if r.cfg.Disk == nil {
+		return
+	}
+	var work unit.Work
+	for _, used := range usage {
+		work += used.Work
+	}
+	items := float64(r.matcher.Summary().Orders) + float64(state.Records())
+	byWork := float64(work) / max(workPerItem*items, leastPeriodWork)
+	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), mostPeriodBlocks)
+	r.saving.progress.Store(r.saving.progress.Load() + max(byWork, byBlocks))
+}
+
+// awaitSlowDisk keeps the book from getting ever further from its checkpoint.
+func (r *Replica) awaitSlowDisk(ctx context.Context) error {
+	_, err := r.saving.progress.Await(ctx, func(periods float64) bool { return periods < maxPeriods })
+	return err
+}
+
+// saveCheckpoints writes a checkpoint at the end of each period, while the book goes on.
+func (r *Replica) saveCheckpoints(ctx context.Context) error {
+	for {
+		if _, err := r.saving.progress.Await(ctx, func(periods float64) bool { return periods >= 1 }); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		r.saving.progress.Store(0)
+		r.mu.Unlock()
+		if err := r.saveNextCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// saveNextCheckpoint returns once the checkpoint has been replaced, by this call or by a book that was fetched or reset.
+func (r *Replica) saveNextCheckpoint(ctx context.Context) error {
+	last := r.cfg.Disk.Store.Label()
+	for label := last; label == last || label == nil; label = r.cfg.Disk.Store.Label() {
+		at, err := r.Position.Await(ctx, func(p Position) bool { return p.HasBook })
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		// The next two blocks may have been tried already, and a capture before them would undo that.
+		height := at.Height + 2
+		if c := r.capture(ctx, height); c != nil {
+			began := time.Now()
+			if err := r.saveCheckpoint(ctx, height, c); err != nil {
+				return err
+			}
+			r.cfg.Logger.Info("saved the book", "height", height, "took", time.Since(began))
+			return nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,317 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// orderLife is for how many blocks after its own an order of a history can fill.
+const orderLife = 10_000
+
+// A history is committed blocks, each of which rests one order or is empty. It also serves their gossip.
+type history struct {
+	noLanes
+	matcher *match.Matcher
+	states  []*ledger.State // by height
+	results []*ledger.Result
+
+	mu    sync.Mutex
+	spans map[uint64]gossip.Span // by the number of the cut's tip
+}
+
+func newHistory() *history {
+	g := testkit.Genesis(1, 1, "ana")
+	return &history{matcher: match.New(g), states: []*ledger.State{ledger.New(g)}, results: []*ledger.Result{nil}, spans: map[uint64]gossip.Span{}}
+}
+
+func (h *history) height() unit.Height { return unit.Height(len(h.states) - 1) }
+
+func (h *history) addOrder(price unit.Ticks) {
+	parent, height := h.states[h.height()], h.height()+1
+	now := parent.Time() + unit.Second
+	order := testkit.Place(envelope.Order{Side: unit.Sell, Price: price, Size: 1, Expiry: height + orderLife})
+	span := gossip.Span{
+		Reports:   testkit.Reports(parent.Genesis(), now),
+		Envelopes: []*envelope.Envelope{testkit.Sign(testkit.Key("ana"), unit.ID(now), order)},
+	}
+	result := h.matcher.Run(parent, InputOf(height, now, block.Cut{{Number: uint64(height), Hash: unit.Sum(span.Envelopes[0].Raw)}}, span))
+	h.matcher.Commit()
+	h.states, h.results = append(h.states, result.State), append(h.results, result.Result)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.spans[uint64(height)] = span
+}
+
+func (h *history) addEmpty() {
+	h.states, h.results = append(h.states, h.states[h.height()]), append(h.results, nil)
+}
+
+func (h *history) Read(_ context.Context, _, to block.Cut, _ unit.Validator) (gossip.Span, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.spans[to[0].Number], nil
+}
+
+// A validator has a replica on a disk that can lose power.
+type validator struct {
+	*Replica
+	*history
+	t     *testing.T
+	disk  *vfs.MemFS
+	store *savedbook.Store
+	phase float64
+	told  unit.Height // the ledger's height
+	stop  func()
+
+	cutsSync, outcomesSync chan struct{} // a sync waits until its channel is closed
+	published              unit.Height
+	lastChange             block.Level // of depth, among those published
+	lastOutcomes           unit.Height // the newest height that was published with any
+}
+
+func newValidator(t *testing.T, h *history, phase float64) *validator {
+	fast := make(chan struct{})
+	close(fast)
+	v := &validator{history: h, t: t, disk: vfs.NewCrashableMem(), phase: phase, stop: func() {}, cutsSync: fast, outcomesSync: fast}
+	t.Cleanup(func() { v.stop() })
+	v.restart(0)
+	return v
+}
+
+// restart cuts the power, and starts again from the ledger of that height.
+func (v *validator) restart(height unit.Height) {
+	v.disk = v.disk.CrashClone(vfs.CrashCloneCfg{})
+	v.stop()
+	var err error
+	if v.store, err = savedbook.Open(v.disk, "/book"); err != nil {
+		v.t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	await := func(synced chan struct{}) error {
+		select {
+		case <-synced:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	disk := &Disk{
+		Store: v.store, Phase: v.phase,
+		SaveCut:      func(unit.Height, block.Cut, block.Cut) func() error { return func() error { return await(v.cutsSync) } },
+		SyncOutcomes: func() error { return await(v.outcomesSync) },
+	}
+	for h := height; v.store.Label() != nil && h > v.store.Label().Height; h-- {
+		if result := v.results[h]; result != nil {
+			disk.Since = append([]archive.Step{{Header: result.Header, Cut: result.Body.Cut}}, disk.Since...)
+		}
+	}
+	publish := func(height unit.Height, statements []block.Statement, _ []match.Terms, depth []block.Level) {
+		v.published = height
+		if len(statements) > 0 {
+			v.lastOutcomes = height
+		}
+		if len(depth) > 0 {
+			v.lastChange = depth[len(depth)-1]
+		}
+	}
+	v.told = height
+	v.Replica = New(Config{Lanes: v.history, Publish: publish, Disk: disk, Logger: slog.New(slog.DiscardHandler)}, height, v.states[height])
+	var following sync.WaitGroup
+	following.Go(func() {
+		if err := v.Follow(ctx); !errors.Is(err, context.Canceled) {
+			v.t.Error(err)
+		}
+	})
+	v.stop = func() { cancel(); following.Wait() }
+	synctest.Wait()
+}
+
+// catchUp tells the replica of the blocks that it has not heard of.
+func (v *validator) catchUp() {
+	for v.told < v.height() {
+		v.told++
+		v.Committed(v.told, 0, v.results[v.told], v.states[v.told])
+		synctest.Wait()
+	}
+}
+
+func (v *validator) trade(blocks int) {
+	for range blocks {
+		v.addOrder(101_000)
+	}
+	v.catchUp()
+}
+
+// requireBook fails the test unless the book is that of the newest block, byte for byte.
+func (v *validator) requireBook() {
+	v.t.Helper()
+	if at := v.Position.Load(); !at.At(v.height()) {
+		v.t.Fatalf("the book is at %+v, and the chain at height %d", at, v.height())
+	}
+	var got, want bytes.Buffer
+	checkpoint := v.history.matcher.Checkpoint()
+	defer checkpoint.Release()
+	_, err := checkpoint.WriteTo(&want)
+	if err := errors.Join(err, v.WriteCheckpoint(v.t.Context(), v.height(), &got)); err != nil {
+		v.t.Fatal(err)
+	}
+	if checkpoint := v.history.matcher.Summary(); checkpoint.Orders == 0 || !bytes.Equal(got.Bytes(), want.Bytes()) {
+		v.t.Fatalf("the book of %d orders has come back different", checkpoint.Orders)
+	}
+}
+
+func TestTheBookIsRebuiltWhereverTheLedgerWasSaved(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0.98)
+		v.trade(30)
+		saved := v.store.Label().Height
+		if saved == 0 || saved >= 30 {
+			t.Fatalf("the checkpoint is of height %d", saved)
+		}
+		for _, ledger := range []unit.Height{30, saved + 1, saved, saved - 1, 0} {
+			v.restart(ledger)
+			v.catchUp()
+			v.requireBook()
+		}
+	})
+}
+
+func TestValidatorsSaveTheirBooksAtDifferentHeightsInEveryPeriod(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHistory()
+		early, late := newValidator(t, h, 0.5), newValidator(t, h, 0)
+		early.trade(2*periodBlocks + 10)
+		late.catchUp()
+		first, second := early.store.Label().Height, late.store.Label().Height
+		if first != 3*periodBlocks/2+2 || second != 2*periodBlocks+2 {
+			t.Errorf("their checkpoints are of heights %d and %d", first, second)
+		}
+	})
+}
+
+func TestOutcomesAreShownOnlyOnceTheirCutIsOnDisk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.cutsSync = make(chan struct{})
+		v.trade(1)
+		if v.published != 0 || !v.Position.Load().At(0) {
+			t.Errorf("the book has followed a block that it could not follow again")
+		}
+		close(v.cutsSync)
+		synctest.Wait()
+		v.requireBook()
+	})
+}
+
+func TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0.98)
+		v.outcomesSync = make(chan struct{})
+		v.trade(maxPeriods*periodBlocks + 50)
+		if saved := v.store.Label().Height; saved != 0 {
+			t.Errorf("the checkpoint of height %d has freed the cuts of outcomes that are not on disk", saved)
+		}
+		if at := v.Position.Load(); at.Height < periodBlocks || at.Height == v.height() {
+			t.Errorf("with its disk stuck, the book has reached height %d of %d", at.Height, v.height())
+		}
+		close(v.outcomesSync)
+		synctest.Wait()
+		v.requireBook()
+	})
+}
+
+func TestAFetchedBookIsOnDiskWhenItIsAnnounced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHistory()
+		donor := newValidator(t, h, 0)
+		donor.trade(5)
+		var checkpoint bytes.Buffer
+		if err := donor.WriteCheckpoint(t.Context(), 5, &checkpoint); err != nil {
+			t.Fatal(err)
+		}
+		v := newValidator(t, h, 0)
+		v.disk = vfs.NewCrashableMem()
+		v.restart(5)
+		if err := v.Adopt(5, &checkpoint); err != nil {
+			t.Fatal(err)
+		}
+		v.restart(5)
+		v.requireBook()
+	})
+}
+
+func TestAnyNumberOfEmptyBlocksCostsNoBook(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.cutsSync = make(chan struct{}) // so the book waits at its first block
+		for range 2 {
+			v.addOrder(101_000)
+			for range maxBacklog + 10 {
+				v.addEmpty()
+			}
+		}
+		v.catchUp()
+		close(v.cutsSync)
+		synctest.Wait()
+		v.requireBook()
+		v.restart(v.height())
+		v.requireBook()
+	})
+}
+
+func TestASavedBookOfAnotherChainIsReplaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0.98)
+		v.trade(20)
+		v.stop()
+		v.history = newHistory()
+		v.restart(0)
+		for range 25 {
+			v.addOrder(102_000)
+		}
+		v.catchUp()
+		v.requireBook()
+		v.restart(v.height())
+		v.requireBook()
+	})
+}
+
+func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.trade(3)
+		v.stop()
+		// It has the right ledger and a good checksum, but an order too many.
+		draft, err := v.store.Begin(t.Context(), 1, v.states[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = v.history.matcher.Checkpoint().WriteTo(draft)
+		if err := errors.Join(err, draft.Commit()); err != nil {
+			t.Fatal(err)
+		}
+		v.published = 0
+		v.restart(3)
+		if at := v.Position.Load(); at.HasBook || at.Restoring || v.published != 0 {
+			t.Errorf("the book is at %+v, and has published block %d", at, v.published)
+		}
+	})
+}

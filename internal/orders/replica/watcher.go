@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Watcher hears what the book does, for the sake of admission; see package gossip.
+type Watcher interface {
+	Matched(work unit.Work, took time.Duration)
+	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market)
+	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time))
+}
+
+func marketsOf(terms []match.Terms) []unit.Market {
+	markets := make([]unit.Market, len(terms))
+	for i := range terms {
+		markets[i] = terms[i].Market
+	}
+	return markets
+}
+
+// InputOf is the input of a block whose cut reads span.
+func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.Span) match.Input {
+	return match.Input{
+		Height: height, Time: cutTime, Cut: cut,
+		Reports: span.Reports, Envelopes: span.Envelopes,
+		Origins: span.Origins, Work: span.Work, Sound: span.Sound,
+	}
+}
+
+// A trial is a block that has been matched and has not committed.
+type trial struct {
+	*match.Result
+	envelopes []*envelope.Envelope
+}
+
+// try matches a block with the matcher's Run or Stack, and tells the Watcher how long that took.
+func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
+	began := time.Now()
+	result := run(parent, in)
+	var work unit.Work
+	for _, ofLane := range in.Work {
+		work += ofLane
+	}
+	r.cfg.Lanes.Matched(work, time.Since(began))
+	return trial{result, in.Envelopes}
+}
+
+// startEmpty replaces whatever book there is, however far behind, with an empty one at that height.
+func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
+	matcher := match.New(state.Genesis())
+	if !r.saveEmpty(height, state, matcher) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.matcher = matcher
+	r.trials = nil
+	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {})
+	adopted(state.Time())
+	r.beginPeriod()
+	r.arrive(height, state)
+}
+
+// blank reports whether the book has followed no cut since it started empty.
+func (r *Replica) blank() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.state != nil && StartsEmpty(r.state)
+}

@@ -1,0 +1,90 @@
+package voter
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// matchOneFill matches block 1, in which Ben buys from Ana. Spoil may change Ana's envelope first.
+func matchOneFill(t *testing.T, parent *ledger.State, spoil func(*envelope.Envelope)) (*ledger.Result, [][]byte) {
+	g := parent.Genesis()
+	now := parent.Time() + unit.Second
+	order := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2, Expiry: 1}
+	sell := testkit.Sign(testkit.Key("ana"), unit.ID(now), testkit.Place(order))
+	spoil(sell)
+	order.Side = unit.Buy
+	buy := testkit.Sign(testkit.Key("ben"), unit.ID(now), testkit.Place(order))
+	r := match.New(g).Run(parent, match.Input{
+		Height: 1, Time: now, Cut: parent.Cut(), Reports: testkit.Reports(g, now),
+		Envelopes: []*envelope.Envelope{sell, buy},
+	})
+	if len(r.Fills) != 1 {
+		t.Fatalf("the block has %d fills", len(r.Fills))
+	}
+	return r.Result, testkit.Certify(g, r.Header, r.Body).Txs()
+}
+
+// A validator that has matched a block and one that has seen no gossip must vote alike. That holds
+// even if a forged order is in the book, as more than f liars could bring about.
+func TestARehearsalChangesNoVerdict(t *testing.T) {
+	parent := ledger.New(testkit.Genesis(4, 1, "ana", "ben"))
+	honest, txs := matchOneFill(t, parent, func(*envelope.Envelope) {})
+	forged, forgedTxs := matchOneFill(t, parent, func(e *envelope.Envelope) { e.Signature[0]++ })
+	withLastByteChanged := func(tx int) [][]byte {
+		changed := slices.Clone(txs)
+		changed[tx] = slices.Clone(txs[tx])
+		changed[tx][len(txs[tx])-1]++
+		return changed
+	}
+	for name, c := range map[string]struct {
+		matched *ledger.Result
+		txs     [][]byte
+		height  unit.Height
+		passes  bool
+	}{
+		"the block that was matched": {honest, txs, 1, true},
+		"another than was matched":   {forged, txs, 1, true},
+		"a forged order":             {forged, forgedTxs, 1, false},
+		"another header":             {honest, withLastByteChanged(0), 1, false},
+		"another body":               {honest, withLastByteChanged(1), 1, false},
+		"a bad certificate":          {honest, withLastByteChanged(2), 1, false},
+		"no certificate":             {honest, txs[:2], 1, false},
+		"a later height":             {honest, txs, 2, false},
+	} {
+		for _, rehearsed := range []bool{false, true} {
+			v := New(c.height-1, parent)
+			if rehearsed {
+				v.Rehearse(0, parent, c.matched)
+			}
+			result, err := v.Check(c.height, c.txs)
+			if passed := err == nil; passed != c.passes || passed && result.State.Root() != honest.State.Root() {
+				t.Errorf("%s, rehearsed %v: %v", name, rehearsed, err)
+			}
+		}
+	}
+}
+
+// The matcher has a bug: it writes a fill of more than was ordered into a block whose signatures are all good.
+func TestAWitnessChecksItsOwnMatchAsAVoterWould(t *testing.T) {
+	parent := ledger.New(testkit.Genesis(4, 1, "ana", "ben"))
+	matched, _ := matchOneFill(t, parent, func(*envelope.Envelope) {})
+	matched.Body.Matches[0].Size++
+	matched.EncodedBody = matched.Body.Append(nil)
+	matched.Header.Body = unit.Sum(matched.EncodedBody)
+	txs := testkit.Certify(parent.Genesis(), matched.Header, matched.Body).Txs()
+	for _, rehearsed := range []bool{false, true} {
+		v := New(0, parent)
+		if rehearsed {
+			v.Rehearse(0, parent, matched)
+		}
+		if _, err := v.Check(1, txs); err == nil {
+			t.Errorf("rehearsed %v: the overfill passes", rehearsed)
+		}
+	}
+}

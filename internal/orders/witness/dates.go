@@ -1,0 +1,45 @@
+package witness
+
+// This file says how near a cut's time must be to a voter's clock. Witnesses have tighter bounds (desk.go), but one
+// honest witness is enough for a block, and its clock may be wrong.
+
+import (
+	"context"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxPostdating is how far ahead of a voter's clock a cut may be. Trading waits until that time has come, so this is
+// the longest that liars and a few wrong clocks can stop it with one block.
+const maxPostdating = 5 * unit.Second
+
+// IsPremature reports whether a cut of that time is too far ahead to be voted for.
+func IsPremature(cut unit.Time) bool {
+	return cut > unit.TimeOf(time.Now())+maxPostdating
+}
+
+// AwaitDate reports whether a cut of that time may begin a vote before ctx ends. In a row of wasted turns it may not until
+// its time has come. The next turn begins an interval after that time, so each liar could otherwise put it off.
+func (s *Service) AwaitDate(ctx context.Context, cut unit.Time) bool {
+	early := time.Until(cut.Clock())
+	return early <= 0 || !s.Standing.IsInARow() || watch.Sleep(ctx, early) == nil
+}
+
+// IsOutdated reports whether a cut of that time is too old to begin a vote, given the usual deadline for a block.
+// Liars could otherwise keep a witnessed cut, which lacks every later cancel, and propose it only if prices moved their way.
+//
+// An honest cut is at most inheritLife old when its turn begins, and its block then comes within the deadline and the overtime.
+func (s *Service) IsOutdated(cut unit.Time, height unit.Height, deadline time.Duration) bool {
+	excess := time.Since(cut.Clock()) - inheritLife - deadline
+	if excess <= 0 {
+		return false
+	}
+	for proposer := range unit.Validator(len(s.desks)) {
+		if excess <= s.Overtime(proposer, height) {
+			return false
+		}
+	}
+	return true
+}

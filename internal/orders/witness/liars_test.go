@@ -1,0 +1,142 @@
+package witness
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestNoRunOfEmptyBlocksWaivesTheLevelCheck(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.send(2, "ana", envelope.Action{Kind: envelope.CancelAll}, 1)
+	for proposer := range 8 {
+		n.decide(proposer%4, nil)
+	}
+	n.awaitBooks(1)
+	time.Sleep((lane.LevelTolerance + 100*unit.Millisecond).Duration())
+	n.send(0, "ben", order(unit.Buy), 1)
+	witness := n.validators[1]
+	head := witness.Head.Load()
+	q := request{slot: slotAfter(head), Time: unit.TimeOf(time.Now()), Cut: witness.choose(head)}
+	q.Cut[2] = block.Tip{}
+	if v := n.ask(q, time.Minute); v == nil || v.Signed {
+		t.Fatalf("got %+v, want a refusal", v)
+	}
+}
+
+// privateTail is a proposer's gossip in which lane 3 has a batch that only the
+// proposer can read, as if liars had given it more than its witnesses can fetch in time.
+type privateTail struct{ Lanes }
+
+var privateTip = block.Tip{Incarnation: 1, Number: 1, Hash: unit.Hash{1}}
+
+func (p privateTail) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	cut := p.Lanes.Choose(from, credits, room)
+	cut[3] = privateTip
+	return cut
+}
+
+func (p privateTail) public(from, cut block.Cut) block.Cut {
+	cut = slices.Clone(cut)
+	cut[3] = from[3]
+	return cut
+}
+
+func (p privateTail) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error) {
+	return p.Lanes.Read(ctx, from, p.public(from, to), source)
+}
+
+func (p privateTail) Save(height unit.Height, from, to block.Cut) func() error {
+	return p.Lanes.Save(height, from, p.public(from, to))
+}
+
+func (p privateTail) Judge(from, to block.Cut, credits lane.Credits) error {
+	return p.Lanes.Judge(from, p.public(from, to), nil)
+}
+
+func TestAProposerFallsBackWhenWitnessesCannotReadItsCut(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.send(1, "ana", order(unit.Sell), 0)
+	n.send(2, "ben", order(unit.Buy), 0)
+	n.validators[0].Lanes = privateTail{n.validators[0].Lanes}
+	if r := n.commit(0); len(r.Fills) != 1 || r.Body.Cut[3] == privateTip {
+		t.Fatalf("%d fills, in the cut %v", len(r.Fills), r.Body.Cut)
+	}
+}
+
+func TestAResultIsTakenOnlyFromAWitnessThatWasAsked(t *testing.T) {
+	s, a := new(Service), newAnswers(2)
+	s.answers.Store(a)
+	a.fetched[1].Store(true)
+	for range answersEach {
+		s.answered(0, new(result))
+		s.answered(1, new(result))
+	}
+	if len(a.queue) != 1 {
+		t.Fatalf("%d results are queued, where one was asked for", len(a.queue))
+	}
+}
+
+// behindOnce is a proposer's gossip that has caught up by the second time that it is asked.
+type behindOnce struct {
+	Lanes
+	asked atomic.Bool
+}
+
+func (b *behindOnce) Behind() bool { return !b.asked.Swap(true) }
+
+func TestABorrowerThatHasCaughtUpGivesUpAFalseLoan(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.send(1, "ana", order(unit.Sell), 0)
+	n.send(2, "ben", order(unit.Buy), 0)
+	n.validators[0].Lanes = &behindOnce{Lanes: n.validators[0].Lanes}
+	for _, lender := range n.validators[1:] {
+		lender.Lanes = falseLender{lender.Lanes}
+	}
+	if r := n.commit(0); len(r.Fills) != 1 {
+		t.Fatalf("%d fills, want 1", len(r.Fills))
+	}
+}
+
+// A falseLender offers a cut that nobody can read.
+type falseLender struct{ Lanes }
+
+func (f falseLender) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	return privateTail(f).Choose(from, credits, room)
+}
+
+// A proposer may go on asking until its block commits. Meanwhile the next proposer's block has been matched,
+// and a witness that does without parts needs that match in order to complete the block's sketch.
+func TestAProposerCannotMakeWitnessesForgetTheNextBlock(t *testing.T) {
+	const liar, witness, next = 0, 1, 2
+	n := newNetwork(t)
+	nextBlock := n.prepare(next, n.propose(liar))
+	recalls := func(wait time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), wait)
+		defer cancel()
+		return n.validators[witness].voter.Recall(ctx, unit.Sum(nextBlock[1])) != nil
+	}
+	if !recalls(time.Minute) {
+		t.Fatal("the witness never matched the next block")
+	}
+	for range 3 {
+		q := request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, len(n.validators))}
+		for v := n.ask(q, time.Minute); v.Request != q.Time; { // A verdict on its first request may come late.
+			v = n.ask(q, time.Minute)
+		}
+	}
+	if !recalls(0) {
+		t.Error("the witness has forgotten the next block")
+	}
+}

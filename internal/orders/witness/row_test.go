@@ -1,0 +1,89 @@
+package witness
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// wasteATurn has the validator find a proposer overdue.
+func (v *validator) wasteATurn() {
+	v.Standing.Awaiting(3, 1, time.Second, time.Now())
+	v.Standing.Overdue(3, time.Now())
+}
+
+// nothingHasSpread is gossip that knows of no other holder of any batch.
+type nothingHasSpread struct{ Lanes }
+
+func (nothingHasSpread) OnlySpread(from block.Cut, _ lane.Credits) lane.Credits {
+	return make(lane.Credits, len(from))
+}
+
+func TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread(t *testing.T) {
+	v := newNetwork(t).validators[0]
+	v.Lanes = nothingHasSpread{v.Lanes}
+	head := v.Head.Load()
+	readsLane1 := func(cut block.Cut) bool { return cut[1] != head.State.Cut()[1] }
+	if !readsLane1(v.choose(head)) || !readsLane1(v.fallback(head)) {
+		t.Error("cuts are held back while all is well")
+	}
+	v.wasteATurn()
+	if readsLane1(v.choose(head)) || readsLane1(v.fallback(head)) {
+		t.Error("after a wasted turn, a cut still names what only its proposer may have")
+	}
+}
+
+func TestAProposerWhoseOwnTurnWasWastedWaitsForBatchesToSpread(t *testing.T) {
+	v := newNetwork(t).validators[0]
+	v.Lanes = nothingHasSpread{v.Lanes}
+	head := v.Head.Load()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := v.Propose(ended); err == nil {
+		t.Fatal("it made a block in no time")
+	}
+	v.Standing.Decided(conduct.Decision{Height: head.Height + 1, Maker: 1}, time.Now())
+	if v.choose(head)[1] != head.State.Cut()[1] {
+		t.Error("its cut still names what only its proposer may have")
+	}
+}
+
+// Each liar of a row could otherwise date a cut that reads nothing ahead, and the next one's turn would begin that much later.
+func TestInARowACutGetsNoVoteBeforeItsTime(t *testing.T) {
+	v := newNetwork(t).validators[1]
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	now := unit.TimeOf(time.Now())
+	ahead := now + 3600*unit.Second
+	if !v.AwaitDate(ended, ahead) {
+		t.Error("a cut waits for its time while all is well")
+	}
+	v.wasteATurn()
+	if v.AwaitDate(ended, ahead) || !v.AwaitDate(ended, now) {
+		t.Error("in a row, a cut does not wait for exactly its time")
+	}
+}
+
+func TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing(t *testing.T) {
+	v := newNetwork(t).validators[0]
+	v.Lanes = allHasSpread{v.Lanes}
+	head := v.Head.Load()
+	head.Idle = emptyBlocksPerRenewal - 1
+	if v.firstCut(head)[1] != head.State.Cut()[1] {
+		t.Error("a stall that liars cannot explain does not renew the credit")
+	}
+	v.wasteATurn()
+	if v.firstCut(head)[1] == head.State.Cut()[1] {
+		t.Error("in a row, the cut reads nothing")
+	}
+}
+
+// allHasSpread is gossip whose every batch is widely held.
+type allHasSpread struct{ Lanes }
+
+func (allHasSpread) OnlySpread(_ block.Cut, credits lane.Credits) lane.Credits { return credits }

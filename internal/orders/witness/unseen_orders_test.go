@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// lateLanes have a cut's batches only once their lag has passed.
+type lateLanes struct {
+	Lanes
+	lag time.Duration
+}
+
+func (l lateLanes) Read(ctx context.Context, _, _ block.Cut, _ unit.Validator) (gossip.Span, error) {
+	return gossip.Span{}, watch.Sleep(ctx, l.lag)
+}
+
+func (lateLanes) Save(unit.Height, block.Cut, block.Cut) func() error {
+	return func() error { return nil }
+}
+
+// Promise P46: a validator that has seen none of a block's orders validates it without stalling. Validator 3 of four
+// gets the orders 3 s late. If validator 2 is down, only two sign or prevote, so the engine waits for AwaitSaved alone.
+func TestALaggardVotesWithoutTheOrders(t *testing.T) {
+	vote := func(t *testing.T, witnesses ...unit.Validator) {
+		bubble.Test(t, func(t *testing.T) {
+			const lag = 3 * time.Second
+			g := testkit.Genesis(4, 1)
+			state := ledger.New(g)
+			laggard := &Service{
+				Config:        Config{Genesis: g, Self: 3, Lanes: lateLanes{lag: lag}, Head: watch.New(voter.Head{State: state})},
+				savings:       make(chan saving),
+				signedHeaders: watch.New[[]unit.Hash](nil),
+			}
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			var group errgroup.Group
+			group.Go(func() error { return laggard.serveSavings(ctx, &group) })
+
+			body := block.Body{Cut: state.Cut()}
+			body.Cut = append(block.Cut{{Number: 1}}, body.Cut[1:]...)
+			encoded := body.Append(nil)
+			header := block.Header{Height: 1, Parent: state.Root(), Body: unit.Sum(encoded)}
+			var certificate block.Certificate
+			for _, v := range witnesses {
+				certificate = append(certificate, block.Endorsement{Validator: v})
+			}
+
+			offered := time.Now()
+			if !laggard.AwaitSaved(ctx, block.Txs(&header, encoded, certificate)) {
+				t.Fatal("the laggard never votes, even with the orders")
+			}
+			if waited := time.Since(offered); waited >= lag {
+				t.Errorf("the laggard's vote waited %v for the orders", waited)
+			}
+		})
+	}
+	t.Run("control: all are up", func(t *testing.T) { vote(t, 0, 1, 2) })
+	t.Run("one is down", func(t *testing.T) {
+		if knownbug.Open(t, 118, "vote waited .* for the orders") {
+			return
+		}
+		vote(t, 0, 1)
+	})
+}

@@ -1,0 +1,70 @@
+package api
+
+// This file shows an outsider what lies behind a fill: the orders that were signed, and the index at the time.
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// addOrders gives a fill's signed orders, and the block's body, whose hash in the header proves them.
+func (x *exchange) addOrders(response *pb.GetFillResponse, height unit.Height, sequence uint32) error {
+	txs, err := x.node.Txs(height)
+	if err != nil {
+		return err
+	}
+	b, err := block.Decode(txs)
+	if err != nil {
+		return err
+	}
+	maker, taker := b.Body.OrdersOf(int(sequence))
+	response.Body = txs[1]
+	response.MakerOrder = x.describeSigned(maker)
+	response.TakerOrder = x.describeSigned(taker)
+	return nil
+}
+
+func (x *exchange) describeSigned(signed *envelope.Excerpt) *pb.SignedOrder {
+	if signed == nil {
+		return nil
+	}
+	order := match.OpenOrder{ID: signed.ID(), Order: signed.Action.Order}
+	terms := describeOrder(&x.genesis.Markets[order.Order.Market], &order)
+	terms.Filled = "" // it is not part of what was signed
+	return &pb.SignedOrder{Terms: terms, Signer: signed.Signer.String(), Excerpt: signed.Append(nil)}
+}
+
+func (x *exchange) GetIndex(
+	ctx context.Context, request *connect.Request[pb.GetIndexRequest],
+) (*connect.Response[pb.GetIndexResponse], error) {
+	height := unit.Height(request.Msg.Height)
+	if height == 0 {
+		return nil, refusal.Errorf(refusal.BadRequest, "heights start at 1")
+	}
+	return query(ctx, x, func() (*pb.GetIndexResponse, error) {
+		record, err := x.committed(height)
+		if err != nil {
+			return nil, err
+		}
+		render := renderer{genesis: x.genesis, leaves: true, proofs: true}
+		response := &pb.GetIndexResponse{Block: render.block(record)}
+		if record.Empty() {
+			return response, nil
+		}
+		response.Index = record.Index.Append(nil)
+		for i, p := range record.Index.Prices {
+			m := &x.genesis.Markets[i]
+			described := &pb.IndexPrice{Market: m.Name, Price: m.FormatPrice(p.Price), Stale: p.Stale}
+			response.Prices = append(response.Prices, described)
+		}
+		return response, nil
+	})
+}

@@ -1,0 +1,212 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// listedHeights is how far back a list starts if it is given no cursor.
+	listedHeights = 256
+	// A list ends once it has listBytes, or has searched for listTime.
+	listBytes = 1 << 20
+	listTime  = 250 * time.Millisecond
+)
+
+func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	render, err := newRenderer(x.genesis, request.Msg.Format)
+	if err != nil {
+		return nil, err
+	}
+	if request.Msg.Height == 0 { // which means the newest
+		if _, err := x.confirmCurrent(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
+		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)
+		record, err := x.committed(height)
+		if err != nil {
+			return nil, err
+		}
+		response := &pb.GetBlockResponse{Block: render.block(record)}
+		if !request.Msg.HeaderOnly {
+			response.Fills, response.FillLeaves = render.fills(record, filter{}.fills(record, 0))
+			response.Withdrawals, response.WithdrawalLeaves = render.withdrawals(record, 0, len(record.Withdrawals))
+		}
+		if request.Msg.WithTxs {
+			response.Txs, err = x.node.Txs(height)
+		}
+		return response, err
+	})
+}
+
+func (x *exchange) committed(height unit.Height) (*archive.Record, error) {
+	record, err := x.archive.Block(height)
+	if errors.Is(err, archive.ErrNotYet) {
+		return nil, refusal.Errorf(refusal.NotKept, "block %d is still to come; this validator is at %d", height, x.archive.Height())
+	}
+	return record, err
+}
+
+func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetFillRequest]) (*connect.Response[pb.GetFillResponse], error) {
+	height, sequence := unit.Height(request.Msg.Height), request.Msg.Sequence
+	if height == 0 {
+		return nil, refusal.Errorf(refusal.BadRequest, "heights start at 1")
+	}
+	return query(ctx, x, func() (*pb.GetFillResponse, error) {
+		record, err := x.committed(height)
+		if err != nil {
+			return nil, err
+		}
+		if int(sequence) >= len(record.Fills) {
+			return nil, refusal.Errorf(refusal.BadRequest, "block %d has %d fills, numbered from 0", height, len(record.Fills))
+		}
+		render := renderer{genesis: x.genesis, decoded: true, leaves: true, proofs: true}
+		fills, leaves := render.fills(record, []uint32{sequence})
+		response := &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}
+		if request.Msg.WithOrders {
+			return response, x.addOrders(response, height, sequence)
+		}
+		return response, nil
+	})
+}
+
+func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
+	return query(ctx, x, func() (*pb.GetWithdrawalResponse, error) {
+		height := x.archive.Height()
+		record, index, err := x.findWithdrawal(request.Msg)
+		if errors.Is(err, archive.ErrNoWithdrawal) {
+			return nil, &refusalAt{refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", height), height}
+		} else if err != nil {
+			return nil, err
+		}
+		render := renderer{genesis: x.genesis, decoded: true, leaves: true, proofs: true}
+		withdrawals, leaves := render.withdrawals(record, index, index+1)
+		return &pb.GetWithdrawalResponse{Withdrawal: withdrawals[0], Leaf: leaves[0], Block: render.block(record)}, nil
+	})
+}
+
+func (x *exchange) findWithdrawal(request *pb.GetWithdrawalRequest) (*archive.Record, int, error) {
+	if request.Number != 0 {
+		return x.archive.Withdrawal(request.Number)
+	}
+	account, err := parseAddress(request.Account)
+	if err != nil {
+		return nil, 0, err
+	}
+	number, err := x.archive.WithdrawalNumber(account, unit.ID(request.Id))
+	if err != nil {
+		return nil, 0, err
+	}
+	return x.archive.Withdrawal(number)
+}
+
+func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.FillsRequest]) (*connect.Response[pb.ListFillsResponse], error) {
+	s, err := x.subscribe(request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
+	if err != nil {
+		return nil, err
+	}
+	span, err := x.spanFrom(ctx, request.Msg.From, x.archive.AwaitBlock)
+	if err != nil {
+		return nil, err
+	}
+	return query(ctx, x, func() (*pb.ListFillsResponse, error) {
+		l, err := list(span, s.fillPages, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
+		return &pb.ListFillsResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
+	})
+}
+
+func (x *exchange) ListOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest]) (*connect.Response[pb.ListOutcomesResponse], error) {
+	s, err := x.subscribeToOutcomes(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	span, err := x.spanFrom(ctx, request.Msg.From, x.awaitOutcomes)
+	if err != nil {
+		return nil, err
+	}
+	return query(ctx, x, func() (*pb.ListOutcomesResponse, error) {
+		l, err := list(span, s.outcomePages, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
+		return &pb.ListOutcomesResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
+	})
+}
+
+// A span is the blocks that a list is to cover: from a cursor to the present.
+type span struct {
+	start   cursor
+	present unit.Height
+	// behind says that the validator is catching up, so that present is only the newest block that it has.
+	behind bool
+}
+
+// remains reports whether committed blocks may be left to read from a cursor on.
+func (s span) remains(next cursor) bool { return s.behind || next.height <= s.present }
+
+// spanFrom refuses unless the list can either give some of its span, or say truly that there is none.
+// await waits for what the list needs of a block.
+func (x *exchange) spanFrom(ctx context.Context, from *pb.Cursor, await func(context.Context, unit.Height) error) (span, error) {
+	present, notCurrent := x.confirmCurrent(ctx)
+	s := span{start: cursor{unit.Height(from.GetHeight()), from.GetSequence()}, present: present}
+	if notCurrent != nil {
+		s.present, s.behind = x.archive.Height(), true
+		if s.start.height == 0 || s.start.height > s.present {
+			return s, notCurrent
+		}
+	}
+	if s.start.height == 0 {
+		s.start = cursor{height: max(present, listedHeights) - listedHeights + 1}
+	}
+	if s.start.height > s.present {
+		return s, nil
+	}
+	return s, await(ctx, s.start.height)
+}
+
+type page interface {
+	proto.Message
+	GetNext() *pb.Cursor
+}
+
+// listing is a run of pages with no gap before next.
+type listing[P page] struct {
+	pages []P
+	next  cursor
+}
+
+// list reads the pages that a stream would send without waiting, and keeps the
+// useful ones. It stops before a gap; a call that starts in one is refused.
+func list[P page](s span, pagesAt func(cursor) (iter.Seq[P], error), useful func(P) bool) (listing[P], error) {
+	l, size := listing[P]{next: s.start}, 0
+	for deadline := time.Now().Add(listTime); l.next == s.start || time.Now().Before(deadline); {
+		pages, err := pagesAt(l.next)
+		_, notKept := errors.AsType[*archive.NotKeptError](err)
+		switch {
+		case errors.Is(err, archive.ErrNotYet), notKept && l.next != s.start:
+			return l, nil
+		case err != nil:
+			return l, err
+		}
+		for page := range pages {
+			l.next = cursor{unit.Height(page.GetNext().Height), page.GetNext().Sequence}
+			if useful(page) {
+				l.pages, size = append(l.pages, page), size+proto.Size(page)
+			}
+			if size >= listBytes {
+				return l, nil
+			}
+		}
+	}
+	return l, nil
+}

@@ -1,0 +1,90 @@
+package api
+
+// This file is where both APIs ask whether this node may speak of the present.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// confirmCurrent is called once for each question about the present, before the question takes a turn.
+// It returns the height that the answer must take in, which the archive has reached, or refuses with catching_up.
+func (x *exchange) confirmCurrent(ctx context.Context) (unit.Height, error) {
+	if err := x.confirmLedger(ctx); err != nil {
+		return 0, err
+	}
+	_, height := x.node.Ledger()
+	return height, x.archive.AwaitBlock(ctx, height) // the ledger gets a block a moment before the archive
+}
+
+// confirmLedger waits until the ledger has every block that was committed before the call.
+func (x *exchange) confirmLedger(ctx context.Context) error {
+	if x.node.CatchingUp() {
+		return gate.ErrCatchingUp
+	}
+	_, err := x.node.Confirm(ctx)
+	return err
+}
+
+// statusPatience is how long GetStatus waits to be confirmed. It must answer promptly, and can say that it is not.
+const statusPatience = 750 * time.Millisecond
+
+// isCurrent is confirmCurrent for a status.
+func (x *exchange) isCurrent(ctx context.Context) bool {
+	patience, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	_, err := x.confirmCurrent(patience)
+	return err == nil
+}
+
+// confirmBook is confirmCurrent for a question about the book, which follows the blocks at its own pace.
+func (x *exchange) confirmBook(ctx context.Context) (unit.Height, error) {
+	height, err := x.confirmCurrent(ctx)
+	if err != nil {
+		return 0, err
+	}
+	lag := x.node.BookLag()
+	if lag >= maxBookLag {
+		return height, errBookBehind
+	}
+	if x.archive.BookHeight() >= height {
+		return height, nil
+	}
+	patience, cancel := context.WithTimeout(ctx, maxBookLag-lag)
+	defer cancel()
+	err = x.archive.AwaitBookHeight(patience, height)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return height, errBookBehind
+	}
+	return height, err
+}
+
+// queryNow is a query about the present, which a validator that is behind cannot
+// answer. The past, being final, it can serve as far as it has it.
+func queryNow[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+	if _, err := x.confirmCurrent(ctx); err != nil {
+		return nil, err
+	}
+	return query(ctx, x, read)
+}
+
+// queryBook is a query about the present book.
+func queryBook[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+	if _, err := x.confirmBook(ctx); err != nil {
+		return nil, err
+	}
+	return query(ctx, x, read)
+}
+
+// nextBlock is where a stream or a session starts if it has no cursor. At a
+// validator that is behind, the next block to arrive may be long past.
+func (x *exchange) nextBlock(ctx context.Context) (unit.Height, error) {
+	height, err := x.confirmCurrent(ctx)
+	return height + 1, err
+}

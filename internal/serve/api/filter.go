@@ -1,0 +1,136 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxFilterAccounts bounds the accounts that one call may follow.
+const maxFilterAccounts = 1 << 16
+
+// filter picks a subscriber's part of a block. Its work follows the smaller of
+// the filter and the block, so one account's stream costs next to nothing.
+type filter struct {
+	accounts map[unit.Address]bool // empty means all
+	markets  map[unit.Market]bool  // likewise
+	// complete adds, for an account with no statement, those on either side of
+	// where it would be. Statements are sorted, so these prove that it has none.
+	complete bool
+}
+
+func parseFilter(g *genesis.Genesis, accounts, markets []string) (filter, error) {
+	if len(accounts) > maxFilterAccounts || len(markets) > genesis.MaxMarkets {
+		return filter{}, refusal.Errorf(refusal.TooLarge, "a filter may name %d accounts and %d markets", maxFilterAccounts, genesis.MaxMarkets)
+	}
+	f := filter{accounts: make(map[unit.Address]bool, len(accounts)), markets: map[unit.Market]bool{}}
+	for _, text := range accounts {
+		account, err := parseAddress(text)
+		if err != nil {
+			return filter{}, err
+		}
+		f.accounts[account] = true
+	}
+	for _, name := range markets {
+		market, err := parseMarket(g, name)
+		if err != nil {
+			return filter{}, err
+		}
+		f.markets[market] = true
+	}
+	return f, nil
+}
+
+func parseAddress(text string) (unit.Address, error) {
+	address, err := unit.ParseAddress(text)
+	if err != nil {
+		return address, refusal.Errorf(refusal.BadRequest, "%v", err)
+	}
+	return address, nil
+}
+
+func parseMarket(g *genesis.Genesis, name string) (unit.Market, error) {
+	market, ok := g.MarketNamed(name)
+	if !ok {
+		return 0, refusal.Errorf(refusal.UnknownMarket, "no market is named %.50q; GetMarkets lists them", name)
+	}
+	return market, nil
+}
+
+func (f filter) wantsAccount(a unit.Address) bool { return len(f.accounts) == 0 || f.accounts[a] }
+func (f filter) wantsMarket(m unit.Market) bool   { return len(f.markets) == 0 || f.markets[m] }
+
+// narrow reports whether looking up each account beats looking at n items.
+func (f filter) narrow(n int) bool { return len(f.accounts) > 0 && len(f.accounts) < n/4 }
+
+// fills lists the sequences that match, from a first on.
+func (f filter) fills(r *archive.Record, first uint32) (sequences []uint32) {
+	consider := func(sequence uint32) {
+		fill := &r.Fills[sequence]
+		if sequence >= first && f.wantsMarket(fill.Market) && (f.wantsAccount(fill.Maker.Account) || f.wantsAccount(fill.Taker.Account)) {
+			sequences = append(sequences, sequence)
+		}
+	}
+	if !f.narrow(len(r.Fills)) {
+		for i := range r.Fills {
+			consider(uint32(i))
+		}
+		return sequences
+	}
+	for account := range f.accounts {
+		for _, sequence := range r.FillsOf(account) {
+			consider(sequence)
+		}
+	}
+	slices.Sort(sequences)
+	return slices.Compact(sequences)
+}
+
+// statements lists the indexes of those that match and reach the sequence first.
+func (f filter) statements(all []block.Statement, first uint32) (indexes []int) {
+	add := func(i int) {
+		if i >= 0 && i < len(all) && all[i].First+uint32(len(all[i].Outcomes)) > first {
+			indexes = append(indexes, i)
+		}
+	}
+	if len(f.accounts) == 0 || (!f.complete && !f.narrow(len(all))) {
+		for i := range all {
+			if f.wantsAccount(all[i].Account) {
+				add(i)
+			}
+		}
+		return indexes
+	}
+	for account := range f.accounts {
+		i, found := sort.Find(len(all), func(i int) int { return bytes.Compare(account[:], all[i].Account[:]) })
+		if found || f.complete {
+			add(i)
+		}
+		if !found && f.complete {
+			add(i - 1)
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// depth lists the sequences of the changes that match, from a first on.
+func (f filter) depth(all []block.Level, first uint32) (sequences []uint32) {
+	for rest := all[min(first, uint32(len(all))):]; len(rest) > 0; {
+		market, start := rest[0].Market, len(all)-len(rest)
+		count := sort.Search(len(rest), func(i int) bool { return rest[i].Market != market })
+		if f.wantsMarket(market) {
+			for i := range count {
+				sequences = append(sequences, uint32(start+i))
+			}
+		}
+		rest = rest[count:]
+	}
+	return sequences
+}

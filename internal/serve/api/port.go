@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Port is all that a validator serves to strangers: the Exchange service, and
+// any other API that is added to it. They share one gate and one set of
+// budgets, so a second API is no way round the limits of the first.
+type Port struct {
+	exchange *exchange
+	calls    *http.ServeMux // metered
+	all      *http.ServeMux
+}
+
+func (p *Port) ServeHTTP(w http.ResponseWriter, r *http.Request) { p.all.ServeHTTP(w, r) }
+
+// Handle serves calls within the port's bounds on calls and on bytes.
+func (p *Port) Handle(pattern string, handler http.Handler) { p.calls.Handle(pattern, handler) }
+
+// HandleUpgrade serves requests that take over their connection. The port then
+// no longer counts it: the handler must hold at most UpgradeLimit, and bound their bytes.
+func (p *Port) HandleUpgrade(pattern string, handler http.Handler) { p.all.Handle(pattern, handler) }
+
+// UpgradeLimit is how many connections may be taken over, beside the port's own.
+func UpgradeLimit() int64 { return connectionLimit() / 2 }
+
+// ConfirmCurrent must come before each answer about the present. It returns the
+// height that the answer must take in, or refuses with catching_up.
+func (p *Port) ConfirmCurrent(ctx context.Context) (unit.Height, error) {
+	return p.exchange.confirmCurrent(ctx)
+}
+
+// ConfirmBook is ConfirmCurrent for an answer that reads the book.
+func (p *Port) ConfirmBook(ctx context.Context) (unit.Height, error) {
+	return p.exchange.confirmBook(ctx)
+}
+
+// Query runs a costly read when its turn comes, or refuses as overloaded.
+func (p *Port) Query(ctx context.Context, read func() error) error {
+	_, err := query(ctx, p.exchange, func() (*struct{}, error) { return nil, read() })
+	return err
+}
+
+// Admit passes through the gate an envelope whose signer is learnt only by
+// recovering it from the signature. That is the costly step, and the first, so
+// open, which takes it, runs only on the credit of ctx's connection and on a
+// bounded share of the cores. The envelope that open returns must be verified.
+func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error)) gate.Ruling {
+	return p.exchange.gate.AdmitRecovered(ctx, open)
+}
+
+// Review makes a provisional verdict of Admit final. ConfirmCurrent or ConfirmBook must have succeeded since Admit was called.
+func (p *Port) Review(verdict error) error { return p.exchange.gate.Review(verdict) }
+
+// AdmitForwarded passes through the gate the envelopes that an observer forwards.
+// Its refusals are not reviewed, since an observer gives no upstream's refusal to a trader as final.
+func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Forwarded) []error {
+	p.exchange.awaitCurrent(ctx) // if it is not, the gate says so
+	verdicts, _ := p.exchange.gate.AdmitForwarded(ctx, envelopes)
+	return verdicts
+}

@@ -1,0 +1,154 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// query runs a costly read when its turn comes, so that readers cannot take the
+// cores that consensus needs.
+func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+	wait, cancel := context.WithTimeout(ctx, queryWait)
+	defer cancel()
+	var response *R
+	var err error
+	if !x.queries.run(wait, func() { response, err = read() }) {
+		return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (x *exchange) GetGenesis(ctx context.Context, _ *connect.Request[pb.GetGenesisRequest]) (*connect.Response[pb.GetGenesisResponse], error) {
+	return query(ctx, x, x.genesisResponse)
+}
+
+func describeGenesis(g *genesis.Genesis) (*pb.GetGenesisResponse, error) {
+	text, err := g.Marshal()
+	return &pb.GetGenesisResponse{ChainId: g.ChainID, Hash: g.Hash().String(), Json: string(text)}, err
+}
+
+func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	current := x.isCurrent(ctx)
+	s := x.node.Status()
+	state, _ := x.node.Ledger()
+	outcomesServedFor := x.archive.OutcomesServedFor(x.genesis.Rules.BlockInterval.Duration())
+	return connect.NewResponse(&pb.GetStatusResponse{
+		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator), Observer: s.Observer,
+		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
+		CatchingUp: !current, Voting: s.Voting, Witnessing: s.Witnessing,
+		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,
+		ServedBytes: servedBytes.Load(),
+		Peers:       uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, SentBytes: s.SentBytes, IdFloor: uint64(state.Floor()),
+		KeepOutcomesSeconds: uint64(outcomesServedFor / time.Second), Milestones: milestones(),
+		LedgerRecords: uint64(state.Records()), Gossip: s.Gossip,
+	}), nil
+}
+
+func milestones() (all []*pb.Milestone) {
+	for _, m := range milestone.All {
+		count, total := m.Totals()
+		all = append(all, &pb.Milestone{Name: m.Name, Count: count, TotalUs: int64(total)})
+	}
+	return all
+}
+
+func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {
+	if _, err := x.confirmCurrent(ctx); err != nil {
+		return nil, err
+	}
+	state, height := x.node.Ledger()
+	funds := state.Funds()
+	response := &pb.GetMarketsResponse{
+		Height: uint64(height), InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(),
+		WithdrawalRoom: funds.WithdrawalRoom.String(), Settling: funds.Settling,
+	}
+	if state.Time() < funds.WithdrawalsResume {
+		response.WithdrawalsPausedUntil = int64(funds.WithdrawalsResume)
+	}
+	for i := range x.genesis.Markets {
+		m, view := &x.genesis.Markets[i], state.Market(unit.Market(i))
+		response.Markets = append(response.Markets, &pb.Market{
+			Index: uint32(i), Name: m.Name, Tick: m.Tick.String(), Lot: m.Lot.String(),
+			IndexPrice: m.FormatPrice(view.Price), Stale: view.Stale, OpenInterest: m.FormatSize(view.OpenInterest),
+			InitialMargin: m.InitialMargin.String(), MaintenanceMargin: m.MaintenanceMargin.String(), MaxLeverage: uint32(m.MaxLeverage()),
+			Band: m.Band.String(), MakerFee: m.MakerFee.String(), TakerFee: m.TakerFee.String(),
+			FundingRate: view.FundingRate.String(), NextFundingTime: int64(view.NextFunding),
+			Premium: view.Premium.String(), LastPremium: view.LastPremium.String(),
+			OpenInterestCap: m.OpenInterestCap.String(), Tiers: describeTiers(m), MinMargin: m.MinMargin.String(),
+			InsuranceAvailable:   view.Insured.String(),
+			LongVolatilityMargin: view.LongVolatility.String(), ShortVolatilityMargin: view.ShortVolatility.String(),
+		})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func describeTiers(m *genesis.Market) (tiers []*pb.MarginTier) {
+	for _, t := range m.Tiers {
+		tiers = append(tiers, &pb.MarginTier{
+			Above: t.Above.String(), InitialMargin: t.InitialMargin.String(), MaintenanceMargin: t.MaintenanceMargin.String(),
+		})
+	}
+	return tiers
+}
+
+func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.GetAccountRequest]) (*connect.Response[pb.GetAccountResponse], error) {
+	address, err := parseAddress(request.Msg.Account)
+	if err != nil {
+		return nil, err
+	}
+	return queryNow(ctx, x, func() (*pb.GetAccountResponse, error) {
+		state, height := x.node.Ledger()
+		if view, ok := state.View(address); ok {
+			return describeAccount(state, height, &view), nil
+		}
+		unknown := refusal.Errorf(refusal.UnknownAccount, "there is no account %v at height %d: a deposit opens one", address, height)
+		return nil, &refusalAt{unknown, height}
+	})
+}
+
+func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountView) *pb.GetAccountResponse {
+	response := &pb.GetAccountResponse{
+		Height: uint64(height), Account: v.Address.String(), Owner: cmp.Or(v.Owner, v.Address).String(),
+		Collateral: v.Collateral.String(), Balance: v.Balance.String(),
+		Equity: v.Equity.String(), CrossEquity: v.CrossEquity.String(),
+		InitialMargin: v.InitialMargin.String(), MaintenanceMargin: v.MaintenanceMargin.String(),
+		Free: v.Free.String(), Withdrawable: v.MayWithdraw.String(), Transferable: v.MayTransfer.String(),
+		WithdrawalsSuspended: v.WithdrawalsSuspended,
+		MaxOpenOrders:        uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
+	}
+	for _, p := range v.Positions {
+		m := &state.Genesis().Markets[p.Market]
+		response.Positions = append(response.Positions, &pb.Position{
+			Market: m.Name, Size: m.FormatSize(p.Size), Cost: p.Cost.String(),
+			EntryPrice: priceIfAny(m, p.EntryPrice), IndexPrice: m.FormatPrice(state.Price(p.Market)),
+			LiquidationPrice: priceIfAny(m, p.LiquidationPrice),
+			UnrealizedPnl:    p.Unrealised.String(), Funding: (-p.FundingOwed).String(),
+			Leverage: cmp.Or(uint32(p.Leverage), uint32(m.MaxLeverage())), Isolated: p.Isolated,
+			Margin: p.Margin.String(), InitialMargin: p.InitialMargin.String(),
+		})
+	}
+	for _, key := range v.Keys {
+		response.Keys = append(response.Keys, &pb.Key{Address: key.Address.String(), Until: int64(key.Until), Name: printable(key.Name)})
+	}
+	return response
+}
+
+func priceIfAny(m *genesis.Market, price unit.Ticks) string {
+	if price == 0 {
+		return ""
+	}
+	return m.FormatPrice(price)
+}

@@ -1,0 +1,162 @@
+package api
+
+import (
+	"encoding/hex"
+	"strings"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// renderer writes a block's contents in the format that a client asked for.
+type renderer struct {
+	genesis *genesis.Genesis
+	decoded bool // readable fields
+	leaves  bool // canonical bytes
+	proofs  bool // paths and the commit
+}
+
+func newRenderer(g *genesis.Genesis, format pb.Format) (renderer, error) {
+	switch format {
+	case pb.Format_FORMAT_DECODED:
+		return renderer{genesis: g, decoded: true}, nil
+	case pb.Format_FORMAT_PROVED:
+		return renderer{genesis: g, leaves: true, proofs: true}, nil
+	case pb.Format_FORMAT_BOTH:
+		return renderer{genesis: g, decoded: true, leaves: true, proofs: true}, nil
+	case pb.Format_FORMAT_CANONICAL:
+		return renderer{genesis: g, leaves: true}, nil
+	}
+	return renderer{}, refusal.Errorf(refusal.BadRequest, "unknown format %d", format)
+}
+
+func (r renderer) block(record *archive.Record) *pb.Block {
+	header := &record.Header
+	b := &pb.Block{
+		Height: uint64(record.Height), Time: int64(record.Time), Proposer: uint32(record.Proposer),
+		Empty: record.Empty(), BookReset: header.Reset, CancelOnly: header.CancelOnly,
+		Fills: header.Fills.Count, Withdrawals: header.Withdrawals.Count, Statements: header.Statements.Count,
+		BookOrders: header.Book.Orders, BookDigest: header.Book.Digest,
+	}
+	if !record.Empty() {
+		b.LedgerRoot = header.Ledger.String()
+	}
+	if r.leaves {
+		b.Proof = r.proof(record)
+	}
+	return b
+}
+
+func (r renderer) proof(record *archive.Record) *pb.BlockProof {
+	proof := new(pb.BlockProof)
+	if !record.Empty() {
+		proof.Header = record.RawHeader
+		proof.CertificateHash = record.CertificateHash[:]
+	}
+	if r.proofs {
+		proof.SignedHeader = record.Commit
+	}
+	return proof
+}
+
+// leaf asks for the tree only if the client wants paths, as it may have to be built.
+func (r renderer) leaf(index int, item []byte, tree func() merkle.Tree) *pb.Leaf {
+	leaf := &pb.Leaf{Index: uint32(index), Item: item}
+	if r.proofs {
+		var stack [32]unit.Hash
+		path := tree().AppendPath(stack[:0], index)
+		leaf.Path = make([]byte, 0, len(path)*len(unit.Hash{}))
+		for i := range path {
+			leaf.Path = append(leaf.Path, path[i][:]...)
+		}
+	}
+	return leaf
+}
+
+func (r renderer) fills(record *archive.Record, sequences []uint32) (fills []*pb.Fill, leaves []*pb.Leaf) {
+	for _, sequence := range sequences {
+		f := &record.Fills[sequence]
+		if r.decoded {
+			market := &r.genesis.Markets[f.Market]
+			fills = append(fills, &pb.Fill{
+				Height: uint64(record.Height), Sequence: sequence,
+				Kind: f.Kind.String(), Market: market.Name, TakerSide: f.TakerSide.String(),
+				Price: market.FormatPrice(f.Price), Size: market.FormatSize(f.Size),
+				Maker: party(f.Kind, f.Maker, false), Taker: party(f.Kind, f.Taker, true),
+			})
+		}
+		if r.leaves {
+			const usualBytes = 80
+			leaves = append(leaves, r.leaf(int(sequence), f.Append(make([]byte, 0, usualBytes)), record.FillTree))
+		}
+	}
+	return fills, leaves
+}
+
+func party(kind block.FillKind, p block.Party, taker bool) *pb.Party {
+	fee, haircut := describeFee(kind, p.Fee, taker)
+	return &pb.Party{Account: p.Account.String(), OrderId: uint64(p.Order), Fee: fee, Haircut: haircut}
+}
+
+// describeFee leaves the haircut empty in the kinds of fill that cannot have one.
+func describeFee(kind block.FillKind, charged unit.Micros, taker bool) (fee, haircut string) {
+	feePart, haircutPart := kind.SplitFee(charged, taker)
+	if kind != block.Deleverage {
+		return feePart.String(), ""
+	}
+	return feePart.String(), haircutPart.String()
+}
+
+func (r renderer) withdrawals(record *archive.Record, from, to int) (withdrawals []*pb.Withdrawal, leaves []*pb.Leaf) {
+	for i := from; i < to; i++ {
+		w := &record.Withdrawals[i]
+		if r.decoded {
+			withdrawals = append(withdrawals, &pb.Withdrawal{
+				Height: uint64(record.Height), Number: w.Number, Account: w.Account.String(), Id: uint64(w.ID),
+				Amount: w.Amount.String(), Destination: printable(w.Destination),
+			})
+		}
+		if r.leaves {
+			leaves = append(leaves, r.leaf(i, w.Append(nil), record.WithdrawalTree))
+		}
+	}
+	return withdrawals, leaves
+}
+
+func (r renderer) statement(outcomes *archive.Outcomes, index int) *pb.Leaf {
+	const accountBytes, usualOutcomeBytes = 32, 16
+	s := &outcomes.Statements[index]
+	return r.leaf(index, s.Append(make([]byte, 0, accountBytes+usualOutcomeBytes*len(s.Outcomes))), outcomes.StatementTree)
+}
+
+func outcome(height unit.Height, sequence uint32, account string, o *block.Outcome) *pb.Outcome {
+	return &pb.Outcome{
+		Height: uint64(height), Sequence: sequence, Account: account, Id: uint64(o.ID),
+		Status: o.Status.String(), Reason: o.Reason.String(), FilledLots: int64(o.Filled), ClientId: clientID(o.ClientID),
+		Envelope: o.Envelope.String(),
+	}
+}
+
+func (r renderer) depthChange(sequence uint32, l *block.Level) *pb.DepthChange {
+	market := &r.genesis.Markets[l.Market]
+	return &pb.DepthChange{
+		Sequence: sequence, Market: market.Name, Side: l.Side.String(),
+		Price: market.FormatPrice(l.Price), Size: market.FormatSize(l.Size),
+	}
+}
+
+func clientID(id unit.ClientID) string {
+	if id == (unit.ClientID{}) {
+		return ""
+	}
+	return hex.EncodeToString(id[:])
+}
+
+// printable makes a trader's bytes fit for a protobuf string. One that is not
+// UTF-8 would fail the whole response, and so hide a block from everybody.
+func printable(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }

@@ -1,0 +1,255 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A session holds back the blocks that do not concern its account for its quiet time,
+	// which the client chooses within these bounds.
+	minQuiet     = 100 * time.Millisecond
+	defaultQuiet = time.Second
+	maxQuiet     = 10 * time.Second
+
+	// An update ends once it has updateHeights blocks, or updateBytes of leaves.
+	updateHeights = 32
+	updateBytes   = 512 << 10
+	// maxBlocksAhead bounds how far a session's blocks run ahead of its statements, as the client must keep them.
+	maxBlocksAhead = 64
+
+	// sessionReadAhead is readAheadMessages for a session. It is lower because there are thousands of those.
+	sessionReadAhead = 64
+)
+
+// A session is all that one account's client needs, over one connection: it takes envelopes, and gives their
+// receipts and the account's proved fills and outcomes. Like a stream, it holds only its place in the archive.
+type session struct {
+	subscription
+	account unit.Address
+	quiet   time.Duration
+
+	nextBlock     unit.Height
+	nextStatement unit.Height // at most nextBlock
+	// waitingSince is when the block at nextStatement was first found without its outcomes, or else zero.
+	waitingSince time.Time
+}
+
+// newSession reads a session's parameters from its URL.
+func (x *exchange) newSession(ctx context.Context, query url.Values) (*session, error) {
+	account, err := parseAddress(query.Get("account"))
+	if err != nil {
+		return nil, err
+	}
+	from, err := parseNumber(query, "from")
+	if err != nil {
+		return nil, err
+	}
+	quietMS, err := parseNumber(query, "quiet_ms")
+	if err != nil {
+		return nil, err
+	}
+
+	s := &session{account: account, quiet: defaultQuiet, nextBlock: unit.Height(from)}
+	s.archive = x.archive
+	s.filter = filter{accounts: map[unit.Address]bool{account: true}, complete: true}
+	s.render = renderer{genesis: x.genesis, leaves: true, proofs: true}
+	if from == 0 {
+		s.nextBlock, err = x.nextBlock(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.nextStatement = s.nextBlock
+	if quietMS != 0 {
+		quietMS = min(quietMS, uint64(maxQuiet.Milliseconds()))
+		s.quiet = max(time.Duration(quietMS)*time.Millisecond, minQuiet)
+	}
+	return s, nil
+}
+
+// parseNumber gives 0 for a parameter that is absent.
+func parseNumber(query url.Values, name string) (uint64, error) {
+	if !query.Has(name) {
+		return 0, nil
+	}
+	number, err := strconv.ParseUint(query.Get(name), 10, 63)
+	if err != nil {
+		return 0, refusal.Errorf(refusal.BadRequest, "%s is %.50q, which is not a whole number", name, query.Get(name))
+	}
+	return number, nil
+}
+
+// serveSession runs a session until either of its directions fails.
+func (x *exchange) serveSession(ctx context.Context, conn connect.StreamingHandlerConn, socket *socket) error {
+	s, err := x.newSession(ctx, conn.Peer().Query)
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	client := submitter{
+		meter:     socket.meter,
+		readAhead: sessionReadAhead,
+		receive: func() (*pb.SubmitRequest, error) {
+			request := new(pb.SubmitRequest)
+			return request, conn.Receive(request)
+		},
+		reply: func(receipts []*pb.SubmitResponse) error {
+			return conn.Send(&pb.SessionUpdate{Receipts: receipts})
+		},
+		stopReading: socket.stopReading,
+	}
+	socket.readers.Go(func() { end(x.admitAll(ctx, client)) })
+	return x.sendUpdates(ctx, s, conn)
+}
+
+// sendUpdates sends all that a session has not yet been sent, whenever that includes something
+// of its account, and otherwise when its quiet time is over.
+func (x *exchange) sendUpdates(ctx context.Context, s *session, conn connect.StreamingHandlerConn) error {
+	news, leave := x.waker.join(s.account)
+	defer leave()
+	timer := time.NewTimer(s.quiet)
+	defer timer.Stop()
+
+	var quietUntil time.Time
+	for {
+		var update *pb.SessionUpdate
+		var more bool
+		var failure error
+		if !x.inTurn(ctx, s.nextStatement, s.filter, func() { update, more, failure = s.nextUpdate() }) {
+			return context.Cause(ctx)
+		}
+		if len(update.Blocks) > 0 || len(update.Statements) > 0 {
+			if err := conn.Send(update); err != nil {
+				return err
+			}
+		}
+		if failure != nil {
+			return failure
+		}
+		if len(update.Statements) > 0 {
+			quietUntil = time.Now().Add(s.quiet)
+		}
+		if more && ctx.Err() == nil {
+			continue
+		}
+
+		// If the quiet time is over and there is still no block, the next is sent soon after it comes.
+		timer.Reset(max(time.Until(quietUntil), minQuiet))
+		select {
+		case <-news:
+		case <-timer.C:
+		case <-x.waker.closed:
+			return archive.ErrClosed
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// nextUpdate takes what the archive has from the session's cursors on, and reports whether it may have more.
+// An update that comes with an error holds what came before the error.
+func (s *session) nextUpdate() (update *pb.SessionUpdate, more bool, err error) {
+	update = new(pb.SessionUpdate)
+	moreBlocks, blockErr := s.addBlocks(update)
+	moreStatements, statementErr := s.addStatements(update)
+	blocksHaveRoom := s.nextBlock-s.nextStatement < maxBlocksAhead
+	more = moreStatements || (moreBlocks && blocksHaveRoom)
+	if statementErr != nil {
+		return update, more, statementErr
+	}
+	return update, more, blockErr
+}
+
+func (s *session) addBlocks(update *pb.SessionUpdate) (more bool, err error) {
+	for size := 0; size < updateBytes && len(update.Blocks) < updateHeights; {
+		if s.nextBlock-s.nextStatement >= maxBlocksAhead {
+			break
+		}
+		record, err := s.archive.Block(s.nextBlock)
+		if errors.Is(err, archive.ErrNotYet) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		if n := len(update.Blocks); n > 0 {
+			previous := update.Blocks[n-1].Proof
+			previous.SignedHeader = withoutCommit(previous.SignedHeader)
+		}
+		b := &pb.SessionBlock{Proof: s.render.proof(record)}
+		_, b.Fills = s.render.fills(record, record.FillsOf(s.account))
+		update.Blocks = append(update.Blocks, b)
+		size += sizeOf(b.Fills)
+		s.nextBlock++
+	}
+	return true, nil
+}
+
+func (s *session) addStatements(update *pb.SessionUpdate) (more bool, err error) {
+	for size := 0; s.nextStatement < s.nextBlock; s.nextStatement++ {
+		if size >= updateBytes {
+			return true, nil
+		}
+		record, err := s.archive.Block(s.nextStatement)
+		if err != nil {
+			return false, err
+		}
+		outcomes, err := s.archive.Outcomes(record)
+		if errors.Is(err, archive.ErrNotYet) {
+			return false, s.waitForOutcomes()
+		}
+		if err != nil {
+			return false, err
+		}
+		s.waitingSince = time.Time{}
+		statement := new(pb.SessionStatement)
+		for _, index := range s.filter.statements(outcomes.Statements, 0) {
+			statement.Leaves = append(statement.Leaves, s.render.statement(outcomes, index))
+		}
+		update.Statements = append(update.Statements, statement)
+		size += sizeOf(statement.Leaves)
+	}
+	return false, nil
+}
+
+// waitForOutcomes refuses once a block's outcomes are overdue. Its witnesses have them, so the client should move.
+func (s *session) waitForOutcomes() error {
+	if s.waitingSince.IsZero() {
+		s.waitingSince = time.Now()
+	}
+	if time.Since(s.waitingSince) >= maxBookLag {
+		return errNoOutcomes
+	}
+	return nil
+}
+
+func sizeOf(leaves []*pb.Leaf) (bytes int) {
+	for _, leaf := range leaves {
+		bytes += len(leaf.Item) + len(leaf.Path)
+	}
+	return bytes
+}
+
+// withoutCommit cuts an encoded SignedHeader short after its first field, which is the header.
+// So every session sends slices of the archive's own bytes, and nothing is encoded twice.
+func withoutCommit(signedHeader []byte) []byte {
+	const headerField = 1
+	field, _, length := protowire.ConsumeField(signedHeader)
+	if length < 0 || field != headerField {
+		return signedHeader
+	}
+	return signedHeader[:length]
+}

@@ -1,0 +1,255 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (x *exchange) StreamBlocks(ctx context.Context, request *connect.Request[pb.StreamBlocksRequest], stream *connect.ServerStream[pb.Block]) error {
+	s, err := x.subscribe(nil, nil, request.Msg.Format)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, s.blockPages)
+}
+
+func (x *exchange) StreamFills(ctx context.Context, request *connect.Request[pb.FillsRequest], stream *connect.ServerStream[pb.FillsPage]) error {
+	s, err := x.subscribe(request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBlock, s.fillPages)
+}
+
+func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest], stream *connect.ServerStream[pb.OutcomesPage]) error {
+	s, err := x.subscribeToOutcomes(request.Msg)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitOutcomes, s.outcomePages)
+}
+
+func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.DepthRequest], stream *connect.ServerStream[pb.DepthPage]) error {
+	s, err := x.subscribe(nil, request.Msg.Markets, pb.Format_FORMAT_DECODED)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitDepth, s.depthPages)
+}
+
+// maxBookLag is how long after a commit a subscriber is kept waiting for the book.
+const maxBookLag = 2 * time.Second
+
+var errBookBehind = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; go to another")
+
+// awaitBook waits for what a block did to the book, but refuses once the book
+// lags: the block's witnesses have that already, so the subscriber should move.
+func (x *exchange) awaitBook(ctx context.Context, height unit.Height) error {
+	if err := x.archive.AwaitBlock(ctx, height); err != nil {
+		return err
+	}
+	for lag := x.node.BookLag(); lag < maxBookLag; lag = x.node.BookLag() {
+		patience, cancel := context.WithTimeout(ctx, maxBookLag-lag)
+		err := x.archive.AwaitBook(patience, height)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+	}
+	record, err := x.archive.Block(height)
+	if err == nil {
+		_, err = x.archive.Book(record) // what it already has, it still serves
+	}
+	if errors.Is(err, archive.ErrNotYet) {
+		return errBookBehind
+	}
+	return err
+}
+
+// awaitDepth is awaitBook, but it also gives the book a chance to follow an empty block. It does not refuse if the book
+// fails to, since empty blocks are what commits while no validator has one. The block's page then says that it is incomplete.
+func (x *exchange) awaitDepth(ctx context.Context, height unit.Height) error {
+	if err := x.awaitBook(ctx, height); err != nil {
+		return err
+	}
+	if record, err := x.archive.Block(height); err != nil || !record.Empty() {
+		return err
+	}
+	patience, cancel := context.WithTimeout(ctx, maxBookLag-x.node.BookLag())
+	defer cancel()
+	_ = x.archive.AwaitBookHeight(patience, height) // the page shows whether it came
+	return ctx.Err()
+}
+
+var errNoOutcomes = refusal.Errorf(refusal.CatchingUp, "neither this validator's book nor its peers have given it the outcomes yet; resume at another")
+
+// awaitOutcomes waits for a block's statements, which come from a peer if the
+// book trails. It refuses if that fails too.
+func (x *exchange) awaitOutcomes(ctx context.Context, height unit.Height) error {
+	if err := x.archive.AwaitBlock(ctx, height); err != nil {
+		return err
+	}
+	patience, cancel := context.WithTimeout(ctx, maxBookLag)
+	defer cancel()
+	err := x.archive.AwaitOutcomes(patience, height)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return errNoOutcomes
+	}
+	return err
+}
+
+func (x *exchange) subscribe(accounts, markets []string, format pb.Format) (s subscription, err error) {
+	s.archive = x.archive
+	if s.filter, err = parseFilter(x.genesis, accounts, markets); err == nil {
+		s.render, err = newRenderer(x.genesis, format)
+	}
+	return s, err
+}
+
+func (x *exchange) subscribeToOutcomes(request *pb.OutcomesRequest) (subscription, error) {
+	s, err := x.subscribe(request.Accounts, nil, request.Format)
+	s.filter.complete = request.Complete && s.render.leaves
+	return s, err
+}
+
+// follow sends the pages of each height in turn, until the call ends. History
+// and live blocks take this one path, so there is no seam at which a page could
+// be lost or repeated, and all that a subscriber holds is its cursor and one page.
+func follow[P any](
+	ctx context.Context, x *exchange, stream *connect.ServerStream[P], s subscription, from *pb.Cursor,
+	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
+) error {
+	accounts := int64(len(s.filter.accounts))
+	followed := x.followed.ShareOf(ctx)
+	if !followed.TryAcquire(accounts) {
+		return refusal.Errorf(refusal.Overloaded, "this validator's streams, or this address's, already follow too many accounts; try another")
+	}
+	defer followed.Release(accounts)
+
+	at := cursor{unit.Height(from.GetHeight()), from.GetSequence()}
+	if at.height == 0 {
+		next, err := x.nextBlock(ctx)
+		if err != nil {
+			return err
+		}
+		at = cursor{height: next}
+	}
+	// The headers go now, so a client that has them knows that its start is fixed.
+	call := prolong(ctx, x.stallTimeout)
+	call.release(call.claim()) // the request is now the filter, counted above
+	if err := send[P](call, stream, nil); err != nil {
+		return err
+	}
+	for isFirst := true; ; {
+		page, err := awaitPage(ctx, x, s.filter, at, await, pagesAt)
+		if err != nil {
+			return err
+		}
+		next := placeInHeight(page, at, isFirst)
+		if err := sendCharged(call, stream, page); err != nil {
+			return err
+		}
+		at, isFirst = next, next.height != at.height
+	}
+}
+
+// awaitPage makes the page at a cursor, in its turn, once the archive has what it needs.
+// To wait for a block's outcomes is to read the block, out of turn. So for an old one it waits only if it must.
+func awaitPage[P any](
+	ctx context.Context, x *exchange, f filter, at cursor,
+	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
+) (*P, error) {
+	read := func() (page *P, err error) {
+		if !x.inTurn(ctx, at.height, f, func() { page, err = firstPage(pagesAt, at) }) {
+			return nil, ctx.Err()
+		}
+		return page, err
+	}
+	if x.isOld(at.height) {
+		page, err := read()
+		if !errors.Is(err, archive.ErrNotYet) {
+			return page, err
+		}
+	}
+	if err := await(ctx, at.height); err != nil {
+		return nil, err
+	}
+	return read()
+}
+
+// firstPage keeps nothing of the block, which takes far more memory than a page, and a send may wait long.
+func firstPage[P any](pagesAt func(cursor) (iter.Seq[*P], error), at cursor) (first *P, err error) {
+	pages, err := pagesAt(at)
+	if err != nil {
+		return nil, err
+	}
+	for first = range pages {
+		break
+	}
+	return first, nil
+}
+
+// placeInHeight takes the block's description off a page unless it is the first of its height, and returns the cursor after the page.
+func placeInHeight(page any, at cursor, isFirst bool) cursor {
+	var header **pb.Block
+	var next *pb.Cursor
+	switch p := page.(type) {
+	case *pb.FillsPage:
+		header, next = &p.Block, p.Next
+	case *pb.OutcomesPage:
+		header, next = &p.Block, p.Next
+	case *pb.DepthPage:
+		header, next = &p.Block, p.Next
+	default: // a block is always one page
+		return at.nextHeight()
+	}
+	if !isFirst {
+		*header = nil
+	}
+	return cursor{unit.Height(next.Height), next.Sequence}
+}
+
+const (
+	// recentHeights is how many of the newest blocks the archive holds in memory, with their outcomes.
+	recentHeights = 8
+	// fewAccounts is how many a filter may name and still cost next to nothing in a recent block.
+	fewAccounts = 64
+)
+
+// isOld reports whether a block must be read from the disk.
+func (x *exchange) isOld(height unit.Height) bool { return height+recentHeights <= x.archive.Height() }
+
+// inTurn runs a stream's or a session's read of a height, in its turn if it is costly. It reports false if ctx ends first.
+func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func()) bool {
+	switch {
+	case x.isOld(height):
+		return x.replays.run(ctx, read)
+	case len(f.accounts) == 0 || len(f.accounts) > fewAccounts:
+		return x.renders.run(ctx, read)
+	}
+	read()
+	return true
+}
+
+// memoryOf is about what a message takes as Go values. Its encoding is charged apart, as it is written.
+func memoryOf(message proto.Message) int64 { return 2 * int64(proto.Size(message)) }
+
+// sendCharged charges a page to the budget of bytes for as long as its send waits.
+func sendCharged[P any](call longCall, stream *connect.ServerStream[P], page *P) error {
+	size := memoryOf(any(page).(proto.Message))
+	if !call.hold(size) {
+		return errBusy
+	}
+	defer call.release(size)
+	return send(call, stream, page)
+}

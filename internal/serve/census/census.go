@@ -1,0 +1,122 @@
+// Package census tells operators and traders how every validator is doing.
+//
+// Each validator sends all the others a bulletin about itself once a second. A
+// bulletin may be a lie, so it is only ever shown: nothing that a validator
+// signs, or waits for, depends on one.
+package census
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	tellEvery = time.Second
+	// bulletinLife is how long a validator may be silent before it is shown as down.
+	bulletinLife = 3 * time.Second
+	// recentBlocks is how many blocks a View covers. The archive has as many in memory.
+	recentBlocks = 60
+	// rateWindow is how many bulletins' time the rate of outcomes is taken over.
+	rateWindow = 5
+)
+
+// Config connects a Census.
+type Config struct {
+	Self       unit.Validator
+	Validators int
+	Control    mesh.Network // not yet started
+	Blocks     Blocks
+	// Judge gives this validator's opinion of another.
+	Judge func(unit.Validator) (lied, passedOver bool)
+}
+
+// Blocks is the committed chain; see package archive.
+type Blocks interface {
+	Height() unit.Height
+	Block(unit.Height) (*archive.Record, error)
+}
+
+// Census is safe for concurrent use.
+type Census struct {
+	cfg      Config
+	outcomes atomic.Uint64
+
+	mu      sync.Mutex
+	reports []report // by validator
+	samples []sample // the last rateWindow+1
+}
+
+type report struct {
+	Bulletin
+	heard time.Time
+	// ours is how high this validator's ledger was then. A bulletin ages, and
+	// judged against a later height its sender would seem to lag.
+	ours unit.Height
+}
+
+type sample struct {
+	outcomes uint64
+	taken    time.Time
+}
+
+// New registers the bulletin with the mesh.
+func New(cfg Config) *Census {
+	c := &Census{cfg: cfg, reports: make([]report, cfg.Validators)}
+	cfg.Control.Handle(mesh.KindBulletin, func(from int, msg []byte) {
+		var b Bulletin
+		r := wire.NewReader(msg) // what is left over is from a later version
+		if b.Read(r); r.Err() == nil {
+			c.hear(unit.Validator(from), b, time.Now())
+		}
+	})
+	return c
+}
+
+// Run sends this validator's own bulletins until ctx ends.
+func (c *Census) Run(ctx context.Context, own func() Bulletin) error {
+	for ticks := time.Tick(tellEvery); ; {
+		b, now := own(), time.Now()
+		b.Clock = unit.TimeOf(now)
+		c.hear(c.cfg.Self, b, now)
+		c.sample(now)
+		c.cfg.Control.Broadcast(mesh.KindBulletin, b.Append(nil))
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Followed counts what a block did to this validator's book.
+func (c *Census) Followed(statements []block.Statement) {
+	var outcomes int
+	for i := range statements {
+		outcomes += len(statements[i].Outcomes)
+	}
+	c.outcomes.Add(uint64(outcomes))
+}
+
+// Outcomes is how many Followed has counted.
+func (c *Census) Outcomes() uint64 { return c.outcomes.Load() }
+
+func (c *Census) hear(from unit.Validator, b Bulletin, now time.Time) {
+	ours := c.cfg.Blocks.Height()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reports[from] = report{b, now, ours}
+}
+
+func (c *Census) sample(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.samples = append(c.samples[max(0, len(c.samples)-rateWindow):], sample{c.Outcomes(), now})
+}

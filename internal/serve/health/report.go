@@ -1,0 +1,296 @@
+// Package health tells an operator how its validator is doing: in words, as
+// probes and as Prometheus metrics. All three come from one Report, so they
+// cannot disagree. Nothing that a validator does depends on them.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/serve/census"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Report is a validator at one moment. The admin port serves it at /status.
+type Report struct {
+	Name    string `json:"name"`
+	ChainID string `json:"chain_id"`
+	Version string `json:"version"`
+	// NodeKey tells this node from any other that might have the same admin port.
+	NodeKey unit.Key `json:"node_key,omitzero"`
+	// Started is false while it reads its disk. Only Machine is then filled in below.
+	Started bool `json:"started"`
+
+	// Observer is nil for a validator. Downstreams is how many observers follow this node.
+	Observer    *Observer `json:"observer,omitempty"`
+	Downstreams int       `json:"downstreams"`
+
+	Ledger   Ledger   `json:"ledger"`
+	Book     Book     `json:"book"`
+	Backfill Backfill `json:"backfill"`
+	Network  Network  `json:"network"`
+	Machine  Machine  `json:"machine"`
+	Traffic  Traffic  `json:"traffic"`
+}
+
+// Ledger is all that decides whether the validator votes.
+type Ledger struct {
+	Voting  bool        `json:"voting"`
+	Height  unit.Height `json:"height"`
+	Proven  unit.Height `json:"proven_height"` // the highest known to be decided
+	Current bool        `json:"current"`
+	// Age is how long ago it applied its last block, or else started.
+	Age              time.Duration `json:"age_ns"`
+	SitsOutTo        unit.Height   `json:"sits_out_to"`
+	AwaitsStatusPoll bool          `json:"awaits_status_poll"`
+	SignerAway       bool          `json:"signer_away"`
+	Fetched          Progress      `json:"fetched"` // of a recent ledger, in state sync
+	StaleMarkets     int           `json:"stale_markets"`
+
+	Root string `json:"root"` // of the ledger at Height
+	// Unheard names the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
+	Unheard []string `json:"unheard,omitempty"`
+	// SignedAt is the height of its last signature, if it lacks blocks below that.
+	SignedAt      unit.Height `json:"signed_at,omitempty"`
+	SignerRefuses bool        `json:"signer_refuses"`
+}
+
+// Book is all that decides whether the validator witnesses.
+type Book struct {
+	Held    bool        `json:"held"`
+	Height  unit.Height `json:"height"`
+	Orders  uint64      `json:"orders"`
+	Fetched Progress    `json:"fetched"` // of a checkpoint
+}
+
+// Backfill is what the node has missed of the past. It votes and answers meanwhile, and names what it lacks.
+type Backfill struct {
+	Unfinished bool   `json:"unfinished"`
+	Fetching   []Lack `json:"fetching"`
+	Gone       []Lack `json:"gone"`      // every peer has said that it lacks these too
+	Unvouched  uint64 `json:"unvouched"` // the newest block whose finished orders too few peers have, or 0
+}
+
+// A Lack is the newest item of one part of the past that the node does not have.
+type Lack struct {
+	Part   string `json:"part"`
+	Number uint64 `json:"number"` // of a withdrawal for receipts, and otherwise a height
+}
+
+// WhyNotWhole is empty if the node has all of the past that it keeps and that its peers can give.
+func (r *Report) WhyNotWhole() string {
+	if !r.Backfill.Unfinished {
+		return ""
+	}
+	why := "it is fetching what it missed"
+	for _, lack := range r.Backfill.Fetching {
+		why += fmt.Sprintf("; %s from %d down", lack.Part, lack.Number)
+	}
+	return why
+}
+
+// Progress is how far a download has come, in chunks. It is zero if there is none.
+type Progress struct {
+	Done  uint32 `json:"done"`
+	Total uint32 `json:"total"`
+}
+
+// Network is the others, mostly on their own word.
+type Network struct {
+	Validators  int                  `json:"validators"`
+	Peers       int                  `json:"peers"` // connected
+	States      map[census.State]int `json:"states"`
+	Versions    map[string]int       `json:"versions"` // of those that are not down
+	Liars       int                  `json:"liars"`
+	BooksDiffer int                  `json:"books_differ"`
+	PassedOver  bool                 `json:"passed_over"` // this validator is
+	// Of the newest Blocks, so many were empty.
+	Blocks      int   `json:"recent_blocks"`
+	EmptyBlocks int   `json:"recent_empty_blocks"`
+	QuorumPower int64 `json:"quorum_power"`
+	VotingPower int64 `json:"voting_power"`
+	// OthersPower is that of the others that vote and have a current book.
+	OthersPower int64 `json:"others_power"`
+}
+
+// Machine is what the operator provides.
+type Machine struct {
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskBytes      uint64 `json:"disk_bytes"`
+	DamagedFolders int    `json:"damaged_folders"`
+	// ClockAhead is against the median peer, and includes the way from it.
+	ClockAhead         time.Duration `json:"clock_ahead_ns"`
+	CertificateExpires time.Time     `json:"certificate_expires,omitzero"`
+}
+
+// Traffic counts from when the validator's parts last started, but for what it holds now.
+type Traffic struct {
+	Outcomes       uint64 `json:"outcomes"`
+	ReceivedBytes  uint64 `json:"received_bytes"`
+	SentBytes      uint64 `json:"sent_bytes"`
+	Pulls          uint64 `json:"pulls"`
+	Vouched        uint64 `json:"vouched_batches"`
+	Backlog        int    `json:"backlog"`
+	RetainedBytes  int    `json:"retained_bytes"`
+	APIConnections int    `json:"api_connections"`
+
+	// These are in work a second: the network's budget, this lane's part of it,
+	// what traders offer this lane, and what this validator could carry.
+	Budget   int `json:"budget"`
+	LaneRate int `json:"lane_rate"`
+	Demand   int `json:"demand"`
+	Capacity int `json:"capacity"`
+
+	CancelsBackedUp bool `json:"cancels_backed_up"`
+	CancelOnly      bool `json:"cancel_only"`
+}
+
+// bookLag is how many blocks the book trails the ledger.
+func (r *Report) bookLag() unit.Height { return r.Ledger.Height - min(r.Book.Height, r.Ledger.Height) }
+
+// Witnessing reports whether the validator votes and has a book that keeps up.
+func (r *Report) Witnessing() bool {
+	return census.Witnessing(r.Ledger.Voting, r.Book.Held, r.Book.Height, r.Ledger.Height)
+}
+
+// WhyNotReady is empty if a validator is witnessing, or an observer is serving.
+func (r *Report) WhyNotReady() string {
+	if r.Observer != nil {
+		return r.whyNotServing()
+	}
+	return cmp.Or(r.WhyNotVoting(), r.WhyNotWitnessing())
+}
+
+func (r *Report) bookKeepsUp() bool {
+	return r.Book.Held && !census.Trails(r.Book.Height, r.Ledger.Height)
+}
+
+// CanBeSpared reports whether the others could decide and witness blocks without it.
+func (r *Report) CanBeSpared() bool {
+	return r.Observer != nil || r.Started && r.Network.OthersPower >= r.Network.QuorumPower
+}
+
+// WhyNotVoting is empty if it is.
+func (r *Report) WhyNotVoting() string {
+	l, n := r.Ledger, r.Network
+	switch {
+	case !r.Started:
+		return "it is reading its disk"
+	case l.Voting:
+		return ""
+	case l.SignerAway:
+		return "its remote signer is not connected"
+	case l.SignerRefuses:
+		return "its remote signer refuses to sign: read the signer's log"
+	case l.Fetched.Total > 0:
+		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
+	case l.Proven > l.Height+1:
+		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
+	case l.SignedAt > 0:
+		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
+	case len(l.Unheard) > 0:
+		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
+			"see docs/operating.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)
+	case l.AwaitsStatusPoll, !l.Current:
+		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
+	case l.SitsOutTo > l.Height:
+		return fmt.Sprintf("it sits out to block %d, lest it contradict a vote from before it started: %d to go", l.SitsOutTo, l.SitsOutTo-l.Height)
+	}
+	return "it is about to"
+}
+
+// WhyNotWitnessing is empty if it is.
+func (r *Report) WhyNotWitnessing() string {
+	switch {
+	case r.Witnessing():
+		return ""
+	case !r.Ledger.Voting && r.Book.Fetched.Total == 0:
+		return "it must vote first"
+	}
+	return r.whyBookTrails()
+}
+
+func (r *Report) whyBookTrails() string {
+	b := r.Book
+	switch {
+	case b.Fetched.Total > 0:
+		return fmt.Sprintf("it is fetching the order book, and has %d of %d chunks", b.Fetched.Done, b.Fetched.Total)
+	case !b.Held:
+		return "it has no order book, and is waiting for a third of the network to offer the same one"
+	}
+	return fmt.Sprintf("its order book is at block %d of %d, with %d to go", b.Height, r.Ledger.Height, r.bookLag())
+}
+
+// String is the report in plain words.
+func (r *Report) String() string {
+	var out strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&out, "%-12s%s\n", label, fmt.Sprintf(format, args...))
+	}
+	fmt.Fprintf(&out, "%s on %s, version %s\n\n", r.Name, r.ChainID, r.Version)
+	if r.Observer != nil {
+		r.describeObserver(line)
+	} else {
+		line("Voting:", "%s", yesOr(r.WhyNotVoting()))
+		line("Witnessing:", "%s", yesOr(r.WhyNotWitnessing()))
+	}
+	if !r.Started {
+		return out.String()
+	}
+	n := r.Network
+	line("Chain:", "block %d, applied %v ago", r.Ledger.Height, r.Ledger.Age.Round(100*time.Millisecond))
+	line("Whole past:", "%s", yesOr(r.WhyNotWhole()))
+	line("Network:", "of %d validators, %d up, %d lagging, %d catching up, %d down",
+		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
+	verdict := "no"
+	if r.CanBeSpared() {
+		verdict = "yes"
+	}
+	if r.Observer == nil {
+		line("May stop:", "%s: the others that are up have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
+	}
+	if r.Downstreams > 0 {
+		line("Observers:", "%d follow this node", r.Downstreams)
+	}
+	for _, warning := range r.warnings() {
+		line("Warning:", "%s", warning)
+	}
+	return out.String()
+}
+
+func yesOr(whyNot string) string {
+	if whyNot == "" {
+		return "yes"
+	}
+	return "no: " + whyNot
+}
+
+// haltAfter is how long there must have been no block before a halt is suspected. A
+// validator that has just started has yet to hear who votes.
+const haltAfter = 3 * time.Second
+
+func (r *Report) warnings() (all []string) {
+	warn := func(applies bool, format string, args ...any) {
+		if applies {
+			all = append(all, fmt.Sprintf(format, args...))
+		}
+	}
+	n := r.Network
+	warn(n.VotingPower < n.QuorumPower && r.Ledger.Age > haltAfter, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
+	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
+	warn(r.Traffic.CancelOnly, "blocks are cancel-only: nothing trades until makers' cancels have caught up")
+	warn(n.PassedOver, "the others do not wait for this validator's turns to propose")
+	warn(n.Liars > 0, "validators caught lying: %d", n.Liars)
+	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)
+	warn(len(n.Versions) > 1, "the network runs %d versions", len(n.Versions))
+	warn(r.Ledger.StaleMarkets > 0, "markets with no fresh index price: %d", r.Ledger.StaleMarkets)
+	for _, lack := range r.Backfill.Gone {
+		warn(true, "no peer has some of the %s that this node would keep; the newest is number %d", lack.Part, lack.Number)
+	}
+	warn(r.Backfill.Unvouched > 0, "too few peers vouch for some finished orders, so this node goes without them; "+
+		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
+	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
+	return all
+}

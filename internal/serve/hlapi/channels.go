@@ -1,0 +1,228 @@
+package hlapi
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A channel is one type of subscription. It shows either a state or events.
+type channel struct {
+	name  string // on its messages
+	takes arguments
+
+	// A state is sent on subscribing, then once in each span of pace, and
+	// whenever the topic's user has a fill.
+	state func(*Server, present, topic) (any, error)
+	pace  unit.Time
+
+	// events gives a message for each thing that a block did. An error ends the
+	// subscribers' sockets. backlog, if any, gives those before the subscription.
+	events  func(*Server, *happenings, topic) ([]any, error)
+	backlog func(*Server, context.Context, topic, unit.Height) (any, error)
+}
+
+const halfSecond = unit.Second / 2
+
+var channels = map[string]channel{
+	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, state: func(s *Server, p present, t topic) (any, error) {
+		return s.l2Book(p, t)
+	}},
+	"bbo": {name: "bbo", takes: aCoin, state: (*Server).bbo},
+	"allMids": {name: "allMids", pace: halfSecond, state: func(s *Server, p present, t topic) (any, error) {
+		mids, err := s.allMids(p, t)
+		return object{"mids": mids}, err
+	}},
+	"activeAssetCtx": {name: "activeAssetCtx", takes: aCoin, pace: unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+		c, err := s.assetContext(p, t.market)
+		return object{"coin": s.coin(t.market), "ctx": c}, err
+	}},
+	"activeAssetData": {name: "activeAssetData", takes: aCoin | aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+		return s.activeAssetData(p, t.user, t.market), nil
+	}},
+	"clearinghouseState": {name: "clearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+		return object{"user": t.user, "dex": "", "clearinghouseState": s.clearinghouse(p, t.user)}, nil
+	}},
+	"allDexsClearinghouseState": {name: "allDexsClearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+		return object{"user": t.user, "clearinghouseStates": inTheOnlyDex(s.clearinghouse(p, t.user))}, nil
+	}},
+	"assetCtxs": {name: "assetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
+		contexts, err := s.assetContexts(p)
+		return object{"dex": "", "ctxs": contexts}, err
+	}},
+	"allDexsAssetCtxs": {name: "allDexsAssetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
+		contexts, err := s.assetContexts(p)
+		return object{"ctxs": inTheOnlyDex(contexts)}, err
+	}},
+	"openOrders": {name: "openOrders", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, _ present, t topic) (any, error) {
+		open, err := s.open(t.user)
+		return object{"user": t.user, "dex": "", "orders": each(open, s.describeOpen)}, err
+	}},
+	"webData2": {name: "webData2", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData2},
+	"webData3": {name: "webData3", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData3},
+
+	"trades":       {name: "trades", takes: aCoin, events: (*Server).tradeEvents, backlog: (*Server).tradeBacklog},
+	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*Server).candleEvents},
+	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents},
+	"userFills":    {name: "userFills", takes: aUser | anAggregation, events: (*Server).fillEvents, backlog: (*Server).fillBacklog},
+	"userEvents":   {name: "user", takes: aUser, events: (*Server).userEvents},
+
+	"twapStates": {name: "twapStates", takes: aUser, pace: 2 * unit.Second, state: (*Server).showTWAPStates},
+	"userTwapHistory": {
+		name: "userTwapHistory", takes: aUser, events: (*Server).twapHistoryEvents, backlog: (*Server).twapHistoryBacklog,
+	},
+	"userTwapSliceFills": {
+		name: "userTwapSliceFills", takes: aUser, events: (*Server).sliceFillEvents, backlog: (*Server).sliceFillBacklog,
+	},
+
+	"notification": {name: "notification", takes: aUser, events: (*Server).notices},
+	"userFundings": {name: "userFundings", takes: aUser, events: (*Server).fundingEvents, backlog: (*Server).fundingBacklog},
+	"userHistoricalOrders": {
+		name: "userHistoricalOrders", takes: aUser, events: (*Server).orderHistoryEvents, backlog: (*Server).orderHistoryBacklog,
+	},
+	"userNonFundingLedgerUpdates": {
+		name: "userNonFundingLedgerUpdates", takes: aUser, events: (*Server).transferEvents, backlog: (*Server).transferBacklog,
+	},
+}
+
+// inTheOnlyDex is a list by exchange. Hyperliquid hosts several, and calls its own "".
+func inTheOnlyDex(value any) [][2]any { return [][2]any{{"", value}} }
+
+// withoutBraces keeps a client's words from hiding the subscription that an error quotes.
+var withoutBraces = strings.NewReplacer("{", "(", "}", ")")
+
+func (s *Server) parseTopic(subscription json.RawMessage) (topic, error) {
+	var q query
+	if err := decode(subscription, &q); err != nil {
+		return topic{}, err
+	}
+	if q.Type == "user" { // as Hummingbot calls it
+		q.Type = "userEvents"
+	}
+	c, ok := channels[q.Type]
+	if !ok {
+		return topic{}, unserved("subscriptions", q.Type)
+	}
+	return s.topicOf(&q, c.takes)
+}
+
+type bbo struct {
+	Coin string    `json:"coin"`
+	Time int64     `json:"time"`
+	Best [2]*level `json:"bbo"`
+}
+
+func (s *Server) bbo(p present, t topic) (any, error) {
+	d, err := s.depth(p, t.market, shownLevels)
+	if err != nil {
+		return nil, err
+	}
+	return &bbo{s.coin(t.market), millis(d.time), d.best(&s.genesis.Markets[t.market])}, nil
+}
+
+// happenings is one block, ready for the channels of events.
+type happenings struct {
+	ctx       context.Context // ends when the block is too old to be news
+	block     *history.Block
+	updates   *history.Updates
+	trades    map[unit.Market][]history.Trade
+	transfers map[unit.Address][]history.Transfer
+
+	spentOnTWAPs time.Duration // see newTWAPEvents
+}
+
+func (s *Server) happeningsOf(ctx context.Context, height unit.Height) (h *happenings, err error) {
+	h = &happenings{ctx: ctx, trades: map[unit.Market][]history.Trade{}, transfers: map[unit.Address][]history.Transfer{}}
+	if h.block, err = s.History.Block(ctx, height); err != nil {
+		return nil, err
+	}
+	if !h.block.Detailed() { // its payments are not known
+		return nil, errFeedBroken
+	}
+	for _, t := range h.block.Trades() {
+		h.trades[t.Market] = append(h.trades[t.Market], t)
+	}
+	for _, t := range h.block.Transfers() {
+		h.transfers[t.From] = append(h.transfers[t.From], t)
+		h.transfers[t.To] = append(h.transfers[t.To], t)
+	}
+	delete(h.transfers, unit.Address{}) // the other end of deposits and withdrawals
+	h.updates, err = s.History.Updates(ctx, height)
+	return h, err
+}
+
+// maxItems is how many trades, fills or orders go in one message.
+const maxItems = 1000
+
+// inMessages describes items, and cuts them into messages.
+func inMessages[T, D any](items []T, describe func(*T) D, wrap func([]D) any) (messages []any) {
+	for items := range slices.Chunk(items, maxItems) {
+		messages = append(messages, wrap(each(items, describe)))
+	}
+	return messages
+}
+
+func bare[D any](items []D) any { return items }
+
+func (s *Server) tradeEvents(h *happenings, t topic) ([]any, error) {
+	return inMessages(h.trades[t.market], s.describeTrade, bare), nil
+}
+
+func (s *Server) fillEvents(h *happenings, t topic) ([]any, error) {
+	return inMessages(groupFills(h.block.Fills(t.user), t.aggregate), s.describeGroup, under[fill]("fills", t)), nil
+}
+
+func (s *Server) userEvents(h *happenings, t topic) ([]any, error) {
+	messages := inMessages(h.block.Fills(t.user), s.describeFill, func(fills []fill) any { return object{"fills": fills} })
+	for _, p := range h.block.FundingPayments(t.user) {
+		messages = append(messages, object{"funding": s.describeFunding(&p)})
+	}
+	return messages, nil
+}
+
+// orderEvents fails at a reset of the book, which ends every order without a word.
+func (s *Server) orderEvents(h *happenings, t topic) ([]any, error) {
+	if h.updates.Reset {
+		return nil, errFeedBroken
+	}
+	return inMessages(withTerms(h.updates.Orders(t.user)), s.describeBriefUpdate, bare), nil
+}
+
+// candleEvents sends the candle that the block's trades fell in. Each replaces
+// the last, so while the history trails, or has a gap in the candle, it sends none.
+func (s *Server) candleEvents(h *happenings, t topic) ([]any, error) {
+	if indexed, _ := s.History.Height(); len(h.trades[t.market]) == 0 || indexed+maxTrailingBlocks < h.block.Height {
+		return nil, nil
+	}
+	list, err := s.History.Candles(h.ctx, t.market, intervals[t.interval], history.Page{From: h.block.Time, To: h.block.Time})
+	if err != nil || list.Height < h.block.Height {
+		return nil, nil
+	}
+	if checkCovered(list, h.block.Height) != nil { // the candle lacks the trades of blocks that this validator missed
+		return nil, nil
+	}
+	return each(list.Items, func(c *history.Candle) any { return s.describeCandle(t, c) }), nil
+}
+
+const (
+	maxTrailingBlocks = 2
+	backlogItems      = 100
+)
+
+func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	trades, err := backlogOf(ctx, s.History.Trades, t.market, upTo)
+	if len(trades) == 0 {
+		return nil, err
+	}
+	return each(trades, s.describeTrade), err
+}
+
+func (s *Server) fillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	fills, err := backlogOf(ctx, s.fillGroups(t.aggregate), t.user, upTo)
+	return snapshot("fills", t, each(fills, s.describeGroup)), err
+}

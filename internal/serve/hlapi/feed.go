@@ -1,0 +1,423 @@
+package hlapi
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/contain"
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/serve/api"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on subscriptions. A topic costs its encoding, and a subscription only its bytes.
+const (
+	maxSocketTopics  = 512
+	maxSocketUsers   = 10
+	maxTopics        = 1 << 14
+	maxSubscriptions = 1 << 16
+)
+
+// accountsBudget is the time that one block spends on valuing accounts, whose cost
+// their owners choose. Those left over, at random, come in a later block.
+const accountsBudget = 25 * time.Millisecond
+
+var (
+	errSocketFull = refusal.Errorf(refusal.BadRequest, "a socket may have %d subscriptions, for %d users", maxSocketTopics, maxSocketUsers)
+	errFeedFull   = refusal.Errorf(refusal.Overloaded, "this validator holds all the subscriptions that it can, in all or for one address; try another")
+	errFeedBroken = refusal.Errorf(refusal.CatchingUp, "this validator cannot keep the feed whole; subscribe at another")
+)
+
+// feed gives each block to the subscribers. A topic's message is encoded once.
+//
+// The clients have no cursors, so a subscriber gets every block since it joined
+// or loses its socket, after which it subscribes again and gets a snapshot.
+type feed struct {
+	*Server
+	wake chan struct{}
+	// Each subscription takes one of places. One that starts an audience also takes one of
+	// topicPlaces, until the audience ends: those who join a topic later cost no more encoding.
+	places, topicPlaces *api.Bound
+
+	mu            sync.Mutex
+	audiences     map[topic]*audience
+	subscriptions int
+	height        unit.Height // the last block taken up, if there are subscriptions
+}
+
+// An audience is the subscribers of one topic.
+type audience struct {
+	topic   topic
+	founder api.Share               // of the address that holds its place among the topics
+	members map[*socket]unit.Height // each gets the blocks after its height
+	repeat  bool                    // someone has joined, or has missed a state, since the last block
+
+	// These belong to the feed's goroutine.
+	slot unit.Time // the span of its channel's pace in which it last heard
+	best string    // the bid and ask that it last heard, as those are sent only when they change
+}
+
+func newFeed(s *Server) *feed {
+	return &feed{
+		Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{},
+		places: api.NewBound(maxSubscriptions), topicPlaces: api.NewBound(maxTopics),
+	}
+}
+
+// subscribe sends the acknowledgement, then a snapshot, then all that follows it.
+// Only this topic's messages wait for the snapshot, so the socket's prices do not grow old behind it.
+func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
+	t := asked.topic
+	c := channels[t.kind]
+	state, shown, err := f.prepare(ctx, t)
+	if err != nil {
+		return err
+	}
+	upTo, isRepeat, err := f.joinAndHold(k, asked)
+	if err != nil {
+		return err
+	}
+	if isRepeat {
+		k.send(asked.acknowledgement())
+		return nil
+	}
+	if c.backlog != nil {
+		state, err = f.backlog(ctx, t, upTo)
+		if err != nil {
+			return err
+		}
+	}
+	first := []letter{{text: asked.acknowledgement()}}
+	if state != nil {
+		first = append(first, letter{text: message(c.name, state), state: shown})
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range append(first, k.takeHeld(t)...) {
+		k.queue(l)
+	}
+	signal(k.outbox.ready)
+	return nil
+}
+
+// joinAndHold has the topic's messages held for the socket, unless it is already sent them.
+// It returns the height after which they begin.
+func (f *feed) joinAndHold(k *socket, asked *change) (after unit.Height, isRepeat bool, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if asked.noRoom != nil {
+		return 0, false, asked.noRoom
+	}
+	t := asked.topic
+	if _, joined := k.topics[t]; !joined {
+		if err := f.join(k, t); err != nil {
+			return 0, false, err
+		}
+		k.held[t] = nil
+	}
+	_, isHeld := k.held[t]
+	return f.audiences[t].members[k], !isHeld, nil
+}
+
+// prepare refuses a subscription if this validator is behind. It returns the topic's state, if it has one.
+func (f *feed) prepare(ctx context.Context, t topic) (state any, _ *shownState, _ error) {
+	c, confirm := channels[t.kind], f.Port.ConfirmCurrent
+	if c.state != nil {
+		confirm = f.Port.ConfirmBook
+	}
+	height, err := confirm(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	p, err := f.now()
+	if err = cmp.Or(err, f.checkBook()); err != nil {
+		return nil, nil, err
+	}
+	if c.state == nil {
+		return nil, nil, nil
+	}
+	confirmed, err := f.Archive.Block(height)
+	if err != nil {
+		return nil, nil, gate.ErrCatchingUp
+	}
+	err = f.Port.Query(ctx, func() (err error) {
+		state, err = c.state(f.Server, p, t)
+		return err
+	})
+	return state, &shownState{t, height, confirmed.Time}, err
+}
+
+// backlog is the snapshot of a channel of events: the latest up to a height.
+func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (snapshot any, err error) {
+	patience, cancel := context.WithTimeout(ctx, f.times.trail)
+	defer cancel()
+	if f.History.Await(patience, upTo) != nil {
+		return nil, errNoHistory
+	}
+	err = f.Port.Query(ctx, func() (err error) {
+		snapshot, err = channels[t.kind].backlog(f.Server, ctx, t, upTo)
+		return err
+	})
+	return snapshot, err
+}
+
+func (f *feed) join(k *socket, t topic) error {
+	users := map[unit.Address]bool{{}: true, t.user: true}
+	for held := range k.topics {
+		users[held.user] = true
+	}
+	if len(k.topics) == maxSocketTopics || len(users) > 1+maxSocketUsers {
+		return errSocketFull
+	}
+	if !k.subscriptions.TryAcquire(1) {
+		return errFeedFull
+	}
+	a := f.audiences[t]
+	if a == nil {
+		if !k.newTopics.TryAcquire(1) {
+			k.subscriptions.Release(1)
+			return errFeedFull
+		}
+		a = &audience{topic: t, founder: k.newTopics, members: map[*socket]unit.Height{}}
+		f.audiences[t] = a
+	}
+	if f.subscriptions++; f.subscriptions == 1 {
+		// The subscriber may yet read the book as it is now, so it is owed all that the book has still to follow.
+		f.height = max(f.height, min(f.Archive.Height(), f.Archive.BookHeight()))
+		signal(f.wake)
+	}
+	a.members[k], a.repeat, k.topics[t] = f.height, true, struct{}{}
+	return nil
+}
+
+func (f *feed) leave(k *socket) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for t := range k.topics {
+		f.part(k, t)
+	}
+}
+
+func (f *feed) part(k *socket, t topic) {
+	if _, ok := k.topics[t]; !ok {
+		return
+	}
+	a := f.audiences[t]
+	k.takeHeld(t)
+	delete(k.topics, t)
+	delete(a.members, k)
+	k.subscriptions.Release(1)
+	f.subscriptions--
+	if len(a.members) == 0 {
+		a.founder.Release(1)
+		delete(f.audiences, t)
+	}
+}
+
+func (f *feed) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		f.mu.Lock()
+		height, wanted := f.height+1, f.subscriptions > 0
+		f.mu.Unlock()
+		if wanted {
+			f.followOrEvict(ctx, height)
+			continue
+		}
+		select {
+		case <-f.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// followOrEvict is follow, but a panic ends only the sockets that are owed the block.
+func (f *feed) followOrEvict(ctx context.Context, height unit.Height) {
+	err := contain.Panics(func() error {
+		f.follow(ctx, height)
+		return nil
+	})
+	if err == nil {
+		return
+	}
+	f.Logger.Error("feeding a block to the sockets", "height", height, "err", err)
+	f.mu.Lock()
+	f.height = max(f.height, height)
+	audiences := slices.Collect(maps.Values(f.audiences))
+	f.mu.Unlock()
+	f.evict(audiences, height)
+}
+
+// follow serves one block, or ends the sockets that would have a gap or old news.
+func (f *feed) follow(ctx context.Context, height unit.Height) {
+	ctx, cancel := context.WithTimeout(ctx, f.times.silence)
+	defer cancel()
+	err := f.Archive.AwaitBook(ctx, height)
+	record, missing := f.Archive.Block(height)
+	audiences := f.takeUp(height, err == nil)
+	if err != nil || missing != nil || time.Since(record.Time.Clock()) > f.times.silence {
+		f.evict(audiences, height)
+		return
+	}
+	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
+	var broken []*audience
+	letters, budget := make([][]letter, len(audiences)), accountsBudget
+	for i, a := range audiences {
+		var messages []any
+		c := channels[a.topic.kind]
+		switch began := time.Now(); {
+		case c.events != nil:
+			if messages, err = f.events(a, happened); err != nil {
+				broken = append(broken, a)
+			}
+		case c.takes&aUser == 0:
+			messages = f.show(a, record)
+		case budget > 0:
+			messages = f.show(a, record)
+			budget -= time.Since(began)
+		}
+		for _, data := range messages {
+			l := letter{text: message(c.name, data)}
+			if c.state != nil {
+				l.state = &shownState{a.topic, height, f.timeOf(record)}
+			}
+			letters[i] = append(letters[i], l)
+		}
+	}
+	f.evict(broken, height)
+	f.deliver(audiences, letters, height)
+}
+
+func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any, error) {
+	h, err := happened()
+	if err != nil {
+		return nil, err
+	}
+	return channels[a.topic.kind].events(f.Server, h, a.topic)
+}
+
+// takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
+func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if height <= f.height { // all who wanted it have left
+		return nil
+	} else if arrived {
+		f.height = height
+	}
+	for _, a := range f.audiences {
+		if a.repeat { // not all were last shown the same
+			a.repeat, a.best = false, ""
+		}
+	}
+	return slices.Collect(maps.Values(f.audiences))
+}
+
+// show gives a topic's present state if that is due. Each replaces the last, so one may be left out.
+func (f *feed) show(a *audience, record *archive.Record) []any {
+	c := channels[a.topic.kind]
+	slot := record.Time / max(1, c.pace)
+	if slot == a.slot && (c.takes&aUser == 0 || len(record.FillsOf(a.topic.user)) == 0) {
+		return nil
+	}
+	p, err := f.now()
+	if err != nil || f.wasLeftLongAgo(record.Height) {
+		return nil
+	}
+	state, err := c.state(f.Server, p, a.topic)
+	if err != nil {
+		return nil
+	}
+	a.slot = slot
+	if b, ok := state.(*bbo); ok {
+		best := string(encode(b.Best))
+		if a.best == best {
+			return nil
+		}
+		a.best = best
+	}
+	return []any{state}
+}
+
+// oldestState is how long after the chain has left a block its state may still be shown.
+// It is counted from the next block's own time, which is earlier than its commit.
+const oldestState = 4 * time.Second
+
+// wasLeftLongAgo reports whether the block after this one is old too, or may be. A node that gets the blocks that it missed
+// all at once is current again before its book has followed them, and the states on the way are no longer the present.
+func (f *feed) wasLeftLongAgo(height unit.Height) bool {
+	if f.Archive.Height() <= height {
+		return false
+	}
+	next, err := f.Archive.Block(height + 1)
+	return err != nil || isPostdated(next) || time.Since(next.Time.Clock()) > oldestState
+}
+
+// hasGrownOld reports whether a state that was the present one when it was made may no longer be shown.
+func (f *feed) hasGrownOld(state *shownState) bool {
+	if time.Since(state.time.Clock()) <= oldestState { // the chain cannot have left a block before its time
+		return false
+	}
+	_, err := f.now()
+	return err != nil || f.wasLeftLongAgo(state.height)
+}
+
+// showAgain has a topic's next state sent even if it has not changed, since a subscriber has missed the last.
+func (f *feed) showAgain(t topic) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if a := f.audiences[t]; a != nil {
+		a.repeat = true
+	}
+}
+
+func (f *feed) deliver(audiences []*audience, letters [][]letter, height unit.Height) {
+	for _, k := range f.queueAll(audiences, letters, height) {
+		signal(k.outbox.ready)
+	}
+}
+
+// queueAll returns the sockets that got a message.
+func (f *feed) queueAll(audiences []*audience, letters [][]letter, height unit.Height) (served []*socket) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, a := range audiences {
+		if letters[i] == nil {
+			continue
+		}
+		for k, after := range a.members {
+			if after >= height {
+				continue
+			}
+			for _, l := range letters[i] {
+				k.queueOrHold(a.topic, l)
+			}
+			if k.served != height {
+				k.served, served = height, append(served, k)
+			}
+		}
+	}
+	return served
+}
+
+// evict ends the sockets that are owed a block which they cannot have.
+func (f *feed) evict(audiences []*audience, height unit.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, a := range audiences {
+		for k, after := range a.members {
+			if after < height {
+				k.end(errFeedBroken)
+				for t := range k.topics {
+					f.part(k, t)
+				}
+			}
+		}
+	}
+}

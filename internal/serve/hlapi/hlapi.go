@@ -1,0 +1,170 @@
+// Package hlapi serves Hyperliquid's API, so that a bot written for that venue
+// trades here by changing a URL: POST /info, POST /exchange and /ws.
+//
+// It decides nothing and holds no key. The trader's own signature goes through
+// the native API's gate, and what the trader is told comes from committed
+// blocks. What no block has said is called unknown, and a validator that is
+// behind says so instead of showing an old state.
+//
+// Three loops follow the blocks, and all sleep while nobody needs them: two
+// answer the requests that wait for an outcome, the other feeds the sockets.
+// They are apart so that no number of subscribers can delay an answer.
+package hlapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/serve/api"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Node is the validator behind the API. Its methods are as in api.Node.
+type Node interface {
+	Ledger() (*ledger.State, unit.Height)
+	CatchingUp() bool
+	BookLag() time.Duration
+	Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error)
+	OpenOrders(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
+}
+
+// Config connects a Server.
+type Config struct {
+	Node    Node
+	Port    *api.Port
+	Archive *archive.Archive
+	History *history.Index
+	Logger  *slog.Logger
+}
+
+// maxRequestBytes bounds a request, posted or on a socket: twice the largest batch.
+const maxRequestBytes = 64 << 10
+
+// Server is safe for concurrent use.
+type Server struct {
+	Config
+	genesis *genesis.Genesis
+	markets map[string]unit.Market // by coin
+	times   timeouts
+
+	encodedMeta func() json.RawMessage
+
+	memo    atomic.Pointer[memo]
+	answers *answers
+	feed    *feed
+	lookups *rate.Limiter // of orders whose request may be a replay
+
+	sockets *semaphore.Weighted
+	queued  *api.Bound // bytes
+	stopped context.Context
+	stop    context.CancelFunc
+}
+
+// timeouts are fields so that tests need not sit them out.
+type timeouts struct {
+	answer  time.Duration // then the outcome is unknown; the clients give up at 10 s
+	suspect time.Duration // with no outcome by then, a request may be a replay
+	trail   time.Duration // how far the book or the history may trail the blocks
+	silence time.Duration // a validator whose newest block is older has lost touch
+	stall   time.Duration // how long a socket may leave a write unread
+	idle    time.Duration // a socket with nothing to say for this long is closed
+}
+
+var defaultTimeouts = timeouts{
+	answer: 8 * time.Second, suspect: 1500 * time.Millisecond, trail: 2 * time.Second,
+	silence: 10 * time.Second, stall: 10 * time.Second, idle: 2 * time.Minute,
+}
+
+// New adds the API to the port, and under /early once more with early
+// acknowledgements. Nothing is answered from a block until Run.
+func New(cfg Config) *Server {
+	state, _ := cfg.Node.Ledger()
+	s := &Server{
+		Config: cfg, genesis: state.Genesis(), markets: map[string]unit.Market{}, times: defaultTimeouts,
+		answers: newAnswers(cfg.Archive, state.Genesis()), lookups: rate.NewLimiter(lookupRate, lookupRate),
+		sockets: semaphore.NewWeighted(api.UpgradeLimit()), queued: api.NewBound(maxQueuedBytes),
+	}
+	s.stopped, s.stop = context.WithCancel(context.Background())
+	s.feed = newFeed(s)
+	s.encodedMeta = sync.OnceValue(func() json.RawMessage { return encode(s.meta()) })
+	for i := range s.genesis.Markets {
+		s.markets[s.coin(unit.Market(i))] = unit.Market(i)
+	}
+	for prefix, early := range map[string]bool{"": false, "/early": true} {
+		cfg.Port.Handle("POST "+prefix+"/info", s.post(s.info, statusOfInfo))
+		cfg.Port.Handle("POST "+prefix+"/exchange", s.post(s.exchange(early), statusOfAction))
+		cfg.Port.HandleUpgrade("GET "+prefix+"/ws", s.upgrade(early))
+	}
+	return s
+}
+
+// Run follows the blocks until ctx ends, and then closes every socket.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.stop()
+	var loops sync.WaitGroup
+	loops.Go(func() { s.answers.run(ctx, s.answers.orders, s.Logger) })
+	loops.Go(func() { s.answers.run(ctx, s.answers.others, s.Logger) })
+	loops.Go(func() { s.feed.run(ctx) })
+	loops.Wait()
+	return ctx.Err()
+}
+
+// post serves a call that takes JSON and gives JSON, even when it fails.
+func (s *Server) post(call func(context.Context, []byte) (json.RawMessage, error), statusOf func(refusal.Code) int) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var reply json.RawMessage
+		body, err := readBody(w, r)
+		if err == nil {
+			reply, err = call(r.Context(), body)
+		}
+		w.Header().Set("Content-Type", "application/json")
+		if err != nil {
+			f := s.failureOf(err)
+			w.WriteHeader(f.overHTTP(statusOf))
+			reply = encode(f)
+		}
+		_, _ = w.Write(reply) // fails only if the caller has gone
+	})
+}
+
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, refusal.Errorf(refusal.TooLarge, "the request is over %d bytes", maxRequestBytes)
+	} else if err != nil {
+		return nil, refusal.Errorf(refusal.Overloaded, "the request could not be read: %v", err)
+	}
+	return body, nil
+}
+
+// object is a reply that is too small or too rare to earn a type.
+type object = map[string]any
+
+// encode is for this package's own replies, which always can be.
+func encode(reply any) json.RawMessage {
+	if raw, ok := reply.(json.RawMessage); ok {
+		return raw
+	}
+	raw, err := json.Marshal(reply)
+	if err != nil {
+		panic("hlapi: " + err.Error())
+	}
+	return raw
+}

@@ -1,0 +1,93 @@
+package hlapi
+
+import (
+	"context"
+	"sort"
+
+	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxPoints is about the most that a period of a portfolio shows.
+const maxPoints = 200
+
+// periods are those of a portfolio. Hyperliquid gives each twice: for all products, and for perpetuals alone.
+var periods = []struct {
+	name, perpName string
+	length         unit.Time
+}{
+	{"day", "perpDay", oneDay},
+	{"week", "perpWeek", 7 * oneDay},
+	{"month", "perpMonth", 30 * oneDay},
+	{"allTime", "perpAllTime", unit.MaxID.Time()},
+}
+
+// performance is an account's value and profit over one period, as pairs of a time and an amount.
+type performance struct {
+	Values  [][2]any `json:"accountValueHistory"`
+	Profits [][2]any `json:"pnlHistory"`
+	Volume  dollars  `json:"vlm"`
+	// Missed is Halyard's own: the milliseconds of the period for which this node was away. Profits and Volume leave them out.
+	Missed int64 `json:"missedMs,omitempty"`
+}
+
+func (s *Server) portfolio(ctx context.Context, r request) (any, error) {
+	valuations, err := s.valuations(ctx, r)
+	var all, perps [][2]any
+	for _, period := range periods {
+		p := performanceSince(r.state.Time()-period.length, valuations)
+		all = append(all, [2]any{period.name, p})
+		perps = append(perps, [2]any{period.perpName, p})
+	}
+	return append(all, perps...), err
+}
+
+// valuations refuses if the last of them is not of the present.
+func (s *Server) valuations(ctx context.Context, r request) ([]history.Valuation, error) {
+	all, err := s.History.Valuations(ctx, r.user)
+	if len(all) > 0 && !s.isRecent(r.present, &all[len(all)-1]) {
+		return nil, errNoHistory
+	}
+	return all, err
+}
+
+// performanceSince counts from the last valuation at or before start, or from nothing if there is none.
+func performanceSince(start unit.Time, valuations []history.Valuation) performance {
+	p := performance{Values: [][2]any{}, Profits: [][2]any{}}
+	if len(valuations) == 0 {
+		return p
+	}
+	var opening history.Valuation
+	if earlier := sort.Search(len(valuations), func(i int) bool { return valuations[i].Time > start }); earlier > 0 {
+		valuations = valuations[earlier-1:]
+		opening = valuations[0]
+	}
+	last := valuations[len(valuations)-1]
+	spacing := (last.Time - valuations[0].Time) / maxPoints
+	var nextShown unit.Time
+	for _, v := range valuations {
+		if v.Time < nextShown && v != last {
+			continue
+		}
+		nextShown = v.Time + spacing
+		p.Values = append(p.Values, [2]any{millis(v.Time), dollars(v.Equity)})
+		p.Profits = append(p.Profits, [2]any{millis(v.Time), dollars(v.Profit() - opening.Profit())})
+	}
+	p.Volume = dollars(last.Volume - opening.Volume)
+	first := valuations[0]
+	missedBeforeFirst := min(first.Missed, max(first.Time-start, 0)) // at most
+	p.Missed = millis(last.Missed - first.Missed + missedBeforeFirst)
+	return p
+}
+
+// addTotal adds one of an account's totals over all time to a reply, unless this node has missed some of that time or is still counting.
+func (s *Server) addTotal(reply object, p present, field string, total unit.Micros, of *history.Valuation) object {
+	if of.Missed == 0 && s.isRecent(p, of) {
+		reply[field] = dollars(total)
+	}
+	return reply
+}
+
+func (s *Server) isRecent(p present, v *history.Valuation) bool {
+	return (p.state.Time() - v.Time).Duration() <= s.times.trail
+}

@@ -1,0 +1,261 @@
+// Package readindex finds the height that an answer about the present must take in. Raft calls that the read index.
+//
+// A node cannot know by itself that it has the newest block: it may have been paused or cut off a moment ago.
+// So after a question has arrived, it asks every validator for the highest block that it has precommitted. The read
+// index is the lowest height that a quorum has not precommitted beyond. No higher block can have been committed
+// before the question. A quorum would have precommitted it, and two quorums share an honest validator.
+//
+// A liar that gives too low a height is one of the f that this allows for. One that gives too high a height, or none,
+// only leaves itself out. No clock is trusted. While a quorum cannot be reached, there is no read index.
+package readindex
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// Patience is how long a question waits for its read index, and for the ledger to reach it.
+	Patience = 2 * time.Second
+	// Polls begin at least gapPerValidator apart for each validator, and all questions that arrive meanwhile share
+	// the next. So polls cost a validator at most a thousand answers a second, however large the network is.
+	gapPerValidator = time.Millisecond
+	// A question that has no read index after askAgainAfter has the validators asked again, since messages can be lost.
+	// Each further wait is twice as long, since the answers may only be slow, and more polls would make them slower.
+	askAgainAfter = 250 * time.Millisecond
+
+	// unknown stands for the height of a validator that has not answered, and for a read index that is still to come.
+	unknown = unit.Height(math.MaxUint64)
+)
+
+// ErrUnconfirmed is the refusal of a question for which no read index was reached in time.
+var ErrUnconfirmed = refusal.Errorf(refusal.CatchingUp, "this node cannot confirm that it has the newest block; try another")
+
+// Config connects a Poller.
+type Config struct {
+	Self       unit.Validator
+	Validators []genesis.Validator
+	Control    mesh.Network
+	Head       *watch.Value[voter.Head]
+	// Precommitted is a height above which this validator has never precommitted a block, in this run or any earlier.
+	// It reports false while the validator cannot tell.
+	Precommitted func() (unit.Height, bool)
+}
+
+// A Poller asks the validators, and answers their polls. It is safe for concurrent use.
+type Poller struct {
+	cfg  Config
+	wake chan struct{}
+
+	mu   sync.Mutex
+	next *poll   // the one that has not been sent yet
+	sent []*poll // oldest first, for as long as a question may wait for them
+}
+
+// A poll is one asking of all validators.
+type poll struct {
+	number  uint64
+	began   time.Time
+	heights []unit.Height // by validator
+	index   *watch.Value[unit.Height]
+}
+
+// New must be called before the mesh starts.
+func New(cfg Config) *Poller {
+	p := &Poller{cfg: cfg, wake: make(chan struct{}, 1)}
+	// The first number is drawn, so that an answer to a poll from before a restart is not taken for a new one.
+	p.next = p.newPoll(rand.Uint64N(1 << 62))
+	cfg.Control.Handle(mesh.KindAskPrecommitted, p.onQuestion)
+	cfg.Control.Handle(mesh.KindPrecommitted, mesh.Decoded(p.hear))
+	return p
+}
+
+func (p *Poller) newPoll(number uint64) *poll {
+	return &poll{number: number, heights: slices.Repeat([]unit.Height{unknown}, len(p.cfg.Validators)), index: watch.New(unknown)}
+}
+
+// Confirm returns a read index, once the ledger has reached it. No higher block was committed before the call.
+func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
+	mine := p.request()
+	deadline := time.NewTimer(Patience)
+	defer deadline.Stop()
+	look := time.NewTicker(askAgainAfter)
+	defer look.Stop()
+	wait := askAgainAfter
+	again := time.NewTimer(wait)
+	defer again.Stop()
+	for {
+		index, lowered := mine.index.Watch()
+		head, advanced := p.cfg.Head.Watch()
+		if index <= head.Height {
+			return index, nil
+		}
+		select {
+		case <-lowered:
+		case <-advanced:
+		case <-look.C: // A client that is refused soon still has the patience to do without a read index.
+			if !p.hearsQuorum() {
+				return 0, ErrUnconfirmed
+			}
+		case <-again.C:
+			if !p.isFinal(mine) {
+				p.request()
+			}
+			wait *= 2
+			again.Reset(wait)
+		case <-deadline.C:
+			return 0, ErrUnconfirmed
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// isFinal reports whether a poll has an index that no further answer could lower. Its questions then wait only for
+// the block, and there is no use in asking again.
+func (p *Poller) isFinal(asked *poll) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	atBest := slices.Clone(asked.heights)
+	for v, height := range atBest {
+		if height == unknown {
+			atBest[v] = 0
+		}
+	}
+	return indexOf(atBest, p.cfg.Validators) == asked.index.Load()
+}
+
+// hearsQuorum reports whether it is worth waiting. A validator that is up is heard from more than once a second.
+func (p *Poller) hearsQuorum() bool {
+	heights := slices.Repeat([]unit.Height{unknown}, len(p.cfg.Validators))
+	for v := range heights {
+		if v == int(p.cfg.Self) || time.Since(p.cfg.Control.LastHeard(v)) < Patience {
+			heights[v] = 0
+		}
+	}
+	return indexOf(heights, p.cfg.Validators) != unknown
+}
+
+// request returns a poll that will be sent after the call has begun.
+func (p *Poller) request() *poll {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+	return p.next
+}
+
+// Run sends the polls that questions wait for, until ctx ends. It sends none while there is no question.
+func (p *Poller) Run(ctx context.Context) error {
+	gap := gapPerValidator * time.Duration(len(p.cfg.Validators)-1)
+	for {
+		select {
+		case <-p.wake:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		p.send(p.begin())
+		if err := watch.Sleep(ctx, gap); err != nil {
+			return err
+		}
+	}
+}
+
+// begin closes the next poll to further questions, and returns its number.
+func (p *Poller) begin() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	begun := p.next
+	begun.began = time.Now()
+	p.next = p.newPoll(begun.number + 1)
+	p.sent = slices.DeleteFunc(p.sent, func(old *poll) bool { return time.Since(old.began) > Patience })
+	p.sent = append(p.sent, begun)
+	return begun.number
+}
+
+func (p *Poller) send(number uint64) {
+	p.cfg.Control.Broadcast(mesh.KindAskPrecommitted, wire.AppendUint(nil, number))
+	if height, known := p.cfg.Precommitted(); known {
+		p.hear(p.cfg.Self, &answer{number, height})
+	}
+}
+
+// An answer is a validator's reply to the poll with that number.
+type answer struct {
+	number uint64
+	height unit.Height
+}
+
+func (a *answer) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, a.number), a.height)
+}
+
+func (a *answer) Read(r *wire.Reader) {
+	a.number = wire.Uint[uint64](r)
+	a.height = wire.Uint[unit.Height](r)
+}
+
+func (p *Poller) onQuestion(from int, message []byte) {
+	height, known := p.cfg.Precommitted()
+	if !known {
+		return
+	}
+	reply := answer{wire.Uint[uint64](wire.NewReader(message)), height}
+	p.cfg.Control.Send(from, mesh.KindPrecommitted, reply.Append(nil))
+}
+
+// hear counts an answer towards its own poll, and towards each earlier one that the validator has not answered.
+func (p *Poller) hear(from unit.Validator, a *answer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a.number >= p.next.number || a.height == unknown {
+		return
+	}
+	for _, sent := range slices.Backward(p.sent) {
+		if sent.number > a.number {
+			continue
+		}
+		if sent.heights[from] != unknown {
+			break
+		}
+		sent.heights[from] = a.height
+		if index := indexOf(sent.heights, p.cfg.Validators); index < sent.index.Load() {
+			sent.index.Store(index)
+		}
+	}
+}
+
+// indexOf is the lowest height that validators with over two thirds of the power are not above.
+func indexOf(heights []unit.Height, validators []genesis.Validator) unit.Height {
+	var total, power int64
+	var answered []int
+	for v := range validators {
+		total += validators[v].Power
+		if heights[v] != unknown {
+			answered = append(answered, v)
+		}
+	}
+	slices.SortFunc(answered, func(a, b int) int { return cmp.Compare(heights[a], heights[b]) })
+	for _, v := range answered {
+		power += validators[v].Power
+		if 3*power > 2*total {
+			return heights[v]
+		}
+	}
+	return unknown
+}

@@ -1,0 +1,185 @@
+// Package archive is what a validator keeps on disk beside the consensus
+// engine's own files: the ledger, and what each block did, with its proofs.
+//
+// The ledger and the blocks' fills are saved together, and by default all are kept.
+// The receipts of withdrawals are always kept.
+// Outcomes and depth changes are far more bytes, arrive later, and are
+// kept for a limited time. They have a store of their own, so that they cannot
+// delay the ledger's writes.
+//
+// Readers pull: they ask for a height, and wait if it has not come. So the
+// archive holds nothing for any reader, and a slow one delays nobody.
+//
+// All methods are safe for concurrent use. PublishBlock and Save must be called
+// in order of height. What is published is shared, and must not be changed.
+package archive
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// DefaultKeepOutcomes comes to several gigabytes at 120,000 actions a second.
+const DefaultKeepOutcomes = time.Hour
+
+// Bounds on what is held in memory, in blocks.
+const (
+	recentBlocks   = 32 // beside those that are not yet saved
+	recentBooks    = 8
+	rereadRecords  = 4  // of each kind, read back from disk
+	unwrittenBooks = 32 // beyond this PublishBook waits for the disk
+)
+
+var (
+	// ErrNotYet says that a height is still to come.
+	ErrNotYet = errors.New("archive: not there yet")
+	// ErrDamaged is wrapped by an error that shows the stored bytes to be wrong,
+	// as opposed to a disk that is full, in use, or of another genesis.
+	ErrDamaged = errors.New("the archive is damaged")
+	// ErrClosed is returned by every call after Close.
+	ErrClosed = errors.New("archive: closed")
+)
+
+// NotKeptError says that a past height is not here and will not be.
+type NotKeptError struct {
+	Height   unit.Height
+	KeptFrom unit.Height // the next height worth asking for
+}
+
+func (e *NotKeptError) Error() string {
+	return fmt.Sprintf("this validator does not have height %d; ask another, or skip to height %d", e.Height, e.KeptFrom)
+}
+
+// Options tune an Archive. The zero value is usable.
+type Options struct {
+	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
+	KeepBlocks   uint64        // how many of the newest to keep; 0 means all
+	// KeepTxs lets a node serve whole blocks from its archive. The disk that it takes was not measured. It is off
+	// because a validator's consensus engine already stores them. Turn it on for a node with no engine, such as an
+	// observer. See journal/observers.md.
+	KeepTxs bool // and those blocks' transactions too; see Txs
+	Logger  *slog.Logger
+	FS      vfs.FS // nil means the real disk
+}
+
+// Archive is one validator's records.
+type Archive struct {
+	keepOutcomes time.Duration
+	keepBlocks   unit.Height
+	keepTxs      bool
+	logger       *slog.Logger
+
+	ledgerStore, bookStore *store
+	blocks                 *shelf[*Record]
+	books                  *shelf[*Book]
+	fetched                *shelf[*Outcomes]
+	sought                 *watch.Value[func(unit.Height) bool]
+	witnessed              witnessed
+	pruningPaused          atomic.Pointer[func() bool]
+
+	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.
+	uncheckedTo unit.Height
+
+	mu      sync.Mutex
+	unsaved []*Record // published since the last Save
+	failure error     // of the books' writer
+
+	unwritten chan unwritten
+	closing   chan struct{}
+	writer    sync.WaitGroup
+	close     func() error
+}
+
+// Open opens or creates the archive in dir.
+func Open(dir string, options Options) (*Archive, error) {
+	a := &Archive{
+		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
+		keepBlocks:   unit.Height(options.KeepBlocks),
+		keepTxs:      options.KeepTxs,
+		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		unwritten:    make(chan unwritten, unwrittenBooks),
+		sought:       watch.New(func(unit.Height) bool { return false }),
+		closing:      make(chan struct{}),
+	}
+	var err error
+	a.ledgerStore, err = openStore(filepath.Join(dir, "ledger"), options.FS, a.logger, ForOverlappingWrites)
+	if err != nil {
+		return nil, err
+	}
+	if a.bookStore, err = openStore(filepath.Join(dir, "outcomes"), options.FS, a.logger); err != nil {
+		return nil, errors.Join(err, a.ledgerStore.close())
+	}
+	a.close = sync.OnceValue(func() error {
+		close(a.closing)
+		a.writer.Wait()
+		return errors.Join(a.failure, a.ledgerStore.close(), a.bookStore.close())
+	})
+
+	lastBlock, blockErr := a.savedHeight()
+	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
+	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)
+	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore)); err != nil {
+		return nil, errors.Join(err, a.close())
+	}
+	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
+	a.books = newShelf(lastBook, recentBooks, a.readBook)
+	a.fetched = newShelf(lastFetched, recentBooks, a.readFetched)
+	a.uncheckedTo = max(lastBook, lastFetched)
+	a.writer.Go(a.writeBooks)
+	return a, nil
+}
+
+// Close writes out the outcomes published so far, and releases all who wait.
+func (a *Archive) Close() error { return a.close() }
+
+// KeepOutcomes is how long outcomes and depth changes are kept.
+func (a *Archive) KeepOutcomes() time.Duration { return a.keepOutcomes }
+
+// OutcomesServedFor is how long outcomes can be had if blocks come at that interval. They are served only with their blocks.
+func (a *Archive) OutcomesServedFor(blockInterval time.Duration) time.Duration {
+	if a.keepBlocks == 0 {
+		return a.keepOutcomes
+	}
+	return min(a.keepOutcomes, time.Duration(a.keepBlocks)*blockInterval)
+}
+
+// A key's first byte says what it holds.
+const (
+	// In the ledger's store.
+	metaSpace         = 'm' // the genesis hash, the ledger's root, the last jump, what is kept, and how far each Part has been sought
+	stateSpace        = 's' // + the ledger's own key
+	blockSpace        = 'b' // + height
+	notesSpace        = 'n' // + height
+	txsSpace          = 't' // + height
+	stepSpace         = 'c' // + height
+	gapSpace          = 'g' // + first height: the last
+	receiptSpace      = 'r' // + height; never pruned
+	withdrawalSpace   = 'w' // + number: a height
+	withdrawalIDSpace = 'i' // + account + ID: a number
+
+	// In the books' store, which also has a metaSpace for how far its Parts have been sought.
+	bookSpace      = 'o' // + height + part
+	fetchedSpace   = 'f' // likewise, for statements from peers
+	endingsSpace   = 'e' // + height
+	vouchSpace     = 'v' // + height: the hash of its endings; never pruned
+	witnessedSpace = 'd' // + height + the header's hash
+)
+
+// numbered makes a key that sorts by n.
+func numbered[N ~uint64](space byte, n N) []byte {
+	return binary.BigEndian.AppendUint64([]byte{space}, uint64(n))
+}
+
+func heightOf(key []byte) unit.Height { return unit.Height(binary.BigEndian.Uint64(key[1:])) }

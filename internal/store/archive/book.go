@@ -1,0 +1,267 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// prunesPerKeep is how often old outcomes are dropped in one KeepOutcomes. So
+// they are kept up to a sixteenth longer than stated, and never shorter.
+const prunesPerKeep = 16
+
+// Book is what one block did to the book. It is immutable.
+type Book struct {
+	Outcomes
+	Terms []match.Terms // of each outcome, by its sequence
+	Depth []block.Level
+}
+
+// PublishBook shows readers what a block did to the book, and has it written
+// in the background. It waits only if the disk is unwrittenBooks behind.
+// Heights may skip or repeat after a recovery; those skipped are not kept.
+func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
+	book := &Book{Outcomes: Outcomes{Height: h, Statements: statements}, Terms: terms, Depth: depth}
+	a.books.put(h, book)
+	a.writeLater(unwritten{book: book})
+}
+
+// SyncBooks returns once all that PublishBook has been given is on disk.
+func (a *Archive) SyncBooks() error {
+	synced := make(chan struct{})
+	a.writeLater(unwritten{synced: synced})
+	select {
+	case <-synced:
+	case <-a.closing:
+		return ErrClosed
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failure
+}
+
+// unwritten is one of these three, on its way to the disk.
+type unwritten struct {
+	book    *Book
+	fetched *Outcomes
+	synced  chan struct{} // to be closed once all before it has been written
+}
+
+func (a *Archive) writeLater(u unwritten) {
+	select {
+	case a.unwritten <- u:
+	case <-a.closing:
+	}
+}
+
+// BookHeight is that of the newest block whose effect on the book has been published.
+func (a *Archive) BookHeight() unit.Height {
+	head, _ := a.books.top()
+	return head
+}
+
+// AwaitBookHeight waits until BookHeight has reached h.
+func (a *Archive) AwaitBookHeight(ctx context.Context, h unit.Height) error {
+	return a.books.await(ctx, h, a.closing)
+}
+
+// Book returns what the block of record r did to the book, ErrNotYet or a
+// *NotKeptError.
+func (a *Archive) Book(r *Record) (*Book, error) {
+	if r.NeedsNoBook() {
+		return &Book{Outcomes: Outcomes{Height: r.Height}}, nil
+	}
+	return a.books.get(r.Height)
+}
+
+// Lapses returns the changes of depth in an empty block, which Book leaves out. They are those of orders that have
+// reached their expiry, and only a book that has followed the block knows them. It reports false if this one has not.
+func (a *Archive) Lapses(h unit.Height) (depth []block.Level, known bool, err error) {
+	book, err := a.books.get(h)
+	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, ErrNotYet) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return book.Depth, true, nil
+}
+
+// AwaitBook waits until Block and Book would no longer say ErrNotYet.
+func (a *Archive) AwaitBook(ctx context.Context, h unit.Height) error {
+	if err := a.AwaitBlock(ctx, h); err != nil {
+		return err
+	}
+	if r, err := a.Block(h); err != nil || r.NeedsNoBook() {
+		return err
+	}
+	return a.books.await(ctx, h, a.closing)
+}
+
+// NeedsNoBook reports whether the header alone shows that there are no
+// outcomes. These are the only blocks made while no validator has a book, so a
+// stream runs through such a time, and its reader learns of the reset.
+func (r *Record) NeedsNoBook() bool {
+	return r.Empty() || (r.Header.Reset && r.Header.Statements.Count == 0)
+}
+
+// A book's keys lie side by side, so that the store only ever appends.
+const (
+	stampPart      = iota // when it was written, by the clock or the newest block, whichever is later
+	statementsPart        // apart, so that a peer can be sent them as they are
+	restPart              // terms and depth; not in fetchedSpace
+)
+
+func partKey(space byte, h unit.Height, part byte) []byte { return append(numbered(space, h), part) }
+
+func (a *Archive) readBook(h unit.Height) (*Book, error) {
+	rest, err := a.bookStore.get(partKey(bookSpace, h, restPart))
+	if err != nil {
+		return nil, err
+	} else if rest == nil {
+		return nil, a.books.notKept(h, a.bookStore, bookSpace)
+	}
+	book := new(Book)
+	if err := book.readRest(rest); err != nil {
+		return nil, fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
+	}
+	return book, a.readStatements(&book.Outcomes, bookSpace, h, a.books.notKept)
+}
+
+// appendRest encodes all of b but its statements.
+func (b *Book) appendRest(to []byte) []byte {
+	return wire.AppendList(wire.AppendList(to, b.Terms), b.Depth)
+}
+
+func (b *Book) readRest(encoded []byte) error {
+	r := wire.NewReader(encoded)
+	b.Terms = wire.List[match.Terms](r, math.MaxInt32)
+	b.Depth = wire.List[block.Level](r, math.MaxInt32)
+	return r.Close()
+}
+
+// writeBooks runs from Open to Close.
+func (a *Archive) writeBooks() {
+	var scratch []byte
+	var pruned time.Time
+	started := time.Now()
+	leaps := leapWatch{tolerance: max(a.keepOutcomes/prunesPerKeep, time.Second)}
+	for {
+		queued := a.nextUnwritten()
+		if len(queued) == 0 {
+			return
+		}
+		now := time.Now()
+		// A stamp from a clock that is behind the chain would look old once that clock is put right.
+		stamp := max(unit.TimeOf(now), a.newestTime())
+		err := a.bookStore.write(func(b *batch) {
+			for _, u := range queued {
+				scratch = u.put(b, stamp, scratch)
+			}
+		})
+		for _, u := range queued {
+			if u.book != nil {
+				a.books.stored(u.book.Height)
+			} else if u.fetched != nil {
+				a.fetched.storedOne(u.fetched.Height)
+			}
+		}
+		// A clock that has leapt ahead makes every stamp look old. After keepOutcomes, those from before the leap truly are.
+		leaps.observe(unit.TimeOf(now), now.Sub(started))
+		pruningIsDue := now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes)
+		if err == nil && pruningIsDue && a.mayPrune() {
+			cutoff := a.outcomesCutoff(now)
+			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings()), now
+		}
+		if err != nil {
+			a.mu.Lock()
+			a.failure = fmt.Errorf("archive: write outcomes: %w", err)
+			a.mu.Unlock()
+		}
+		for _, u := range queued {
+			if u.synced != nil {
+				close(u.synced)
+			}
+		}
+	}
+}
+
+// outcomesCutoff is the time before which outcomes are old, both by the clock and by the newest block.
+// The clock alone will not do: if it has been ahead since the start, no leap was seen.
+func (a *Archive) outcomesCutoff(now time.Time) unit.Time {
+	return min(unit.TimeOf(now), a.newestTime()) - unit.Time(a.keepOutcomes.Microseconds())
+}
+
+// newestTime is that of the newest block. With no block to go by it is 0, so that nothing is taken to be old.
+func (a *Archive) newestTime() unit.Time {
+	newest, err := a.Block(a.Height())
+	if err != nil {
+		return 0
+	}
+	return newest.Time
+}
+
+// put returns scratch, for the next to use.
+func (u unwritten) put(b *batch, now unit.Time, scratch []byte) []byte {
+	if u.synced != nil {
+		return scratch
+	}
+	if o := u.fetched; o != nil {
+		b.put(partKey(fetchedSpace, o.Height, stampPart), wire.AppendInt(nil, now))
+		b.put(partKey(fetchedSpace, o.Height, statementsPart), o.bytes())
+		return scratch
+	}
+	h := u.book.Height
+	b.put(partKey(bookSpace, h, stampPart), wire.AppendInt(nil, now))
+	scratch = u.book.append(scratch[:0])
+	b.put(partKey(bookSpace, h, statementsPart), scratch)
+	scratch = u.book.appendRest(scratch[:0])
+	b.put(partKey(bookSpace, h, restPart), scratch)
+	putEndings(b, h, u.book.encodeEndings())
+	return scratch
+}
+
+// nextUnwritten waits for one, and takes all that are queued, to share one
+// sync. It returns none once the archive is closing and all are taken.
+func (a *Archive) nextUnwritten() (queued []unwritten) {
+	select {
+	case u := <-a.unwritten:
+		queued = append(queued, u)
+	case <-a.closing:
+	}
+	for range len(a.unwritten) {
+		queued = append(queued, <-a.unwritten)
+	}
+	return queued
+}
+
+// prune drops the heights of a space below the first that was written since cutoff.
+// A stamp in the future is from a wrong clock, so its height goes when a later one does.
+func (a *Archive) prune(space byte, cutoff unit.Time) error {
+	now := unit.TimeOf(time.Now())
+	var lastOld unit.Height
+	err := a.bookStore.scan(space, func(it *pebble.Iterator) {
+		for it.First(); it.Valid(); {
+			height := heightOf(it.Key())
+			stamp := wire.Int[unit.Time](wire.NewReader(it.Value()))
+			if stamp < cutoff {
+				lastOld = height
+			} else if stamp <= now {
+				return
+			}
+			it.SeekGE(partKey(space, height+1, stampPart))
+		}
+	})
+	if err != nil || lastOld == 0 {
+		return err
+	}
+	return a.bookStore.write(func(b *batch) { b.deleteRange([]byte{space}, partKey(space, lastOld+1, stampPart)) })
+}

@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// jumpKey holds the height of the last Jump, which may have no record.
+var jumpKey = []byte{metaSpace, 'j'}
+
+// A Gap is the heights From to To, both included, that a Jump passed over. They
+// are not kept until they are filled.
+type Gap struct{ From, To unit.Height }
+
+// Jump durably replaces the ledger by that of a later height. Afterwards the
+// archive is fit only to be closed and opened again.
+func (a *Archive) Jump(state *ledger.State, to unit.Height) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	gap := Gap{a.Height() + 1, to}
+	if gap.To < gap.From {
+		return fmt.Errorf("archive: cannot jump back from height %d to %d", a.Height(), to)
+	}
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range a.unsaved {
+			record.put(b)
+		}
+		putLedger(b, nil, state)
+		b.put(jumpKey, binary.AppendUvarint(nil, uint64(to)))
+		gap.put(b)
+	})
+}
+
+// put deletes a gap that has closed.
+func (g Gap) put(b *batch) {
+	var to []byte
+	if g.From <= g.To {
+		to = binary.AppendUvarint(nil, uint64(g.To))
+	}
+	b.put(numbered(gapSpace, g.From), to)
+}
+
+// savedHeight is that of the saved ledger.
+func (a *Archive) savedHeight() (unit.Height, error) {
+	last, err := a.ledgerStore.lastHeight(blockSpace)
+	value, jumpErr := a.ledgerStore.get(jumpKey)
+	jumped, _ := binary.Uvarint(value)
+	return max(last, unit.Height(jumped)), errors.Join(err, jumpErr)
+}
+
+// Gap returns the newest gap, unless there is none among the blocks to be kept.
+func (a *Archive) Gap() (gap Gap, found bool, err error) { return a.GapUpTo(a.Height()) }
+
+// GapUpTo is Gap for those that begin at or below a height.
+func (a *Archive) GapUpTo(h unit.Height) (gap Gap, found bool, err error) {
+	err = a.ledgerStore.scan(gapSpace, func(it *pebble.Iterator) {
+		if it.SeekLT(numbered(gapSpace, h+1)) {
+			to, _ := binary.Uvarint(it.Value())
+			gap = Gap{heightOf(it.Key()), unit.Height(to)}
+		}
+	})
+	return gap, gap.To >= a.keptFrom(a.Height()), err
+}
+
+// WholeFrom is the height from which the archive has every block. With books, it is also not below the oldest Book.
+func (a *Archive) WholeFrom(books bool) (unit.Height, error) {
+	oldest, blockErr := a.ledgerStore.nextHeight(blockSpace, 0)
+	gap, _, gapErr := a.Gap()
+	from := max(cmp.Or(oldest, a.Height()+1), gap.To+1)
+	if !books {
+		return from, errors.Join(blockErr, gapErr)
+	}
+	oldest, bookErr := a.bookStore.nextHeight(bookSpace, 0)
+	return max(from, cmp.Or(oldest, a.Height()+1)), errors.Join(blockErr, gapErr, bookErr)
+}
+
+// Fill stores records of a gap, whose heights go down one by one. What is left above and below them stays a gap.
+// The caller must have verified them.
+func (a *Archive) Fill(gap Gap, records []*Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	above := Gap{records[0].Height + 1, gap.To}
+	below := Gap{gap.From, records[len(records)-1].Height - 1}
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range records {
+			record.put(b)
+		}
+		if above.From <= above.To {
+			above.put(b)
+		}
+		below.put(b)
+	})
+}
+
+// Encoded is a record in the form that DecodeRecord reads, or nil.
+func (a *Archive) Encoded(h unit.Height) ([]byte, error) {
+	if record, ok := a.blocks.held(h); ok {
+		return record.encode(), nil
+	}
+	return a.ledgerStore.get(numbered(blockSpace, h))
+}
+
+// Matches reports whether r holds exactly what was done by the block of its
+// height whose txs have that root.
+func (r *Record) Matches(txsRoot []byte) bool {
+	hasItsFills := r.Empty() || block.ListOf(merkle.Of(r.Fills)) == r.Header.Fills
+	return hasItsFills && r.MatchesReceipt(txsRoot)
+}
+
+// MatchesReceipt is Matches for all of a record but its fills.
+func (r *Record) MatchesReceipt(txsRoot []byte) bool {
+	root := unit.Sum(nil)
+	if !r.Empty() {
+		if r.Header.Height != r.Height || block.ListOf(merkle.Of(r.Withdrawals)) != r.Header.Withdrawals {
+			return false
+		}
+		if r.Index.Root() != r.Header.Ledger {
+			return false
+		}
+		txs := [block.TxCount]unit.Hash{unit.Sum(r.RawHeader), r.Header.Body, r.CertificateHash}
+		root = merkle.Build(len(txs), func(i int) unit.Hash { return merkle.Leaf(txs[i][:]) }).Root()
+	}
+	return bytes.Equal(root[:], txsRoot)
+}
+
+// keptFrom is the lowest height to keep when the chain is at head.
+func (a *Archive) keptFrom(head unit.Height) unit.Height {
+	if a.keepBlocks == 0 || head < a.keepBlocks {
+		return 1
+	}
+	return head - a.keepBlocks + 1
+}

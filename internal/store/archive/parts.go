@@ -1,0 +1,275 @@
+package archive
+
+// This file lets nodes give one another the parts of the past that they have missed. Package recovery does the asking.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A Part is one kind of item that a node keeps of the past. Items are numbered by height, except for receipts.
+type Part uint8
+
+// The parts. No header commits to Terms or Endings. A block's commit proves the others.
+const (
+	Receipts   Part = iota // by the number of a withdrawal: its block's record, without the fills
+	Blocks                 // a record, with the block's transactions and notes
+	Statements             // a block's outcomes
+	Terms                  // the rest of a Book: the terms of those outcomes' orders, and the changes of depth
+	Endings                // see Ending
+	Records                // a record with its notes, for a block whose transactions nobody has
+)
+
+func (p Part) String() string {
+	return [...]string{"receipts", "blocks", "outcomes", "terms of orders", "finished orders", "records of blocks"}[p]
+}
+
+// A TxsSource gives a block's transactions, wherever the node keeps them.
+type TxsSource func(unit.Height) ([][]byte, error)
+
+// Export returns an item in the form in which peers are sent it, or nil if it is not here.
+func (a *Archive) Export(part Part, number uint64, txsOf TxsSource) ([]byte, error) {
+	h := unit.Height(number)
+	switch part {
+	case Receipts:
+		record, _, err := a.Withdrawal(number)
+		if err != nil {
+			return nil, err
+		}
+		return record.receipt().encode(), nil
+	case Blocks, Records:
+		return a.exportBlock(part, h, txsOf)
+	case Statements:
+		return a.EncodedOutcomes(h)
+	case Terms:
+		if book, ok := a.books.held(h); ok {
+			return book.appendRest(nil), nil
+		}
+		return a.bookStore.get(partKey(bookSpace, h, restPart))
+	default:
+		return a.encodedEndings(h)
+	}
+}
+
+func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte, error) {
+	encoded, err := a.Encoded(h)
+	if err != nil || encoded == nil {
+		return nil, err
+	}
+	record, err := DecodeRecord(h, encoded)
+	if err != nil {
+		return nil, err
+	}
+	item := wire.AppendBytes(nil, encoded)
+	if record.Empty() {
+		return item, nil
+	}
+	notes, err := a.provenNotes(h)
+	if err != nil || notes == nil {
+		return nil, err
+	}
+	item = wire.AppendBytes(item, notes)
+	if part == Records {
+		return item, nil
+	}
+	txs, err := txsOf(h)
+	if err != nil || len(txs) != block.TxCount {
+		return nil, err
+	}
+	return wire.AppendBytes(wire.AppendBytes(item, txs[1]), txs[2]), nil
+}
+
+// DecodeBlock reads an item of Blocks or Records, and checks its transactions and notes against its record.
+// It is safe on hostile bytes. The caller must still check that the record Matches its commit.
+func DecodeBlock(part Part, h unit.Height, item []byte) (*Record, error) {
+	r := wire.NewReader(item)
+	record, err := DecodeRecord(h, r.Bytes(len(item)))
+	if err != nil {
+		return nil, err
+	}
+	if record.Empty() {
+		return record, r.Close()
+	}
+	record.notes = r.Bytes(len(item))
+	if !ledger.ProvesNotes(&record.Index, record.notes) {
+		return nil, errors.New("its notes are not those that its ledger commits to")
+	}
+	if part == Records {
+		return record, r.Close()
+	}
+	body, certificate := r.Bytes(block.MaxBytes), r.Bytes(block.MaxBytes)
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	if unit.Sum(body) != record.Header.Body || unit.Sum(certificate) != record.CertificateHash {
+		return nil, errors.New("its transactions are not those that its record names")
+	}
+	record.txs = [][]byte{record.RawHeader, body, certificate}
+	return record, nil
+}
+
+// FillReceipts stores receipts. The caller must have verified them.
+func (a *Archive) FillReceipts(records []*Record) error {
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range records {
+			record.putReceipt(b)
+		}
+	})
+}
+
+// FillRecords stores the records of blocks in a gap. The caller must have verified them.
+// The gap stays, so the whole blocks are still sought, and are not offered to peers.
+func (a *Archive) FillRecords(records []*Record) error {
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range records {
+			record.put(b)
+		}
+	})
+}
+
+// FillTerms completes the book of a block whose statements are here. The caller must know the item to be true.
+func (a *Archive) FillTerms(r *Record, item []byte) error {
+	outcomes, err := a.Outcomes(r)
+	if err != nil {
+		return err
+	}
+	book := &Book{Outcomes: Outcomes{Height: r.Height, Statements: outcomes.Statements}}
+	if err := book.readRest(item); err != nil {
+		return err
+	}
+	return a.fillBook(r, book)
+}
+
+// fillBook stores the Book of a block that the book has skipped. It is kept as if it had been written at the block's time.
+func (a *Archive) fillBook(r *Record, book *Book) error {
+	return a.bookStore.write(func(b *batch) { unwritten{book: book}.put(b, r.Time, nil) })
+}
+
+// FillEndings stores the endings of blocks, by height. The caller must know the items to be true.
+func (a *Archive) FillEndings(items map[unit.Height][]byte) error {
+	return a.bookStore.write(func(b *batch) {
+		for h, item := range items {
+			putEndings(b, h, item)
+		}
+	})
+}
+
+// LackingReceipt is the highest number, from first to last, of a withdrawal whose receipt is not on disk, or 0.
+func (a *Archive) LackingReceipt(first, last uint64) (uint64, error) {
+	return a.lackingIn(withdrawalSpace, first, last)
+}
+
+// LackingRecord is LackingReceipt for the records of blocks.
+func (a *Archive) LackingRecord(first, last uint64) (uint64, error) {
+	return a.lackingIn(blockSpace, first, last)
+}
+
+func (a *Archive) lackingIn(space byte, first, last uint64) (lacking uint64, err error) {
+	lacking = last
+	err = a.ledgerStore.scan(space, func(it *pebble.Iterator) {
+		it.SeekLT(numbered(space, last+1))
+		for lacking >= first && it.Valid() && bytes.Equal(it.Key(), numbered(space, lacking)) {
+			lacking--
+			it.Prev()
+		}
+	})
+	if lacking < first {
+		return 0, err
+	}
+	return lacking, err
+}
+
+// LastHeld is the highest number, up to last, of a receipt, a record or a block that is on disk. It is 0 if there is none.
+// A block in a gap does not count. Its record may be here, but its transactions are not.
+func (a *Archive) LastHeld(part Part, last uint64) (uint64, error) {
+	if part == Receipts {
+		return a.lastIn(withdrawalSpace, last)
+	}
+	if part == Records {
+		return a.lastIn(blockSpace, last)
+	}
+	for {
+		number, err := a.lastIn(blockSpace, last)
+		if err != nil || number == 0 {
+			return 0, err
+		}
+		gap, _, err := a.GapUpTo(unit.Height(number))
+		if err != nil || uint64(gap.To) < number {
+			return number, err
+		}
+		last = uint64(gap.From) - 1
+	}
+}
+
+func (a *Archive) lastIn(space byte, last uint64) (number uint64, err error) {
+	err = a.ledgerStore.scan(space, func(it *pebble.Iterator) {
+		if it.SeekLT(append(numbered(space, last), 0)) {
+			number = uint64(heightOf(it.Key()))
+		}
+	})
+	return number, err
+}
+
+// Holds reports whether an item of Statements, Terms or Endings is here.
+func (a *Archive) Holds(part Part, h unit.Height) (bool, error) {
+	if _, ok := a.books.held(h); ok {
+		return true, nil
+	}
+	if part == Statements && a.HasOutcomes(h) {
+		return true, nil
+	}
+	key := partKey(bookSpace, h, stampPart)
+	if part == Endings {
+		key = numbered(endingsSpace, h)
+	}
+	value, err := a.bookStore.get(key)
+	return value != nil, err
+}
+
+// KeptFrom is the lowest height whose block is to be kept now.
+func (a *Archive) KeptFrom() unit.Height { return a.keptFrom(a.Height()) }
+
+func soughtKey(part Part) []byte { return []byte{metaSpace, 's', byte(part)} }
+
+// soughtStores are those that note how far a part has been sought. A store whose log is damaged loses its newest
+// writes without a word, and must then lose the note with them. So it is in each store on which the part depends.
+func (a *Archive) soughtStores(part Part) []*store {
+	if part >= Statements {
+		return []*store{a.ledgerStore, a.bookStore}
+	}
+	return []*store{a.ledgerStore}
+}
+
+// SoughtTo is the number up to which no more items of a part are to be sought, as last given to SetSoughtTo.
+func (a *Archive) SoughtTo(part Part) (uint64, error) {
+	var noted []uint64
+	for _, s := range a.soughtStores(part) {
+		value, err := s.get(soughtKey(part))
+		if err != nil {
+			return 0, fmt.Errorf("archive: how far %v have been sought: %w", part, err)
+		}
+		number, _ := binary.Uvarint(value)
+		noted = append(noted, number)
+	}
+	return slices.Min(noted), nil
+}
+
+// SetSoughtTo spares the next start a search through the items up to that number.
+func (a *Archive) SetSoughtTo(part Part, number uint64) error {
+	for _, s := range a.soughtStores(part) {
+		if err := s.write(func(b *batch) { b.put(soughtKey(part), binary.AppendUvarint(nil, number)) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package archive
+
+// This file keeps what a block would do to the book, from before this validator witnesses it until the block is settled.
+//
+// A header commits to its outcomes but does not hold them, and a book publishes them only after the commit. If every
+// book were lost in between, nobody could work them out again. But every committed block has an honest witness,
+// and that one has saved them here.
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// maxOpenBytes bounds the witnessed blocks whose heights are still open, since a lying proposer can ask for many.
+	maxOpenBytes = 512 << 20
+	// A block counts for at least leastWitnessedBytes, which bounds their number too.
+	leastWitnessedBytes = 256 << 10
+)
+
+// ErrTooManyWitnessed refuses a block because too many others are waiting for their heights to be decided.
+var ErrTooManyWitnessed = errors.New("too many outcomes are saved for heights that are still open")
+
+// A candidate names one of the blocks that have been witnessed for a height.
+type candidate struct {
+	height unit.Height
+	header unit.Hash
+}
+
+func (c candidate) key() []byte { return append(numbered(witnessedSpace, c.height), c.header[:]...) }
+
+// witnessed lists the candidates that are on disk.
+type witnessed struct {
+	limit int // maxOpenBytes, except in tests
+
+	mu    sync.Mutex
+	sizes map[candidate]int
+}
+
+func (w *witnessed) load(disk *store) error {
+	w.limit = maxOpenBytes
+	w.sizes = map[candidate]int{}
+	return disk.scan(witnessedSpace, func(it *pebble.Iterator) {
+		for it.First(); it.Valid(); it.Next() {
+			key := it.Key()
+			c := candidate{heightOf(key), unit.Hash(key[len(key)-len(unit.Hash{}):])}
+			w.sizes[c] = len(it.Value())
+		}
+	})
+}
+
+func (w *witnessed) list() map[candidate]int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return maps.Clone(w.sizes)
+}
+
+func (w *witnessed) add(c candidate, size int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sizes[c] = size
+}
+
+func (w *witnessed) remove(c candidate) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.sizes, c)
+}
+
+// SaveWitnessed returns once the outcomes of a block that is not yet committed would survive a loss of power.
+// A witness must not sign until it has returned nil. No reader sees them until SettleWitnessed shows them.
+func (a *Archive) SaveWitnessed(matched *match.Result) error {
+	if len(matched.Statements) == 0 {
+		return nil
+	}
+	c := candidate{matched.Header.Height, matched.Header.Hash()}
+	decided := a.Height()
+	openBytes := 0
+	for other, size := range a.witnessed.list() {
+		if other == c {
+			return nil
+		}
+		if other.height > decided {
+			openBytes += max(size, leastWitnessedBytes)
+		}
+	}
+	if openBytes >= a.witnessed.limit {
+		return ErrTooManyWitnessed
+	}
+	book := &Book{Outcomes: Outcomes{Height: c.height, Statements: matched.Statements}, Terms: matched.Terms, Depth: matched.Depth}
+	encoded := wire.AppendBytes(wire.AppendBytes(nil, book.bytes()), book.appendRest(nil))
+	if err := a.bookStore.write(func(b *batch) { b.put(c.key(), encoded) }); err != nil {
+		return fmt.Errorf("archive: save the outcomes of a witnessed block: %w", err)
+	}
+	a.witnessed.add(c, len(encoded))
+	return nil
+}
+
+// HasWitnessed reports whether a block of that height has been witnessed here, and is not yet settled.
+func (a *Archive) HasWitnessed(h unit.Height) bool {
+	for c := range a.witnessed.list() {
+		if c.height == h {
+			return true
+		}
+	}
+	return false
+}
+
+// SettleWitnessed deals with the witnessed blocks up to a height. It shows the outcomes of each that has committed and
+// that the book has not published, and drops what is no longer needed. Seek must follow. One goroutine may call it.
+func (a *Archive) SettleWitnessed(upTo unit.Height) error {
+	for c := range a.witnessed.list() {
+		if c.height > upTo {
+			continue
+		}
+		settled, err := a.settle(c)
+		if err == nil && settled {
+			// This needs no sync. If a crash undoes it, the block is settled again.
+			err = a.bookStore.use(func(db *pebble.DB) error { return db.Delete(c.key(), pebble.NoSync) })
+			a.witnessed.remove(c)
+		}
+		if err != nil {
+			return fmt.Errorf("archive: the outcomes that were witnessed for block %d: %w", c.height, err)
+		}
+	}
+	return nil
+}
+
+// settle reports whether a candidate is no longer needed, because it lost or its block's Book is on disk.
+func (a *Archive) settle(c candidate) (settled bool, err error) {
+	// Memory comes first, since a Book leaves it only for the disk.
+	bookIsPast := c.height <= a.BookHeight()
+	_, published := a.books.held(c.height)
+	stamp, err := a.bookStore.get(partKey(bookSpace, c.height, stampPart))
+	if err != nil || stamp != nil || published {
+		return stamp != nil, err
+	}
+	record, err := a.Block(c.height)
+	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, ErrNotYet) {
+		return c.height < a.KeptFrom(), nil // If it was jumped over, its record is still to be fetched.
+	} else if err != nil {
+		return false, err
+	}
+	if record.Empty() || record.Header.Hash() != c.header {
+		return true, nil
+	}
+	shown := a.HasOutcomes(c.height)
+	if shown && !bookIsPast {
+		return false, nil
+	}
+	book, err := a.readWitnessed(c)
+	if err == nil && !shown {
+		err = a.PublishFetched(record, book.bytes())
+	}
+	// The rest waits until the book has skipped the block. A Book that came out of turn would hide those before it.
+	if err != nil || !bookIsPast {
+		return false, err
+	}
+	return true, a.fillBook(record, book)
+}
+
+func (a *Archive) readWitnessed(c candidate) (*Book, error) {
+	encoded, err := a.bookStore.get(c.key())
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(encoded)
+	statements := r.Bytes(len(encoded))
+	rest := r.Bytes(len(encoded))
+	book := new(Book)
+	return book, errors.Join(r.Close(), book.read(statements, math.MaxInt32), book.readRest(rest))
+}

@@ -1,0 +1,306 @@
+// Package history answers what happened to an account or in a market: fills,
+// trades, candles, finished orders, funding, transfers, and an account's value over time.
+//
+// The index follows the archive as any reader would, so nothing in consensus
+// waits for it. It outlives the archive's blocks, so it is never thrown away: only what
+// the archive still holds is ever built again. An answer is whole, or names the spans of time that it lacks.
+//
+// Nearly 70,000 entries a second arrive at the peak, too many for a key each.
+// They are gathered in memory by account or market, and a segment of several
+// seconds is stored with one key for each. journal/history-index.md has the figures.
+//
+// All methods are safe for concurrent use.
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/base/contain"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// How long history is kept unless Options say otherwise.
+const (
+	DefaultKeep         = 30 * 24 * time.Hour
+	DefaultKeepUnfilled = time.Hour
+)
+
+// Options tune an Index. The zero value is usable.
+type Options struct {
+	// Keep is for most things. Candles of an hour or more, and one valuation a day, stay for ever.
+	// Orders that ended with nothing filled, and valuations less than ten minutes apart, stay
+	// for KeepUnfilled. Both count in block time, and are met or a little exceeded.
+	Keep, KeepUnfilled time.Duration
+	// OpenOrders reads the committed book, so that Order finds open orders too. It must list the dead
+	// ones as well, which are in no history yet.
+	OpenOrders func(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
+	// AwaitLedger gives the newest committed ledger, once that has reached a height. Without it there are no Valuations.
+	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
+	Logger      *slog.Logger
+	FS          vfs.FS // nil means the real disk
+}
+
+// Index is one validator's history.
+type Index struct {
+	dir      string
+	genesis  *genesis.Genesis
+	archive  *archive.Archive
+	options  Options
+	readOnly bool // It is an unfit index that is being salvaged.
+
+	// Each stream has a source of its own, and so its own height and gaps.
+	fills, money, orders *stream
+	values               *sampler
+	floors               atomic.Pointer[floors]
+	pruningClock         pruningClock                 // only the stream of fills uses it
+	days                 atomic.Pointer[List[Candle]] // the last answer of Days
+	damage               *watch.Value[error]
+	replacing            atomic.Bool // No block is indexed meanwhile.
+	unconfirmed          atomic.Bool // It has read blocks that the archive has yet to get: see confirm.go.
+
+	mu sync.RWMutex // held for reading while db is in use by a query
+	db *pebble.DB   // nil once closed, and while it is replaced
+}
+
+// errUnfit says that the index on disk must be replaced.
+var errUnfit = errors.New("the history index is unfit")
+
+// Open opens the index in dir. One that is missing is started afresh, and Run then fills it from the archive.
+// One that is damaged or of another chain is left for Run to replace, since that can take hours.
+func Open(dir string, g *genesis.Genesis, a *archive.Archive, options Options) (*Index, error) {
+	x := newIndex(dir, g, a, options)
+	if err := x.resume(); err != nil {
+		return nil, errors.Join(fmt.Errorf("history: open %s: %w", dir, err), x.closeStore())
+	}
+	x.replacing.Store(x.db == nil)
+	a.PausePruningWhile(x.needsOldBlocks)
+	return x, nil
+}
+
+// resume leaves the store closed if the index is to be replaced.
+func (x *Index) resume() error {
+	if unfit := x.dir + unfitSuffix; x.exists(unfit) { // A crash came while it was being replaced.
+		if !x.exists(x.dir) {
+			return nil
+		}
+		if err := x.setAside(unfit); err != nil {
+			return err
+		}
+	}
+	err := x.open()
+	if errors.Is(err, errUnfit) {
+		return x.retire(err)
+	}
+	return err
+}
+
+func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Options) *Index {
+	options.Keep, options.KeepUnfilled = cmp.Or(options.Keep, DefaultKeep), cmp.Or(options.KeepUnfilled, DefaultKeepUnfilled)
+	options.Logger, options.FS = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
+	x := &Index{dir: dir, genesis: g, archive: a, options: options, damage: watch.New[error](nil)}
+	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles)
+	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
+	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders)
+	x.values = &sampler{index: x, reached: watch.New[unit.Height](0)}
+	return x
+}
+
+func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
+
+// formatVersion rises with any change after which an older index would be misread. An index of another version is set aside.
+const formatVersion = 2
+
+func (x *Index) open() (err error) {
+	x.damage.Store(nil)
+	options := archive.PebbleOptions(x.options.FS, x.options.Logger, x.damage.Store)
+	archive.ForOverlappingWrites(options)
+	options.ReadOnly = x.readOnly
+	if x.db, err = archive.OpenPebble(x.dir, options); err != nil {
+		return nameDamage(err)
+	}
+	hash := x.genesis.Hash()
+	identity := append(hash[:], formatVersion)
+	switch found, err := x.get(metaKey("identity")); {
+	case err != nil:
+		return err
+	case found == nil:
+		if err := x.db.Set(metaKey("identity"), identity, pebble.Sync); err != nil {
+			return err
+		}
+	case !bytes.Equal(found, identity):
+		return errOtherChain
+	}
+	if err := errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load()); err != nil {
+		return err
+	}
+	confirmed, _ := x.isConfirmedAt(x.archive.Height()) // Run looks again, and deals with any error.
+	x.unconfirmed.Store(!confirmed)
+	return nil
+}
+
+// isUnavailable reports whether queries must be refused. The caller holds x.mu.
+func (x *Index) isUnavailable() bool {
+	return x.db == nil || x.damage.Load() != nil || x.unconfirmed.Load()
+}
+
+func nameDamage(err error) error {
+	if archive.ShowsDamage(err) {
+		return fmt.Errorf("%w: %w", errUnfit, err)
+	}
+	return err
+}
+
+// get returns nil if the key is absent.
+func (x *Index) get(key []byte) ([]byte, error) {
+	value, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, nameDamage(err)
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func (x *Index) closeStore() error {
+	db := x.db
+	if x.db = nil; db == nil {
+		return nil
+	}
+	return db.Close()
+}
+
+// Close stores what is still in memory. Run must have returned.
+func (x *Index) Close() (err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.db != nil {
+		err = errors.Join(x.fills.seal(), x.money.seal(), x.orders.seal())
+	}
+	return errors.Join(err, x.closeStore())
+}
+
+// Run follows the archive until ctx ends or the disk fails. If the index turns
+// out to be damaged, it replaces it.
+func (x *Index) Run(ctx context.Context) error {
+	for {
+		if x.db == nil {
+			if err := x.replace(ctx); err != nil {
+				return fmt.Errorf("history: %w", err)
+			}
+		}
+		err := x.follow(ctx)
+		if errors.Is(err, contain.ErrPanicked) {
+			return x.abandon(ctx, err)
+		}
+		if errors.Is(err, errUnfit) {
+			err = x.retire(err)
+		}
+		if err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
+	}
+}
+
+// follow indexes blocks as they come. It returns only an error.
+func (x *Index) follow(ctx context.Context) error {
+	if err := x.confirm(ctx); err != nil {
+		return err
+	}
+	group, following := errgroup.WithContext(ctx)
+	for _, s := range x.streams() {
+		group.Go(func() error { return contain.Panics(func() error { return s.follow(following) }) })
+	}
+	if x.options.AwaitLedger != nil {
+		group.Go(func() error { return contain.Panics(func() error { return x.values.follow(following) }) })
+	}
+	group.Go(func() error {
+		if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {
+			return fmt.Errorf("%w: %w", errUnfit, damage)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// abandon follows a bug in the index, which would recur at the same block. The validator goes on without a history:
+// the store is closed without what is in memory, which may hold half a block, and every query is refused.
+func (x *Index) abandon(ctx context.Context, why error) error {
+	x.options.Logger.Error("the history index has stopped, and refuses all queries until the next start", "err", why)
+	x.mu.Lock()
+	err := x.closeStore()
+	x.mu.Unlock()
+	<-ctx.Done()
+	return errors.Join(ctx.Err(), err)
+}
+
+// Rebuild indexes anew all that the archive holds, and keeps whatever is older. It first reads
+// the whole index, and replaces one that is damaged. Nothing may be adding to the archive.
+func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Archive, options Options) error {
+	x, err := Open(dir, g, a, options)
+	if err != nil {
+		return err
+	}
+	if x.db != nil {
+		err = copyKeys(ctx, x.db, nil, nil, nil)
+	}
+	if errors.Is(err, errUnfit) {
+		err = x.retire(err)
+	}
+	if err == nil && x.db == nil {
+		err = x.replace(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, x.closeStore())
+	}
+	return errors.Join(x.reindex(ctx), x.Close())
+}
+
+// reindex takes each stream back as far as the archive allows, and then on to the archive's end.
+func (x *Index) reindex(ctx context.Context) error {
+	for _, s := range x.streams() {
+		if err := s.rewind(0); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	for _, s := range x.streams() {
+		group.Go(func() (err error) {
+			for err == nil {
+				err = cmp.Or(ctx.Err(), s.advance())
+			}
+			if errors.Is(err, archive.ErrNotYet) {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Height is how far the index has come: with what blocks did to the ledger, and
+// with what they did to the book.
+func (x *Index) Height() (blocks, book unit.Height) {
+	return min(x.fills.reached.Load(), x.money.reached.Load()), x.orders.reached.Load()
+}
+
+// Await waits until the first of Height's results has reached h.
+func (x *Index) Await(ctx context.Context, h unit.Height) error {
+	return cmp.Or(x.fills.await(ctx, h), x.money.await(ctx, h))
+}

@@ -1,0 +1,148 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// outlivingItsArchive is a stopped validator that has indexed some days, and whose archive has only the last 60 blocks.
+// Its tables are small, so that damage to one takes a small part of the index.
+func outlivingItsArchive(t *testing.T) (v *validator, values []Valuation) {
+	c := newChain(t, 11, 100*minute)
+	v = c.validator(forever).run()
+	c.grow(200)
+	stateThen, heightThen := c.state, c.height()
+	c.grow(60)
+	v.follow()
+	eventually(t, "the sampler", func() bool { return v.values.reached.Load() == c.height() })
+	values = must(v.Valuations(t.Context(), ana))
+	v.stopAll()
+
+	options := archive.PebbleOptions(v.disk, v.options.Logger, func(error) {})
+	options.TargetFileSizes[0], options.FlushSplitBytes = 4<<10, 4<<10
+	db := must(pebble.Open("history", options))
+	rewritten := db.NewBatch()
+	keys := must(db.NewIter(nil))
+	for keys.First(); keys.Valid(); keys.Next() {
+		v.check(rewritten.Set(keys.Key(), keys.Value(), nil))
+	}
+	v.check(errors.Join(keys.Close(), rewritten.Commit(pebble.Sync), db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), db.Close()))
+
+	index := v.disk
+	v.archiveDisk, v.disk = vfs.NewMem(), vfs.NewCrashableMem()
+	v.boot(forever)
+	v.check(v.archive.Jump(stateThen, heightThen))
+	v.boot(forever)
+	v.apply(c.height(), true)
+	v.stopAll()
+	v.disk = index
+	return v, values
+}
+
+func (v *validator) rebuild() {
+	a, options := must(archive.Open("archive", archive.Options{FS: v.archiveDisk})), forever
+	options.FS = v.disk
+	v.check(errors.Join(Rebuild(v.chain.t.Context(), "history", v.chain.genesis, a, options), a.Close()))
+}
+
+func (v *validator) hasEveryCandle() {
+	for _, interval := range []unit.Time{minute, hour, day} {
+		candles, gaps := all(v.chain.t, v.candlesOf(interval), 1, Page{})
+		same(v.chain.t, "candles", candles, v.chain.candles(1, interval, 0))
+		same(v.chain.t, "their gaps", gaps, nil)
+	}
+}
+
+func TestARebuildKeepsWhatTheArchiveCannotGiveAgain(t *testing.T) {
+	v, values := outlivingItsArchive(t)
+	c := v.chain
+
+	// The rebuild must really index the archive's blocks anew, so their newest trades are first removed.
+	v.boot(forever)
+	start, end := marketTrades.keysOf(truncate(c.state.Time(), lasting.epoch))
+	v.check(v.db.DeleteRange(start, end, pebble.Sync))
+	if trades, _ := all(t, v.Trades, 1, Page{}); len(trades) == len(c.trades(1)) {
+		t.Fatal("no trade was removed")
+	}
+	v.stopAll()
+
+	v.rebuild()
+	v.boot(forever)
+	v.run().follow().whole(Page{})
+	v.hasEveryCandle()
+	eventually(t, "the sampler", func() bool { return v.values.reached.Load() == c.height() })
+	same(t, "valuations", must(v.Valuations(t.Context(), ana)), values)
+}
+
+// damageOldestTable spoils the table that has the oldest trades and fills.
+func (v *validator) damageOldestTable() {
+	db := must(pebble.Open("history", archive.PebbleOptions(v.disk, v.options.Logger, func(error) {})))
+	levels := must(db.SSTables())
+	v.check(db.Close())
+	v.scribble(levels[len(levels)-1][0].BackingSSTNum.String() + ".sst")
+}
+
+func TestDamageTakesOnlyWhatCannotBeRead(t *testing.T) {
+	for name, replace := range map[string]func(*validator){
+		"found by a query": func(*validator) {},
+		"found by reindex": (*validator).rebuild,
+		"after a kill": func(v *validator) {
+			v.check(errors.Join(v.disk.Rename("history", "history"+unfitSuffix), v.disk.MkdirAll("history"+draftSuffix, 0o700)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v, _ := outlivingItsArchive(t)
+			c := v.chain
+			v.damageOldestTable()
+			replace(v)
+			v.boot(forever)
+			v.run()
+			eventually(t, "the index to be replaced", func() bool {
+				for _, account := range c.genesis.Accounts {
+					_, _ = v.Fills(t.Context(), account.Address, Page{Limit: MaxLimit, Oldest: true})
+				}
+				l, err := v.Trades(t.Context(), 1, Page{})
+				return err == nil && l.Height == c.height() && v.exists("history"+AsideSuffix+"1")
+			})
+			v.follow()
+			trades, gaps := all(t, v.Trades, 1, Page{})
+			honest(t, "trades", trades, gaps, c.trades(1))
+			if len(gaps) == 0 || slices.ContainsFunc(gaps, func(g Gap) bool { return g.To > c.trades(1)[0].Time+day/2 }) {
+				t.Errorf("the gaps are %v, though only the first hours were damaged", gaps)
+			}
+			v.whole(Page{From: truncate(c.trades(1)[0].Time, day) + day})
+		})
+	}
+}
+
+func TestAnIndexThatHasLostItsMarkerIsKeptAndBuiltAgain(t *testing.T) {
+	c := newChain(t, 11, 2*minute)
+	v := c.validator(forever).run()
+	for range 8 { // The older entries are then in tables, and the newer in Pebble's log.
+		c.grow(10)
+		v.check(v.follow().db.Flush())
+	}
+	c.grow(10)
+	v.follow().stopAll()
+	var files []string
+	for _, name := range must(v.disk.List("history")) {
+		if strings.HasPrefix(name, "marker.manifest") {
+			v.check(v.disk.Remove("history/" + name))
+		} else {
+			files = append(files, name)
+		}
+	}
+	v.boot(forever)
+	v.run().follow().whole(Page{})
+	if kept := must(v.disk.List("history" + AsideSuffix + "1")); len(kept) != len(files) {
+		t.Errorf("of the files %v, only %v are kept", files, kept)
+	}
+}

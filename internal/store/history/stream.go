@@ -1,0 +1,331 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// A stream more than nearBlocks behind is catching up. It then rests for as
+	// long as it works, in turns of restAfter, so as to leave the cores to consensus.
+	nearBlocks = 8
+	restAfter  = 20 * time.Millisecond
+	// mendBlocks is how many missed blocks are indexed after each new one.
+	mendBlocks = 64
+)
+
+// A source fetches what a stream needs of a block that is not empty, and
+// returns how to add it to a segment. Its errors are the archive's.
+type source func(*archive.Record) (add func(*segment), err error)
+
+// A stream indexes the blocks in order. One goroutine changes it.
+//
+// A segment and the progress that it brings are stored in one write. So after
+// a crash the stream is as it was at some earlier block, and goes on from there.
+type stream struct {
+	index   *Index
+	name    string
+	ready   func(context.Context, unit.Height) error // waits for the source
+	source  source
+	kinds   []kind // of its entries
+	mending int    // counts the attempts that mended nothing, so that each hole has its turn
+	reached *watch.Value[unit.Height]
+	owed    atomic.Uint64 // the height up to which it has yet to make good a rewind or a replacement, or 0
+
+	mu sync.RWMutex
+	progress
+	tail *segment // not yet stored
+}
+
+func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source, kinds ...kind) *stream {
+	return &stream{index: x, name: name, ready: ready, source: source, kinds: kinds, reached: watch.New[unit.Height](0)}
+}
+
+func (s *stream) load() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.progress, s.tail = progress{}, newSegment()
+	value, err := s.index.get(metaKey(s.name))
+	if value != nil {
+		r := wire.NewReader(value)
+		if s.progress.Read(r); r.Close() != nil {
+			return fmt.Errorf("%w: the progress of its %s is %w", errUnfit, s.name, r.Err())
+		}
+	}
+	s.reached.Store(s.height)
+	return cmp.Or(err, s.loadOwed())
+}
+
+// epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
+func (s *stream) epochs(k kind, from unit.Time) iter.Seq[unit.Time] {
+	return func(yield func(unit.Time) bool) {
+		t := k.table()
+		last := max(s.time, s.index.values.time)
+		epoch := truncate(max(from, s.first, s.index.floors.Load().of(t)), t.epoch)
+		for s.first != 0 && epoch <= last && yield(epoch) {
+			epoch += t.epoch
+		}
+	}
+}
+
+func (s *stream) await(ctx context.Context, h unit.Height) error {
+	_, err := s.reached.Await(ctx, func(reached unit.Height) bool { return reached >= h })
+	return err
+}
+
+// follow returns only an error.
+func (s *stream) follow(ctx context.Context) error {
+	for worked := time.Duration(0); ; {
+		if err := s.ready(ctx, s.height+1); err != nil && !notKept(err) {
+			return err
+		}
+		began := time.Now()
+		if err := s.advance(); err != nil {
+			return err
+		}
+		if s.height+nearBlocks >= s.index.archive.Height() {
+			worked = 0
+		} else if worked += time.Since(began); worked > restAfter {
+			_, worked = watch.Sleep(ctx, worked), 0 // if ctx ends, ready says so
+		}
+	}
+}
+
+func notKept(err error) bool {
+	_, is := errors.AsType[*archive.NotKeptError](err)
+	return is
+}
+
+// advance indexes the next block, or skips those that the archive lacks.
+func (s *stream) advance() error {
+	record, add, err := s.fetch(s.height + 1)
+	if missing, is := errors.AsType[*archive.NotKeptError](err); is {
+		err = s.skipTo(missing.KeptFrom - 1)
+	} else if err == nil {
+		err = s.take(record, add)
+	}
+	if err == nil {
+		err = s.settleOwed()
+	}
+	if err != nil {
+		return err
+	}
+	s.reached.Store(s.height)
+	if err := s.mend(); err != nil || s != s.index.fills {
+		return err
+	}
+	if s.inHole() {
+		// The stream's time is from before the blocks that it skipped. The next block sets the clock, as after a restart.
+		s.index.pruningClock = pruningClock{}
+		return nil
+	}
+	return s.index.pruneAfter(s.time)
+}
+
+func (s *stream) fetch(h unit.Height) (record *archive.Record, add func(*segment), err error) {
+	if record, err = s.index.archive.Block(h); err == nil && !record.Empty() {
+		add, err = s.source(record)
+	}
+	return record, add, err
+}
+
+// fetchMissed is fetch for a block in a hole. Outcomes are fetched from peers only for as long as
+// the archive keeps them. So the stream of orders does not wait for older ones, and takes the block's endings alone.
+func (s *stream) fetchMissed(h unit.Height) (record *archive.Record, add func(*segment), err error) {
+	record, add, err = s.fetch(h)
+	lacksOutcomes := s == s.index.orders && record != nil && notKept(err)
+	if lacksOutcomes && (s.time-record.Time).Duration() > s.index.archive.KeepOutcomes() {
+		add, err = s.index.readEndings(record)
+	}
+	return record, add, err
+}
+
+func (s *stream) skipTo(h unit.Height) error {
+	if s.tail.start != 0 { // no segment spans a hole, so that one can be put in it
+		if err := s.seal(); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.skip(h)
+	return nil
+}
+
+func (s *stream) take(r *archive.Record, add func(*segment)) error {
+	switch {
+	case r.Empty():
+	case s.root != unit.Hash{} && s.root != r.Header.Parent:
+		return fmt.Errorf("%w: block %d does not follow from those that it has", errOtherChain, r.Height)
+	case !s.tail.takes(r.Time):
+		if err := s.seal(); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.height = r.Height; r.Empty() {
+		return nil
+	}
+	s.pass(&r.Header)
+	if !r.Header.Reset {
+		s.tail.start = cmp.Or(s.tail.start, r.Time)
+		add(s.tail)
+	} else if s == s.index.orders {
+		s.note(hole{Gap: Gap{r.Time, r.Time, BookReset}})
+	}
+	return nil
+}
+
+// seal stores the tail.
+func (s *stream) seal() error { return s.store(s.progress, s.tail) }
+
+// store writes a segment, which is the tail unless that is empty, and moves on to p.
+func (s *stream) store(p progress, g *segment) error {
+	const keyBytes = 48
+	db := s.index.db
+	b := db.NewBatchWithSize(g.bytes + keyBytes*len(g.chunks))
+	defer b.Close()
+	if err := cmp.Or(s.index.put(b, g), b.Set(metaKey(s.name), p.Append(nil), nil)); err != nil {
+		return err
+	}
+	// A query must find each entry either in the store or in the tail.
+	s.mu.Lock()
+	err := b.Commit(pebble.NoSync)
+	if err == nil {
+		s.progress, s.tail = p, newSegment()
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return db.LogData(nil, pebble.Sync)
+}
+
+// mend indexes the top of one hole, if the archive has since fetched those blocks, which it does from the top down.
+func (s *stream) mend() error {
+	var open []int // newest first
+	for i, h := range slices.Backward(s.holes) {
+		if h.high != 0 {
+			open = append(open, i)
+		}
+	}
+	if len(open) == 0 || s.inHole() {
+		return nil
+	}
+	i := open[s.mending%len(open)]
+	p, h := s.progress, s.holes[i]
+	g, resets, err := s.refetch(&h)
+	if err != nil {
+		return err
+	}
+	if h == s.holes[i] {
+		s.mending++
+		return s.splitHole(i)
+	}
+	p.holes = slices.Clone(s.holes[:i])
+	if h.high >= h.low {
+		p.holes = append(p.holes, h)
+	}
+	for _, later := range slices.Concat(resets, s.holes[i+1:]) {
+		p.note(later)
+	}
+	if g.lacksUnfilled {
+		p.noteUnfilledGap(Gap{g.start, s.holes[i].To, Missed}, s.index.floors.Load().fleeting)
+	}
+	p.first = min(p.first, cmp.Or(g.start, p.first))
+	if err := s.seal(); err != nil {
+		return err
+	}
+	return s.store(p, g)
+}
+
+// splitHole is for a hole whose top cannot be read. A block or its outcomes may be lost for good, and that must not hide
+// what came before it. So if the archive has any of that, its part becomes a hole of its own.
+func (s *stream) splitHole(i int) error {
+	if len(s.holes) == maxHoles {
+		return nil
+	}
+	whole := s.holes[i]
+	height, err := s.lastReadable(whole.low, whole.high-1)
+	if err != nil || height == 0 {
+		return err
+	}
+	r, _, err := s.fetchMissed(height)
+	if notKept(err) || errors.Is(err, archive.ErrNotYet) {
+		return nil
+	} else if err != nil || r.Time >= whole.To {
+		return err
+	}
+	older := hole{Gap{whole.From, r.Time, Missed}, whole.low, height}
+	newer := hole{Gap{r.Time + 1, whole.To, Missed}, height + 1, whole.high}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holes = slices.Concat(s.holes[:i], []hole{older, newer}, s.holes[i+1:])
+	return nil
+}
+
+// lastReadable is the greatest height, from low to high, of a block that is not empty and of which the archive has
+// something for the stream. It is 0 if there is none.
+func (s *stream) lastReadable(low, high unit.Height) (unit.Height, error) {
+	a := s.index.archive
+	if s == s.index.orders {
+		return a.LastEndings(low, high)
+	}
+	for {
+		held, err := a.LastHeld(archive.Records, uint64(high))
+		height := unit.Height(held)
+		if err != nil || height < max(low, 1) {
+			return 0, err
+		}
+		r, err := a.Block(height)
+		if notKept(err) || errors.Is(err, archive.ErrNotYet) {
+			return 0, nil
+		} else if err != nil || !r.Empty() {
+			return height, err
+		}
+		high = height - 1
+	}
+}
+
+// refetch makes a segment of the top of a hole, and shrinks the hole by it. It also returns
+// the gaps that resets of the book have left there, oldest first.
+func (s *stream) refetch(h *hole) (g *segment, resets []hole, err error) {
+	g = newSegment()
+	var adds []func(*segment)
+	for n := 0; n < mendBlocks && h.high >= h.low; n++ {
+		r, add, err := s.fetchMissed(h.high)
+		if notKept(err) || errors.Is(err, archive.ErrNotYet) { // the latter if the archive has started again
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		if !r.Empty() && !r.Header.Reset {
+			if !g.takes(r.Time) {
+				break
+			}
+			g.start, h.To, adds = r.Time, timeBefore(&r.Header), append(adds, add)
+		} else if r.Header.Reset && s == s.index.orders {
+			resets = slices.Insert(resets, 0, hole{Gap: Gap{r.Time, r.Time, BookReset}})
+		}
+		h.high--
+	}
+	for _, add := range slices.Backward(adds) {
+		add(g)
+	}
+	return g, resets, nil
+}

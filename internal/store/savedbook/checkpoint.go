@@ -1,0 +1,263 @@
+package savedbook
+
+// A checkpoint's file is a series of frames, each a length and so many bytes: the label, the label's hash, a key and
+// a value for each record of the ledger, and an empty one. Then comes the book, and last the CRC-32C of all before.
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	version = 1
+
+	bufferBytes = 256 << 10
+	// A draft is synced each time that it has grown by syncEvery. One sync of it all would hold up
+	// those of votes and cuts for as long as the disk takes to write hundreds of megabytes.
+	syncEvery = 8 << 20
+)
+
+// ErrDamaged says that a checkpoint's bytes are not those that were written, or are of another version.
+var ErrDamaged = errors.New("the saved book is damaged")
+
+func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
+
+func (l *Label) encode() []byte {
+	b := wire.AppendUint(wire.AppendUint(nil, uint8(version)), l.Height)
+	b = wire.AppendInt(append(b, l.Ledger[:]...), l.Time)
+	return wire.AppendList(b, l.Cut)
+}
+
+func decodeLabel(encoded []byte) (*Label, error) {
+	l, r := new(Label), wire.NewReader(encoded)
+	if v := wire.Uint[uint8](r); v != version {
+		r.Fail("its version is %d", v)
+	}
+	l.Height = wire.Uint[unit.Height](r)
+	r.Fill(l.Ledger[:])
+	l.Time = wire.Int[unit.Time](r)
+	l.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
+	if err := r.Close(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return l, nil
+}
+
+// A Draft is a checkpoint that is being written. The caller writes the book to it, may then call Commit, and must call Close.
+// It belongs to one goroutine at a time.
+type Draft struct {
+	*bufio.Writer // keeps its first error, which Commit returns
+
+	store *Store
+	label *Label
+	name  string
+	out   *draftFile
+}
+
+// A draftFile sums and syncs what goes to the disk.
+type draftFile struct {
+	ctx      context.Context
+	file     vfs.File
+	checksum hash.Hash32
+	unsynced int
+}
+
+func (f *draftFile) Write(b []byte) (int, error) {
+	if err := f.ctx.Err(); err != nil {
+		return 0, err
+	}
+	f.checksum.Write(b)
+	n, err := f.file.Write(bytes.Clone(b)) // A vfs.File may change what it is given.
+	f.unsynced += n
+	if err == nil && f.unsynced >= syncEvery {
+		f.unsynced = 0
+		err = f.file.Sync()
+	}
+	return n, err
+}
+
+// Begin starts the checkpoint of a height, at which the ledger is state. Writes to it fail once ctx has ended.
+func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State) (*Draft, error) {
+	s.mu.Lock()
+	s.lastDraft++
+	name := s.path(draftPrefix + strconv.Itoa(s.lastDraft))
+	s.mu.Unlock()
+	file, err := s.disk.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	out := &draftFile{ctx: ctx, file: file, checksum: newChecksum()}
+	label := &Label{Height: height, Ledger: state.Root(), Time: state.Time(), Cut: state.Cut()}
+	d := &Draft{Writer: bufio.NewWriterSize(out, bufferBytes), store: s, label: label, name: name, out: out}
+
+	labelHash := unit.Sum(label.encode())
+	d.frame(label.encode())
+	d.frame(labelHash[:])
+	state.Changes(nil, func(key, value []byte) {
+		d.frame(key)
+		d.frame(value)
+	})
+	d.frame(nil)
+	return d, nil
+}
+
+func (d *Draft) frame(b []byte) {
+	_, _ = d.Write(wire.AppendBytes(d.AvailableBuffer(), b))
+}
+
+// Commit makes the draft the checkpoint, unless there is a later one, and so frees the cuts up to its height.
+// When it returns, a loss of power cannot undo that.
+func (d *Draft) Commit() error {
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	if _, err := d.out.file.Write(d.out.checksum.Sum(nil)); err != nil {
+		return err
+	}
+	if err := d.out.file.Sync(); err != nil {
+		return err
+	}
+	s := d.store
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	if current := s.Label(); current != nil && current.Height > d.label.Height {
+		return nil
+	}
+	if err := s.disk.Rename(d.name, s.path(checkpointName)); err != nil {
+		return err
+	}
+	if err := syncDir(s.disk, s.dir); err != nil {
+		return err
+	}
+	s.setCurrent(d.label)
+	return nil
+}
+
+// Close deletes the draft, unless it has become the checkpoint. If that fails, the next Open does it.
+func (d *Draft) Close() {
+	_ = d.out.file.Close()
+	_ = d.store.disk.Remove(d.name)
+}
+
+// A reader goes through the checkpoint's file, up to its checksum.
+type reader struct {
+	*bufio.Reader
+	file     vfs.File
+	size     int64 // without the checksum
+	checksum hash.Hash32
+	err      error // the first that frame met
+}
+
+func (s *Store) openCheckpoint() (*reader, error) {
+	file, err := s.disk.Open(s.path(checkpointName))
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r := &reader{file: file, size: max(info.Size()-crc32.Size, 0), checksum: newChecksum()}
+	r.Reader = bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, r.size), r.checksum), bufferBytes)
+	return r, nil
+}
+
+// frame returns the next frame, or nil once there has been an error.
+func (r *reader) frame() []byte {
+	if r.err != nil {
+		return nil
+	}
+	length, err := binary.ReadUvarint(r)
+	if err != nil || length > uint64(r.size) {
+		r.err = errors.Join(fmt.Errorf("%w: a frame has no length that fits", ErrDamaged), err)
+		return nil
+	}
+	frame := make([]byte, length)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		r.err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil
+	}
+	return frame
+}
+
+func (r *reader) label() (*Label, error) {
+	encoded := r.frame()
+	want := r.frame()
+	if got := unit.Sum(encoded); r.err != nil || !bytes.Equal(got[:], want) {
+		return nil, errors.Join(fmt.Errorf("%w: its label does not have its hash", ErrDamaged), r.err)
+	}
+	return decodeLabel(encoded)
+}
+
+// records yields the ledger's keys and values.
+func (r *reader) records(yield func(key, value []byte) bool) {
+	for key := r.frame(); len(key) > 0; key = r.frame() {
+		if !yield(key, r.frame()) {
+			return
+		}
+	}
+}
+
+// verify checks the checksum, once all has been read.
+func (r *reader) verify() error {
+	want := make([]byte, crc32.Size)
+	if n, err := r.file.ReadAt(want, r.size); n < len(want) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if !bytes.Equal(r.checksum.Sum(nil), want) {
+		return fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+	}
+	return nil
+}
+
+func (s *Store) readLabel() (*Label, error) {
+	r, err := s.openCheckpoint()
+	if err != nil {
+		return nil, err
+	}
+	defer r.file.Close()
+	return r.label()
+}
+
+// Read returns the ledger of the checkpoint, which must have that root. It gives the book's bytes to restore, which
+// must read them all. Nothing that restore makes of them may be used unless Read returns no error.
+func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(book io.Reader) error) (*ledger.State, error) {
+	r, err := s.openCheckpoint()
+	if err != nil {
+		return nil, err
+	}
+	defer r.file.Close()
+	if _, err := r.label(); err != nil {
+		return nil, err
+	}
+	state, err := ledger.Load(g, r.records)
+	if err := errors.Join(r.err, err); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if state.Root() != root {
+		return nil, fmt.Errorf("%w: its ledger has the root %v, and not %v", ErrDamaged, state.Root(), root)
+	}
+	if err := restore(r); err != nil {
+		return nil, err
+	}
+	if err := r.verify(); err != nil {
+		return nil, err
+	}
+	return state, nil
+}

@@ -1,0 +1,114 @@
+// Package savedbook keeps a validator's book on its own disk, so that the book outlives a restart.
+//
+// The saved book is one checkpoint and the batches of every cut since, which package cutlog keeps.
+// The checkpoint holds the book and the ledger of one height. Matching those cuts again gives the
+// book of any later height, and the outcomes of every block on the way.
+//
+// A checkpoint is written under another name, and takes the place of the last only once it is whole and
+// synced. So a crash at any moment leaves one or the other. Nothing here is taken on trust: a checkpoint has a
+// checksum, its ledger must be one that the chain has committed, and each block is checked against its header.
+package savedbook
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/store/cutlog"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The names in a saved book's folder.
+const (
+	checkpointName = "checkpoint"
+	draftPrefix    = "draft-" // and a number
+	cutsName       = "cuts"
+)
+
+// A Label says of which moment a checkpoint is.
+type Label struct {
+	Height unit.Height
+	Ledger unit.Hash // the ledger's root
+	Time   unit.Time // of the last cut
+	Cut    block.Cut
+}
+
+// A Store is the folder of a saved book. It is safe for concurrent use.
+type Store struct {
+	Cuts *cutlog.Log
+
+	disk vfs.FS
+	dir  string
+
+	replacing sync.Mutex // held while the checkpoint is replaced
+
+	mu        sync.Mutex
+	current   *Label // nil if there is no checkpoint of any use
+	lastDraft int
+}
+
+// Open opens or creates a saved book. It passes over a checkpoint whose label is damaged.
+func Open(disk vfs.FS, dir string) (*Store, error) {
+	s := &Store{disk: disk, dir: dir}
+	var err error
+	if s.Cuts, err = cutlog.Open(disk, s.path(cutsName)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.removeDrafts(), syncDir(disk, disk.PathDir(dir))); err != nil {
+		return nil, fmt.Errorf("opening the saved book: %w", err)
+	}
+	label, err := s.readLabel()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+		return nil, fmt.Errorf("opening the saved book: %w", err)
+	}
+	s.setCurrent(label)
+	return s, nil
+}
+
+func (s *Store) path(name string) string { return s.disk.PathJoin(s.dir, name) }
+
+// removeDrafts deletes the checkpoints that a crash left unfinished.
+func (s *Store) removeDrafts() error {
+	names, err := s.disk.List(s.dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, draftPrefix) {
+			err = errors.Join(err, s.disk.Remove(s.path(name)))
+		}
+	}
+	return err
+}
+
+func syncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Label is that of the checkpoint, or nil if there is none.
+func (s *Store) Label() *Label {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current
+}
+
+func (s *Store) setCurrent(label *Label) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.current = label
+	if label == nil {
+		s.Cuts.KeepAfter(0)
+	} else {
+		s.Cuts.KeepAfter(label.Height)
+	}
+}
+
+// Disregard says that the checkpoint is of no use, so that one of any height may replace it.
+// It stays on disk until then, and the next start looks at it again.
+func (s *Store) Disregard() { s.setCurrent(nil) }

@@ -1,0 +1,194 @@
+// Package liar is a Byzantine validator, for the lab's lie fault.
+//
+// It is the real validator with a tap between each two of its parts. Outside the
+// spells of its Plot every tap passes everything through, so a liar turns and
+// turns back with no restart. Liars hold each other's keys, and so can put all
+// their signatures on anything. docs/lab.md gives the strategy behind each lie.
+//
+// A liar only says what it tried. What came of that is for package report to find.
+package liar
+
+import (
+	"context"
+	"crypto/ed25519"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/keyring"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// tallyInterval is how often the counts of lies that are always on go to the log.
+const tallyInterval = 500 * time.Millisecond
+
+type liar struct {
+	home    *config.Home
+	genesis *genesis.Genesis
+	self    int
+	log     io.Writer
+	logger  *slog.Logger
+	plot    atomic.Pointer[Plot]
+	head    atomic.Pointer[watch.Value[voter.Head]] // nil until the engine starts
+	monitor atomic.Pointer[engine.Monitor]          // the honest one; nil until the engine starts
+	control atomic.Pointer[mesh.Network]            // nil until the validator is assembled
+	told    sync.Map                                // has a key for each behaviour that some liar has told in a turn
+
+	origin    *origin
+	lanes     *lanes
+	consensus *consensus
+
+	mu     sync.Mutex
+	counts map[workload.Behaviour]int // not yet logged
+	chunks map[int]int                // sent to each peer while dripping
+}
+
+// Run is node.Run for a validator that lies when it has been briefed to.
+func Run(ctx context.Context, home *config.Home, log io.Writer) error {
+	l := &liar{
+		home: home, genesis: home.Genesis, self: int(home.Self), log: log, counts: map[workload.Behaviour]int{}, chunks: map[int]int{},
+		logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: home.Config.LogLevel})),
+	}
+	l.origin, l.lanes, l.consensus = newOrigin(l), newLanes(l), newConsensus(l)
+	if err := l.loadPlot(); err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	running.Go(func() { l.logCounts(ctx) })
+	running.Go(func() { l.runTwins(ctx) })
+	running.Go(func() { l.beg(ctx) })
+	running.Go(func() { l.relayFutureHeights(ctx) })
+
+	return node.Run(ctx, node.Config{
+		Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Record: home.Record(), Logger: l.logger,
+		Taps: node.Taps{
+			Control: l.tapControl, Orders: l.origin.tapOrders, Seal: l.origin.seal, Lanes: l.lanes.tap,
+			Consensus: l.consensus.tap, Monitor: l.tapMonitor, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
+		},
+	})
+}
+
+// shameless has a liar take its turn even when it knows that it is passed over.
+type shameless struct {
+	engine.Monitor
+	liar *liar
+}
+
+func (l *liar) tapMonitor(m engine.Monitor) engine.Monitor {
+	l.monitor.Store(&m)
+	return shameless{m, l}
+}
+
+// isSkipped reports whether most validators suspect this liar, and so do not wait for its turns.
+func (l *liar) isSkipped() bool {
+	tally := (*l.monitor.Load()).Tally(l.self, func(int) bool { return false })
+	return 2*tally.Suspecting > tally.Total
+}
+
+func (s shameless) Tally(proposer int, left func(validator int) bool) skip.Tally {
+	if proposer == int(s.liar.self) && len(s.liar.spells()) > 0 {
+		return skip.Tally{}
+	}
+	return s.Monitor.Tally(proposer, left)
+}
+
+// spells are those that this liar is under now.
+func (l *liar) spells() (spells []Spell) {
+	for _, s := range l.plot.Load().Spells {
+		if s.covers(time.Now()) && slices.Contains(s.Liars, l.self) {
+			spells = append(spells, s)
+		}
+	}
+	return spells
+}
+
+// does reports whether b is among this liar's behaviours now.
+func (l *liar) does(b workload.Behaviour) bool {
+	return slices.ContainsFunc(l.spells(), func(s Spell) bool { return slices.Contains(s.Behaviours, b) })
+}
+
+// tries is does, for a caller that will act on it: it also counts one attempt.
+func (l *liar) tries(b workload.Behaviour) bool {
+	does := l.does(b)
+	if does {
+		l.count(b, 1)
+	}
+	return does
+}
+
+func (l *liar) coalition() []int { return l.plot.Load().coalition(time.Now()) }
+
+func (l *liar) isAccomplice(v int) bool { return slices.Contains(l.coalition(), v) }
+
+// honest is everyone outside the coalition, in rising order.
+func (l *liar) honest() (honest []int) {
+	coalition := l.coalition()
+	for v := range l.genesis.Validators {
+		if !slices.Contains(coalition, v) {
+			honest = append(honest, v)
+		}
+	}
+	return honest
+}
+
+// farSide is the half of the honest validators that is told another story. It has no liars.
+func (l *liar) farSide() []int {
+	honest := l.honest()
+	return honest[len(honest)/2:]
+}
+
+// strong reports whether the coalition is more than the network tolerates.
+func (l *liar) strong() bool {
+	var power int64
+	for _, v := range l.coalition() {
+		power += l.genesis.Validators[v].Power
+	}
+	return power >= l.genesis.Validators.OneHonest()
+}
+
+func (l *liar) keyOf(accomplice int) ed25519.PrivateKey {
+	return keyring.Validator(l.plot.Load().Seed, accomplice)
+}
+
+func (l *liar) count(b workload.Behaviour, n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.counts[b] += n
+}
+
+func (l *liar) logCounts(ctx context.Context) {
+	for stopped := false; !stopped; {
+		stopped = watch.Sleep(ctx, tallyInterval) != nil
+		l.mu.Lock()
+		for b, n := range l.counts {
+			l.confess(record.Attempt{Behaviour: b, Count: n})
+		}
+		clear(l.counts)
+		l.mu.Unlock()
+	}
+}
+
+func (l *liar) confess(a record.Attempt) {
+	a.Liar = l.self
+	_ = a.Write(l.log) // with no log there is nobody to tell
+}
+
+func milliseconds(t unit.Time) float64 { return float64(t / unit.Millisecond) }

@@ -1,0 +1,98 @@
+package network
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/keyring"
+)
+
+func (n *Network) writeHome(v *validator) error {
+	c, err := n.configOf(v)
+	if err != nil {
+		return err
+	}
+	if c.IsObserver() {
+		return config.WriteObserver(v.home.Dir, c, n.Genesis, keyring.Observer(n.Workload.Seed, v.index))
+	}
+	if err := config.Write(v.home.Dir, c, n.Genesis, keyring.Validator(n.Workload.Seed, v.index)); err != nil {
+		return err
+	}
+	if n.Part != nil && slices.Contains(n.Part.Outside, workload.PowerLoss) {
+		syscall.Sync() // an operator's files have long been on disk when the power fails
+	}
+	return nil
+}
+
+func (n *Network) writeConfig(v *validator) error {
+	c, err := n.configOf(v)
+	if err != nil {
+		return err
+	}
+	return config.WriteConfig(v.home.Dir, c)
+}
+
+// configOf is an operator's default settings, but for where things are and for n.Settings.
+func (n *Network) configOf(v *validator) (config.Config, error) {
+	var c config.Config
+	if n.Workload.Network.IsObserver(v.index) {
+		c = n.observerConfig(v.index)
+	} else {
+		c = n.validatorConfig(v)
+	}
+	c.KeepOutcomes.Duration += n.Workload.Duration() // Collect reads them all
+	err := overrule(&c, n.Settings)
+	return c, err
+}
+
+func (n *Network) validatorConfig(v *validator) config.Config {
+	own, c := n.wiring.listen[v.index], config.Default()
+	c.Listen = config.Listen{
+		API: own[apiPort].String(), Admin: own[adminPort].String(),
+		Consensus: own[consensusPort].String(), Control: own[controlPort].String(), Orders: own[ordersPort].String(),
+	}
+	for to := range n.Genesis.Validators {
+		c.Peers = append(c.Peers, config.Peer{
+			Consensus: n.wiring.peer(v.index, to, consensusPort),
+			Control:   n.wiring.peer(v.index, to, controlPort),
+			Orders:    n.wiring.peer(v.index, to, ordersPort),
+		})
+	}
+	c.Prices.Settings = feed.Trusting(n.index.url)
+	n.admitObservers(&c, v.index)
+	return c
+}
+
+// SettingsForClients are the lines of config.toml that a workload's clients need. Shipped clients
+// stand for traders with an address each, but thousands of them share a machine. So the limits
+// of one address are multiplied by their number, as an operator would do for a large customer.
+func SettingsForClients(w *workload.Workload) []string {
+	if !w.Clients.Shipped {
+		return nil
+	}
+	limits, traders := config.Default().API, w.Accounts.Count
+	return []string{
+		fmt.Sprintf("api.connections_per_address=%d", traders*limits.ConnectionsPerAddress),
+		fmt.Sprintf("api.calls_per_address=%d", traders*limits.CallsPerAddress),
+		fmt.Sprintf("api.requests_per_second=%d", traders*limits.RequestsPerSecond),
+	}
+}
+
+// CheckSettings says what is wrong with a Config's Settings.
+func CheckSettings(settings []string) error { return overrule(new(config.Config), settings) }
+
+func overrule(c *config.Config, settings []string) error {
+	for _, line := range settings {
+		if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(c); err != nil {
+			return fmt.Errorf("%s is no line of a validator's config.toml: %w", line, err)
+		}
+	}
+	return nil
+}

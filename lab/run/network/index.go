@@ -1,0 +1,83 @@
+package network
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An index publishes the workload's prices to every validator, with no delay. It
+// holds the first prices through the preload, and the last after the run.
+type index struct {
+	url      string
+	workload *workload.Workload
+	feed     *feed.Server
+	close    func()
+
+	mu     sync.Mutex
+	prices []unit.Ticks
+}
+
+func serveIndex(w *workload.Workload, g *genesis.Genesis) (*index, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	x := &index{url: "ws://" + listener.Addr().String(), workload: w, feed: feed.NewServer(g)}
+	x.move(w.Index[0])
+	ctx, cancel := context.WithCancel(context.Background())
+	server := &http.Server{Handler: x.feed, BaseContext: func(net.Listener) context.Context { return ctx }}
+	x.close = func() {
+		cancel()
+		_ = server.Close()
+	}
+	go server.Serve(listener) // until Close
+	go x.keepFresh(ctx)
+	return x, nil
+}
+
+// keepFresh repeats the prices, so that an index that stands still is not taken for a dead one.
+func (x *index) keepFresh(ctx context.Context) {
+	for watch.Sleep(ctx, feed.MaxAge/5) == nil {
+		x.mu.Lock()
+		x.feed.Set(x.prices)
+		x.mu.Unlock()
+	}
+}
+
+func (x *index) play(ctx context.Context, zero time.Time) error {
+	for _, step := range x.workload.Index {
+		if watch.Sleep(ctx, time.Until(zero.Add(step.At))) != nil {
+			return context.Cause(ctx)
+		}
+		x.move(step)
+	}
+	return nil
+}
+
+func (x *index) move(step workload.IndexStep) {
+	all := step.Prices
+	if x.workload.Variety.Teams > 0 {
+		all = append(slices.Clip(all), workload.WildPrice(step.At), workload.StartPrice)
+	}
+	prices, tick := make([]unit.Ticks, len(all)), x.workload.Markets.Tick
+	for i, price := range all {
+		prices[i] = max(1, unit.Ticks((price+tick/2)/tick))
+	}
+	if x.workload.Accounts.Guests > 0 {
+		prices = append(prices, prices[0]) // their market follows the first
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.prices = prices
+	x.feed.Set(prices)
+}

@@ -1,0 +1,126 @@
+package play
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// watchInterval is how often accounts are checked for a reason to move, and so how
+// late a failover can be.
+const watchInterval = 20 * time.Millisecond
+
+// A waitingTaker is a crossing IOC with no fill, outcome or refusal yet.
+type waitingTaker struct {
+	id      unit.ID
+	request *request
+	since   time.Time // when it was last sent
+}
+
+func (p *Player) watch() {
+	for watch.Sleep(p.ctx, watchInterval) == nil {
+		p.locked(func() {
+			if p.ctx.Err() != nil {
+				return // lines that Close took down are nobody's failure
+			}
+			now := time.Now()
+			for _, a := range p.accounts {
+				p.tend(a, now)
+			}
+			p.subscribe(fillFeed)
+			p.subscribe(outcomeFeed)
+		})
+	}
+}
+
+// mayMove is false for a flooder, and for everyone in the preload, so that the run starts
+// with each account where the workload put it.
+func (p *Player) mayMove(a *account) bool { return p.progress.Running && a.Role != workload.Flooder }
+
+func (p *Player) tend(a *account, now time.Time) {
+	down := slices.ContainsFunc(a.lines, (*line).down)
+	if !p.mayMove(a) {
+		if down && now.Sub(a.heard) >= retryDelay {
+			p.reconnect(a, a.Validators, now, now)
+		}
+		return
+	}
+	switch limit := p.Workload.Clients.Failover; {
+	case down:
+		p.failOver(a, record.ConnectionFailed, now, now)
+	case len(a.takers) > 0 && now.Sub(a.takers[0].since) >= limit:
+		p.failOver(a, record.TakerUnanswered, a.takers[0].since.Add(limit), now)
+	case p.reads(a) && now.Sub(a.heard) >= limit:
+		p.failOver(a, record.NoBlocks, a.heard.Add(limit), now)
+	}
+}
+
+func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
+	move := &record.Failover{At: unit.TimeOf(now), Account: uint32(a.Number), From: a.lines[0].validator, Cause: cause}
+	if i := slices.IndexFunc(a.lines, (*line).down); i >= 0 {
+		move.Detail = context.Cause(a.lines[i].ctx).Error()
+	}
+	move.Resent = uint32(p.reconnect(a, p.drawValidators(int(move.From)), due, now))
+	move.To = a.lines[0].validator
+	p.Record.Add(move)
+	p.progress.Failovers++
+}
+
+// drawValidators draws an account's validators uniformly, leaving out the one that it
+// is fleeing if there are enough others.
+func (p *Player) drawValidators(avoid int) (chosen []int) {
+	servers := p.Workload.Network.Servers()
+	n, copies := len(servers), p.Workload.Clients.Copies
+	for len(chosen) < copies {
+		mayRepeat := len(chosen) == n-1
+		if v := servers[p.random.IntN(n)]; !slices.Contains(chosen, v) && (v != avoid || mayRepeat) {
+			chosen = append(chosen, v)
+		}
+	}
+	return chosen
+}
+
+// reconnect moves an account and resends its requests of the last failover_ms. That is
+// counted back from when the move fell due, not from when it was noticed, so that a
+// taker whose silence caused the move is itself sent again.
+func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (resent int) {
+	p.connect(a, validators, now)
+	oldest := due.Add(-p.Workload.Clients.Failover)
+	for _, r := range a.recent {
+		if !r.sent.Before(oldest) {
+			a.submit(r)
+			resent++
+		}
+	}
+	a.takers = slices.DeleteFunc(a.takers, func(t waitingTaker) bool { return t.request.sent.Before(oldest) })
+	for i := range a.takers {
+		a.takers[i].since = now
+	}
+	return resent
+}
+
+// remember keeps r for resending, and forgets what is too old for that.
+func (p *Player) remember(r *request) {
+	const noticedWithin = time.Second
+	a, oldest := r.account, r.sent.Add(-p.Workload.Clients.Failover-noticedWithin)
+	for len(a.recent) > 0 && a.recent[0].sent.Before(oldest) {
+		a.recent = a.recent[1:]
+	}
+	a.recent = append(a.recent, r)
+}
+
+// answer notes that a has heard of an order, and returns the request of a waiting taker.
+func (a *account) answer(id unit.ID) *request {
+	i := slices.IndexFunc(a.takers, func(t waitingTaker) bool { return t.id == id })
+	if i < 0 {
+		return nil
+	}
+	r := a.takers[i].request
+	a.takers = slices.Delete(a.takers, i, i+1)
+	return r
+}

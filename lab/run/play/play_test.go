@@ -1,0 +1,317 @@
+package play
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/run/network"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const smallWorkload = `
+network = {validators = 3, regions = ["here"], rtt_ms = [[0]]}
+accounts.count = 24
+book.resting_orders = 200
+flow = {rate = 300, mix = {post_only = 0.45, limit = 0, ioc = 0.2, reduce_only = 0, cancel = 0.35}}
+phase = [{duration_s = 1.5}]
+`
+
+// With patient clients, no test can see a failover that only a slow machine caused.
+const (
+	patientClients = "clients.failover_ms = 600000\n"
+	hastyClients   = "clients.failover_ms = 300\n"
+	seekingClients = "clients.seek_outcomes = true\n"
+)
+
+// A rig is a player, and the toy exchange that it plays against.
+type rig struct {
+	*testing.T
+	*Player
+	dir        string
+	chain      *toyChain
+	validators []*toyValidator
+	entries    []record.Entry
+}
+
+func newRig(t *testing.T, extra string) *rig {
+	t.Parallel()
+	r := &rig{T: t, dir: t.TempDir()}
+	w, err := workload.Parse([]byte(smallWorkload+extra), workload.Overrides{})
+	r.must(err)
+	g, err := network.Genesis(w, time.Now())
+	r.must(err)
+	r.chain = newToyChain(t, w.Seed, *g)
+	for range w.Network.Validators {
+		r.validators = append(r.validators, newToyValidator(t, r.chain))
+	}
+	writer, err := record.Create(r.dir, w, g)
+	r.must(err)
+	r.Player = New(Config{Workload: w, Genesis: r.chain.genesis, Endpoint: func(_, v int) string { return r.validators[v].server.URL }, Record: writer})
+	t.Cleanup(r.Close)
+	return r
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+// play runs the workload, calling between after the preload, and reads back the record.
+func (r *rig) play(between func()) {
+	r.must(r.Preload(r.Context()))
+	between()
+	r.must(r.Player.Run(r.Context(), time.Now()))
+	r.Close()
+	r.must(r.Record.Close())
+	run, err := record.Open(r.dir)
+	r.must(err)
+	for entry, err := range run.Entries() {
+		r.must(err)
+		r.entries = append(r.entries, entry)
+	}
+}
+
+func entries[E record.Entry](r *rig) (found []E) {
+	for _, entry := range r.entries {
+		if e, ok := entry.(E); ok {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func (r *rig) taken(e *record.Sent) bool {
+	r.chain.mu.Lock()
+	defer r.chain.mu.Unlock()
+	_, ok := r.chain.taken[block.Party{Account: e.Address, Order: e.Nonce}]
+	return ok
+}
+
+// checkSent checks that the chain took every honest request, and that each cancel
+// names an order of its own account.
+func (r *rig) checkSent() {
+	placed := map[block.Party]bool{}
+	for _, e := range entries[*record.Sent](r) {
+		if e.Bogus {
+			continue
+		}
+		if !r.taken(e) {
+			r.Fatalf("request %d never reached the chain", e.Request)
+		}
+		for i, a := range e.Actions {
+			placed[block.Party{Account: e.Address, Order: e.ID(i)}] = a.Kind == envelope.Place
+			if a.Kind == envelope.Cancel && !placed[block.Party{Account: e.Address, Order: a.Target}] {
+				r.Fatalf("request %d cancels %d, which is no order of its account", e.Request, a.Target)
+			}
+		}
+	}
+}
+
+// checkFills checks that both parties were told of every fill of the chain once, and
+// of nothing else.
+func (r *rig) checkFills() {
+	type side struct {
+		height   unit.Height
+		sequence uint32
+		taker    bool
+	}
+	told := map[side]int{}
+	for _, d := range entries[*record.Delivery](r) {
+		b, _ := r.chain.block(uint64(d.Height))
+		for _, f := range d.Fills {
+			if f.Fill != b.fills[f.Sequence] {
+				r.Fatalf("a client believed %+v", f)
+			}
+			if f.ByMaker {
+				told[side{d.Height, f.Sequence, false}]++
+			}
+			if f.ByTaker {
+				told[side{d.Height, f.Sequence, true}]++
+			}
+		}
+	}
+	if len(told) == 0 {
+		r.Fatal("no fills")
+	}
+	for _, a := range r.accounts {
+		for height := unit.Height(1); height < a.places[fillFeed].next; height++ {
+			b, _ := r.chain.block(uint64(height))
+			for i, f := range b.fills {
+				for taker, party := range map[bool]block.Party{false: f.Maker, true: f.Taker} {
+					if n := told[side{height, uint32(i), taker}]; party.Account == a.address && r.reads(a) && n != 1 {
+						r.Fatalf("account %d was told %d times of fill %d at height %d", a.Number, n, i, height)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (r *rig) checkLeft(validator unit.Validator, cause record.Cause) {
+	if !slices.ContainsFunc(entries[*record.Failover](r), func(f *record.Failover) bool { return f.From == validator && f.Cause == cause }) {
+		r.Errorf("no account left validator %d for %v", validator, cause)
+	}
+}
+
+func TestEverythingIsSentAndHeard(t *testing.T) {
+	r := newRig(t, patientClients+`clients.copies = 2
+		event = [
+			{kind = "transfer", at_s = 0, direction = "deposit", count = 3, duration_s = 1},
+			{kind = "transfer", at_s = 0, direction = "withdraw", count = 3, duration_s = 1},
+			{kind = "flood", at_s = 0, style = "bad_signature", rate = 20, accounts = 2, duration_s = 1},
+			{kind = "flood", at_s = 0, style = "replay", rate = 20, accounts = 2, duration_s = 1},
+		]`)
+	r.play(func() {})
+	r.checkSent()
+	r.checkFills()
+
+	refused := map[refusal.Code]int{}
+	for _, receipts := range entries[*record.Receipts](r) {
+		for _, item := range receipts.Items {
+			refused[item.Refusal]++
+		}
+	}
+	sent := len(entries[*record.Sent](r))
+	if refused[refusal.BadSignature] != 20 || refused[refusal.None] != 2*(sent-40)+20 {
+		t.Errorf("%d requests got receipts %v", sent, refused)
+	}
+	for _, f := range entries[*record.Failover](r) {
+		t.Errorf("a failover with no fault: %+v", f)
+	}
+}
+
+func TestThePreloadRetriesAndClientsSkipWhatNobodyKept(t *testing.T) {
+	r := newRig(t, patientClients+seekingClients)
+	r.validators[0].overloadedFor.Store(3)
+	r.play(func() {
+		height, _ := r.prover.head()
+		for _, v := range r.validators {
+			v.outcomesKeptFrom.Store(uint64(height) + 10)
+		}
+	})
+	r.checkLeft(0, record.HeightNotKept)
+	r.checkSent()
+	r.checkFills()
+	if len(entries[*record.Gap](r)) == 0 || !r.allHaveRead(unit.Height(r.validators[1].outcomesKeptFrom.Load())) {
+		t.Error("clients did not go on after the outcomes that were not kept")
+	}
+}
+
+func TestACrashLosesNothing(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() {
+		r.validators[0].dropsOrders.Store(true) // so that only resending can save them
+		time.AfterFunc(500*time.Millisecond, r.validators[0].crash)
+	})
+	r.checkLeft(0, record.ConnectionFailed)
+	r.checkSent()
+	r.checkFills()
+}
+
+func TestAForgedFillIsNotBelieved(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() { r.validators[0].forges.Store(true) })
+	if forgeries := entries[*record.Forgery](r); len(forgeries) == 0 || forgeries[0].Validator != 0 {
+		t.Errorf("forgeries %v", forgeries)
+	}
+	r.checkFills()
+}
+
+func TestClientsLeaveASilentValidator(t *testing.T) {
+	r := newRig(t, hastyClients)
+	r.play(func() { r.validators[0].silent.Store(true) })
+	r.checkLeft(0, record.NoBlocks)
+	r.checkFills()
+}
+
+func TestByTheFormatClientsStayWithAValidatorThatLacksOutcomes(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() {
+		height, _ := r.prover.head()
+		r.validators[1].outcomesKeptFrom.Store(uint64(height) + 10)
+		r.validators[0].bookless.Store(true)
+		time.AfterFunc(time.Second, func() { r.validators[0].bookless.Store(false) })
+	})
+	r.checkFills()
+	if moves := entries[*record.Failover](r); len(moves) > 0 {
+		t.Errorf("an account moved: %+v", moves[0])
+	}
+	gaps := entries[*record.Gap](r)
+	if len(gaps) == 0 || slices.ContainsFunc(gaps, func(g *record.Gap) bool { return g.Validator != 1 || g.Fills }) {
+		t.Errorf("gaps %v, want only validator 1's outcomes", gaps)
+	}
+}
+
+func TestSeekingClientsLeaveAValidatorWithNoBook(t *testing.T) {
+	r := newRig(t, patientClients+seekingClients)
+	r.play(func() { r.validators[0].bookless.Store(true) })
+	r.checkLeft(0, record.BookBehind)
+	r.checkSent()
+	r.checkFills()
+	if gaps := entries[*record.Gap](r); len(gaps) > 0 {
+		t.Errorf("clients went without outcomes: %+v", gaps[0])
+	}
+}
+
+func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
+	a := &account{Account: &workload.Account{Number: 1}}
+	r := newRig(t, hastyClients)
+	sent := time.Now()
+	old, taker := &request{sent: sent.Add(-time.Millisecond)}, &request{sent: sent}
+	a.recent, a.takers = []*request{old, taker}, []waitingTaker{{1, taker, sent}}
+	r.locked(func() {
+		r.progress.Running = true
+		r.connect(a, []int{0}, sent.Add(200*time.Millisecond))
+		if r.tend(a, sent.Add(299*time.Millisecond)); a.lines[0].validator != 0 {
+			t.Error("the account moved early")
+		}
+		r.tend(a, sent.Add(320*time.Millisecond))
+		if l := a.lines[0]; l.validator == 0 || !slices.Equal(l.queue, []*request{taker}) {
+			t.Errorf("the account is at validator %d with %d requests queued", l.validator, len(l.queue))
+		}
+		a.lines[0].queue = nil
+	})
+}
+
+func TestSubscriptionsMerge(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() {
+		var l *line
+		for _, a := range r.accounts {
+			r.locked(func() {
+				r.connect(a, []int{0}, time.Now())
+				r.subscribe(fillFeed)
+				l = a.lines[0]
+			})
+		}
+		if !r.await(t.Context(), patience, func() bool { return len(l.subscriptions[fillFeed]) < mergeAt }) {
+			t.Error("the line keeps a subscription for each account")
+		}
+	})
+	r.checkFills()
+}
+
+func TestALargeRequestIsSplitWithAWarning(t *testing.T) {
+	r := newRig(t, patientClients)
+	if warnings := Warnings(r.Workload); warnings != nil {
+		t.Fatal(warnings)
+	}
+	r.Workload.Phases[0].Flow.Batch = []workload.Weighted{{Value: envelope.MaxActions + 1, Weight: 1}}
+	if warnings := Warnings(r.Workload); len(warnings) != 1 || !strings.Contains(warnings[0], "phase 1") {
+		t.Errorf("warnings %q", warnings)
+	}
+	r.play(func() {})
+	r.checkSent()
+	if flow := r.Progress().Sent - r.Workload.Book.RestingOrders; flow == 0 || flow%(envelope.MaxActions+1) != 0 {
+		t.Errorf("the flow sent %d messages", flow)
+	}
+}

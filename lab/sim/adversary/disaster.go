@@ -1,0 +1,178 @@
+package main
+
+// This file has the seeds in which more than f validators fail at once.
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+)
+
+// runDisaster has no liars. Any number of validators crash at once, and all but one may lose their disks. The one
+// that is left may be out of reach for a long time. docs/recovery.md then promises no fork, and that trading resumes
+// with no operator once all are back.
+func (w *world) runDisaster() {
+	w.count("disasters")
+	w.settings.KeepBlocks = oneOf[uint64](0, fewestKept)
+	w.begin()
+	time.Sleep(between(time.Second, 35*time.Second))
+
+	machines := shuffled(w.machines)
+	survivor, others := machines[0], machines[1:]
+	laggards := w.leaveBehind(others)
+	holdsTheChain := func() bool { return survivor.running().Head.Load().Height == w.judge.height() }
+	if !poll(longestGap, holdsTheChain) {
+		w.fail("%v does not keep up with the chain", survivor)
+	}
+
+	lossRate := oneOf(0, 0.5, 1, 1)
+	losesBooks := chance(0.5)
+	w.judge.lostBeyondF = lossRate > 0
+	w.judge.mayReset = lossRate > 0 || losesBooks
+	outage := oneOf(0, between(time.Second, 20*time.Second))
+	w.oldBlocksFrom = time.Now().Add(oneOf(0, outage+10*time.Second))
+	struck := between(len(others)/2, len(others)+1)
+	for i, m := range others {
+		switch {
+		case i < laggards:
+			w.startSoon(m)
+		case i < struck:
+			w.crash(m, chance(lossRate))
+			if losesBooks {
+				m.loseBook()
+			}
+			w.startSoon(m)
+		default:
+			w.putOutOfReach(m, outage)
+		}
+	}
+	allAreStruck := struck > len(others)
+	if allAreStruck {
+		w.count("disasters that strike all")
+		w.crash(survivor, false)
+		if losesBooks {
+			survivor.loseBook()
+		}
+		w.inflictAfter(outage, func() { w.startSoon(survivor) })
+	} else {
+		w.putOutOfReach(survivor, outage)
+	}
+	w.judge.mayHalt = w.mayHaltAfterDisaster()
+	time.Sleep(outage)
+	if w.judge.mayHalt {
+		w.count("disasters after which a halt is allowed")
+		time.Sleep(rebuildWithin / 2)
+		return
+	}
+
+	deadline := time.Now().Add(rebuildWithin)
+	w.faultsToCome.Wait()
+	struckAt := time.Now()
+	rebuilt := func() bool {
+		top := w.judge.chain[w.judge.height()]
+		unwell := w.those(func(m *machine) bool { return !m.isBack() || !m.hasCurrentBook() })
+		return len(unwell) == 0 && top.fills > 0 && top.at.After(struckAt.Add(paceWindow))
+	}
+	if !poll(time.Until(deadline), rebuilt) {
+		w.fail("%v after a disaster, not every validator is back and trading", rebuildWithin)
+	}
+	w.judge.compareBooks()
+	w.judge.requireWholePast()
+}
+
+// leaveBehind may crash the first few machines, with up to f of the power, and let the chain go on without them.
+// It returns how many. Their disks are intact, and yet they know as little as those that are lost.
+func (w *world) leaveBehind(machines []*machine) (crashed int) {
+	if chance(0.5) {
+		return 0
+	}
+	for powerOf(machines[:crashed+1]) <= w.f() {
+		w.crash(machines[crashed], false)
+		crashed++
+	}
+	time.Sleep(between(time.Second, 5*time.Second))
+	return crashed
+}
+
+// startSoon starts a machine, and may crash it once more while it is starting.
+func (w *world) startSoon(m *machine) {
+	wait := between(0, oneOf(100*time.Millisecond, 3*time.Second))
+	time.AfterFunc(wait, m.start)
+	if chance(0.3) {
+		w.count("second crashes during a start")
+		w.inflictAfter(wait+between(time.Millisecond, oneOf(100*time.Millisecond, 2*time.Second)), func() {
+			w.crash(m, false)
+			m.start()
+		})
+	}
+}
+
+// inflictAfter calls a function later, which may crash a machine. The judge waits for that before it looks for a recovery.
+func (w *world) inflictAfter(wait time.Duration, fault func()) {
+	w.faultsToCome.Go(func() {
+		time.Sleep(wait)
+		fault()
+	})
+}
+
+// putOutOfReach stalls a machine's links for a time, or has it down for that time with its disk intact.
+func (w *world) putOutOfReach(m *machine, outage time.Duration) {
+	if outage == 0 {
+		return
+	}
+	w.note("%v is out of reach for %v", m, outage)
+	w.count("survivors out of reach")
+	if chance(0.5) {
+		m.process.host.StalledUntil = time.Now().Add(outage)
+		return
+	}
+	w.crash(m, false)
+	time.AfterFunc(outage, m.start)
+}
+
+// mayHaltAfterDisaster reports whether a validator remembers a lock on a block that has gone with the disks. That
+// block may have been decided, so a halt is allowed, and another block in its place is not.
+func (w *world) mayHaltAfterDisaster() bool {
+	locked := w.those(w.judge.isLocked)
+	holds := func(m *machine) bool { return !m.amnesiac }
+	remembers := func(m *machine) bool { return !m.mayHaveForgotten(w.judge.locks[m].height) }
+	return slices.ContainsFunc(locked, remembers) && !slices.ContainsFunc(locked, holds)
+}
+
+// runBlackout has liars, who make rounds fail. As soon as a validator has voted on after taking a lock, all crash and
+// lose their write-ahead logs, as they do when one height outgrows the log. Nobody can then hand a lock back, and
+// yet each must be kept. The chain may halt, since the locked block may be gone with the logs.
+func (w *world) runBlackout() {
+	w.count("blackouts")
+	w.corrupt(false)
+	w.begin()
+	w.plot.subject = forge.ConsensusKinds
+	const acts, actLength = 8, 5 * time.Second
+	for range acts {
+		w.plot.beginAct()
+		for end := time.Now().Add(actLength); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			if len(w.those(w.judge.hasVotedPastItsLock)) > 0 {
+				w.blackOut()
+				return
+			}
+		}
+	}
+}
+
+func (w *world) blackOut() {
+	w.note("all crash, and lose their write-ahead logs")
+	w.count("blackouts that struck a lock")
+	w.plot.act = nil
+	w.judge.mayHalt = true
+	for _, m := range w.machines {
+		m.crash()
+		if err := os.RemoveAll(filepath.Join(m.disk, "engine", "wal")); err != nil {
+			w.fail("removing %v's log: %v", m, err)
+		}
+		w.startSoon(m)
+	}
+	time.Sleep(longestGap)
+}

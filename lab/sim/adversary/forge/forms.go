@@ -1,0 +1,221 @@
+package forge
+
+import (
+	"crypto/ed25519"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// These state each message's fields again, in the order in which they are sent, because a liar must be able
+// to write what the validator's own types cannot hold. Message.CheckForm holds them to the real traffic.
+type (
+	served struct{ Sent unit.Time }
+	advert struct {
+		Oldest, Book, Restored unit.Height
+		Heads                  []place
+		Tips                   block.Cut
+		Restarts               []restart
+	}
+	restart struct {
+		Origin unit.Validator
+		Tip    block.Tip
+	}
+	entrusted struct {
+		Recipients []unit.Validator
+		Batch      []byte
+	}
+	forks struct{ Proofs []lane.Fork }
+	place struct{ Incarnation, Number uint64 }
+	pull  struct {
+		Sent  unit.Time
+		Wants []lane.Want
+	}
+
+	slot struct {
+		Height unit.Height
+		Parent unit.Hash
+	}
+	progress struct {
+		Height   unit.Height
+		Proposer unit.Validator
+		Took     unit.Time
+	}
+	loan struct {
+		Slot slot
+		Cut  block.Cut
+	}
+	request struct {
+		Slot   slot
+		Time   unit.Time
+		Source unit.Validator
+		Cut    block.Cut
+	}
+	verdict struct {
+		Request   unit.Time
+		Signed    bool
+		Header    unit.Hash
+		Signature signature.Signature
+	}
+	fetch  struct{ Header unit.Hash }
+	result struct {
+		Header block.Header
+		Body   []byte
+	}
+
+	height struct{ Height unit.Height }
+	offer  struct {
+		HasBook     bool
+		Checkpoints []checkpoint
+	}
+	checkpoint struct {
+		Height unit.Height
+		Chunks block.List
+	}
+	get struct {
+		Height unit.Height
+		Index  uint32
+	}
+	chunk struct {
+		Get  get
+		Data []byte
+		Path []unit.Hash
+	}
+	bookless struct {
+		Ledger    unit.Hash
+		Signature signature.Signature
+	}
+	attestations struct{ All []attestation }
+	attestation  struct {
+		Checkpoint checkpoint
+		Signature  signature.Signature
+	}
+	precommitted struct {
+		Question uint64
+		Height   unit.Height
+	}
+	copyOffer struct {
+		Anchor unit.Height
+		Ledger unit.Hash
+		Copy   checkpoint
+	}
+	certifieds struct{ All []certified }
+	certified  struct {
+		Checkpoint checkpoint
+		Signers    []block.Endorsement
+	}
+	getPage struct {
+		Part             uint8
+		Hashes, Locate   bool
+		From, To, Offset uint64
+	}
+	page struct {
+		Asked getPage
+		More  bool
+		Bytes []byte
+	}
+
+	suspects struct{ Bits rest }
+	bulletin struct {
+		Clock                       unit.Time
+		Height, BookHeight          unit.Height
+		Book                        block.BookSummary
+		HasBook, Voting, Witnessing bool
+		Version, API                []byte
+	}
+	statements struct {
+		Height  unit.Height
+		Encoded rest
+	}
+
+	question struct{ Asked, Proven, SignsFrom int64 }
+	answer   struct {
+		Asked, Base, Height, Open, SignsFrom, Disk int64
+		Commit                                     *cmtproto.Commit
+		Proposal                                   *cmtproto.Proposal
+		Votes                                      []*cmtproto.Vote
+		Lock                                       *cmtproto.Commit
+	}
+	getBlock struct {
+		Height    int64
+		Candidate []byte
+	}
+	sentBlock struct {
+		Commit *cmtproto.Commit
+		Block  []byte
+	}
+	wish struct {
+		Parts         bool
+		Height, Round int64
+	}
+	sketch struct {
+		Proposal      *cmtproto.Proposal
+		Before, After []byte
+		Omitted       unit.Hash
+	}
+)
+
+// rest is all the bytes that are left, with no length before them.
+type rest []byte
+
+func (r *rest) Append(b []byte) []byte { return append(b, *r...) }
+
+func (r *rest) Read(reader *wire.Reader) {
+	*r = make([]byte, len(reader.Rest()))
+	reader.Fill(*r)
+}
+
+// A batch is one link of a lane.
+type batch struct {
+	Header    lane.Header
+	Actions   uint64
+	Report    *block.Report
+	Envelopes []carried
+	Signature signature.Signature
+}
+
+// carried is an envelope in a batch.
+type carried struct {
+	CancelsOnly bool
+	Raw         []byte
+}
+
+func (m *batch) appendBody(b []byte) []byte {
+	b = wire.AppendUint(b, m.Actions)
+	b = wire.AppendBool(b, m.Report != nil)
+	if m.Report != nil {
+		b = m.Report.Append(b)
+	}
+	for _, e := range m.Envelopes {
+		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
+	}
+	return b
+}
+
+func (m *batch) Append(b []byte) []byte {
+	b = m.appendBody(appendFields(b, &m.Header))
+	return append(b, m.Signature[:]...)
+}
+
+// digestOf is what the origin of a batch signs.
+func digestOf(header *lane.Header, body unit.Hash) unit.Hash {
+	return unit.Sum(append(appendFields(nil, header), body[:]...))
+}
+
+func (m *batch) Read(r *wire.Reader) {
+	readFields(r, &m.Header)
+	m.Actions = wire.Uint[uint64](r)
+	if r.Bool() {
+		m.Report = new(block.Report)
+		m.Report.Read(r)
+	}
+	for len(r.Rest()) > ed25519.SignatureSize {
+		m.Envelopes = append(m.Envelopes, carried{CancelsOnly: r.Bool(), Raw: r.Bytes(len(r.Rest()))})
+	}
+	r.Fill(m.Signature[:])
+}

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// A spoil is a way for a liar's lane to cost an honest proposer its turn.
+type spoil string
+
+const (
+	confide spoil = "give a batch to the next proposer alone"
+	fork    spoil = "give the next proposer one branch and the others another"
+	restart spoil = "restart, and give the next proposer a last batch from before"
+	exclude spoil = "give a batch to all but the next proposer"
+	scatter spoil = "give each lane to the next proposer and another half of the honest"
+	mixed   spoil = "mix all those ways"
+)
+
+var spoils = []spoil{mixed, confide, fork, restart, exclude, scatter}
+
+// Spoilers are the liars of a row, who also write their lanes by hand so as to spoil the honest turns around it.
+// They advertise all those batches, serve none, and witness no honest cut.
+type spoilers struct {
+	*row
+	spoil  spoil
+	lanes  []*spender
+	target int // the place among the turns of the last proposer that was struck at
+
+	suspected map[*machine]int // for how many fresh cuts on end
+}
+
+// spoilFrom strikes at every honest turn from that place on.
+func (s *spoilers) spoilFrom(place int) {
+	s.target = place
+	s.suspected = map[*machine]int{}
+	incarnation := uint64(time.Now().Add(time.Hour).UnixMilli())
+	for _, m := range s.liars() {
+		l := &spender{m, block.Tip{Incarnation: incarnation}, map[block.Tip]lane.Work{}}
+		s.give(l, new(lane.Contents), s.machines)
+		s.lanes = append(s.lanes, l)
+	}
+}
+
+// awaiting is told whose block an honest validator is waiting for. The liars strike at the next two proposers.
+func (s *spoilers) awaiting(proposer int) {
+	turns := s.genesis.Turns()
+	place := slices.Index(turns, proposer)
+	isNews := place+2 > s.target && place < s.target+len(turns)/2
+	if s.lanes == nil || !isNews {
+		return
+	}
+	s.target = place + 2
+	victims := []*machine{s.machines[turns[(place+1)%len(turns)]], s.machines[turns[(place+2)%len(turns)]]}
+	victims = slices.DeleteFunc(victims, func(m *machine) bool { return m.liar })
+	if len(victims) == 0 {
+		return
+	}
+	go func() {
+		time.Sleep(between(0, 200*time.Millisecond))
+		s.strike(victims)
+	}()
+}
+
+// strike spends one lane, or a few if they are to be scattered.
+func (s *spoilers) strike(victims []*machine) {
+	way := s.spoil
+	if way == mixed {
+		way = oneOf(spoils[1:]...)
+	}
+	others := s.those(func(m *machine) bool { return !slices.Contains(victims, m) })
+	l := s.nextLane()
+	parent := l.last
+	switch way {
+	case confide:
+		s.give(l, filler(1), slices.Concat(victims, s.liars()))
+	case fork:
+		s.give(l, filler(1), victims)
+		l.last = parent
+		s.give(l, filler(2), others)
+	case restart:
+		s.give(l, filler(1), victims)
+		l.last = block.Tip{Incarnation: parent.Incarnation + 1}
+		s.give(l, filler(2), s.machines)
+	case exclude:
+		s.give(l, filler(1), others)
+	case scatter:
+		for range 4 {
+			half := shuffled(s.honest())[:int(s.f())-1]
+			s.give(s.nextLane(), filler(1), slices.Concat(victims, half, s.liars()))
+		}
+	}
+	s.count("strikes at honest turns")
+}
+
+// nextLane takes the lanes in turn. One goes on from where a block has read it, unless it has got further itself.
+func (s *spoilers) nextLane() *spender {
+	l := s.lanes[0]
+	s.lanes = append(s.lanes[1:], l)
+	if read := s.judge.chain[s.judge.height()].state.Cut()[l.id]; !read.Before(l.last) {
+		l.last = read
+	}
+	return l
+}
+
+func (s *spoilers) give(l *spender, contents *lane.Contents, to []*machine) {
+	b := l.sealAfter(l.last, contents)
+	l.last = b.Tip()
+	for _, m := range to {
+		if m != l.machine {
+			l.push(b, m)
+		}
+	}
+}
+
+// withholds reports whether spoilers keep a message of their own validators from another.
+func (s *spoilers) withholds(to *machine, m forge.Message) bool {
+	switch m.Kind.Name {
+	case mesh.KindPush.String(), mesh.KindEntrust.String(), mesh.KindRelay.String(), mesh.KindForks.String():
+		return true
+	case mesh.KindServed.String(), mesh.KindVerdict.String():
+		return !to.liar
+	}
+	return false
+}
+
+// suspectedBlocks is for how many fresh cuts a suspicion may last. To withdraw one takes a journey.
+const suspectedBlocks = 2
+
+// requireNoneIsPassedOver follows each fresh cut. It fails if the liars, by adding their own suspicions, could go on
+// having an honest proposer skipped.
+func (s *spoilers) requireNoneIsPassedOver() {
+	for _, m := range s.honest() {
+		tally := m.process.monitor.Tally(int(m.id), nil)
+		if 2*(tally.Suspecting+s.f()) <= tally.Total {
+			delete(s.suspected, m)
+			continue
+		}
+		s.suspected[m]++
+		if s.suspected[m] > suspectedBlocks {
+			s.fail("liars that %s have had the honest %v suspected by %d", s.spoil, m, tally.Suspecting)
+		}
+	}
+}

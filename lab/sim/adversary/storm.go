@@ -1,0 +1,82 @@
+package main
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+)
+
+// runStorm crashes validators again and again, any number at once and often while they start, by kills and by power
+// cuts. Some are only cut off for a while. Disks and books are lost only within f, so nothing excuses a reset, or a
+// halt that outlasts the storm.
+// Up to f others may lie meanwhile, or be down from the storm's beginning and never come back.
+func (w *world) runStorm() {
+	w.count("crash storms")
+	w.settings.KeepBlocks = oneOf[uint64](0, 0, fewestKept)
+	lossRate := oneOf(0, 0.5)
+	if chance(0.7 - lossRate) {
+		w.corrupt(lossRate > 0)
+	}
+	w.begin()
+	usual := w.judge.measurePace()
+	time.Sleep(between(0, oneOf(6*time.Second, 20*time.Second)))
+
+	liarsLeave := chance(0.5)
+	if liarsLeave {
+		for _, m := range w.liars() {
+			m.crash()
+		}
+	} else if len(w.liars()) > 0 {
+		w.plot.subject = oneOf(forge.ConsensusKinds, forge.LaneKinds, forge.RecoveryKinds)
+		w.plot.beginAct()
+	}
+
+	every := oneOf(300*time.Millisecond, time.Second, 3*time.Second)
+	end := time.Now().Add(every * between[time.Duration](4, 10))
+	if chance(0.7) {
+		w.oldBlocksFrom = end
+	}
+	for ; time.Now().Before(end); time.Sleep(between(0, 2*every)) {
+		honest := shuffled(w.honest())
+		struck := honest[:oneOf(1, 1, between(1, len(honest)), len(honest))]
+		longest := min(oneOf(100*time.Millisecond, time.Second, 4*time.Second), time.Until(end))
+		for _, m := range struck {
+			w.strike(m, between(0, longest), lossRate)
+		}
+	}
+	w.endLies()
+	calm := time.Now()
+	if !poll(rebuildWithin, func() bool { return w.judge.lastOpen.After(calm) }) {
+		w.fail("%v after a storm of crashes, no order can fill", rebuildWithin)
+	}
+	w.awaitJumpsOverPrunedBlocks()
+	w.judge.requireRecovery(usual)
+	w.judge.compareBooks()
+	w.judge.requireWholePast()
+}
+
+// strike takes one validator away for a time.
+func (w *world) strike(m *machine, away time.Duration, lossRate float64) {
+	if m.process != nil && chance(0.15) {
+		w.stall(m, away)
+		return
+	}
+	untrusted := w.those(func(o *machine) bool { return o.isUntrusted() || o == m })
+	losesDisk := powerOf(untrusted) <= w.f() && chance(lossRate)
+	w.crash(m, losesDisk)
+	time.AfterFunc(away, m.start)
+}
+
+// awaitJumpsOverPrunedBlocks gives a validator on an old disk the minute of docs/recovery.md. For so long it keeps its
+// book and asks for its next block, if the peers that it can hear have pruned that block and another is down.
+func (w *world) awaitJumpsOverPrunedBlocks() {
+	isDown := func(m *machine) bool { return m.process == nil }
+	if w.settings.KeepBlocks == 0 || len(w.those(isDown)) == 0 {
+		return
+	}
+	waits := func(m *machine) bool {
+		parts := m.running()
+		return m.amnesiac && parts != nil && parts.Replica.Position.Load().Book.Orders > 0
+	}
+	poll(time.Minute, func() bool { return len(w.those(waits)) == 0 })
+}

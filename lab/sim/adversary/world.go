@@ -1,0 +1,250 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"time"
+
+	cmtrand "github.com/cometbft/cometbft/libs/rand"
+
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/adversary/simnet"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A world is one seed's network of validators.
+type world struct {
+	genesis   *genesis.Genesis
+	settings  config.Config
+	network   simnet.Network
+	outside   *simnet.Host // for the judge's calls to the validators' APIs
+	machines  []*machine
+	processes map[*uint64]*process // by meter
+	plot      *plot
+	drip      *drip           // or nil
+	row       *row            // or nil
+	slowness  slowness        // or nil
+	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
+	judge     *judge
+
+	oldBlocksFrom time.Time      // see losesRequest
+	faultsToCome  sync.WaitGroup // see inflictAfter
+
+	trace  hash.Hash
+	counts map[string]int
+}
+
+func newWorld(validators int, hasHalts bool) *world {
+	cmtrand.Seed(rand.Int64()) // CometBFT's own source, which picks what to gossip
+	w := &world{processes: map[*uint64]*process{}, synced: map[inode]int64{}, trace: sha256.New(), counts: map[string]int{}}
+	w.genesis = drawGenesis(validators)
+	if hasHalts {
+		w.genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
+	}
+	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
+	w.settings = config.Default()
+	w.settings.StateSyncAfter = oneOf(8, w.settings.StateSyncAfter)
+	if chance(0.25) {
+		w.settings.Gossip.DirectKiB = 1 // so that every lane goes through relays
+	}
+	if chance(0.4) {
+		*minSketched = 512 // which most bodies are, and no header
+	}
+	if chance(0.3) {
+		*maxDirect = 0
+	}
+	reach := oneOf(time.Millisecond, 20*time.Millisecond, 50*time.Millisecond)
+	for v := range w.genesis.Validators {
+		m := newMachine(w, unit.Validator(v), between(0, reach))
+		w.machines = append(w.machines, m)
+		w.settings.Peers = append(w.settings.Peers, config.Peer{
+			Consensus: m.address(consensusPort), Control: m.address(controlPort), Orders: m.address(ordersPort),
+		})
+	}
+	w.judge = newJudge(w)
+	replaceSystem(w)
+	return w
+}
+
+// drawGenesis draws the number of validators too, if that is 0.
+func drawGenesis(validators int) *genesis.Genesis {
+	if validators == 0 {
+		validators = oneOf(4, 4, 4, 5, 7, 7, 7, 7, 7, 7, 7, 10)
+	}
+	g := testkit.Genesis(validators, markets, traderNames...)
+	g.Time = time.Now().UTC()
+	g.Draw = fmt.Sprint(rand.Uint64())
+	if chance(0.15) && *rowAmong == 0 {
+		for v := range g.Validators {
+			g.Validators[v].Power = between[int64](2, 5)
+		}
+	}
+	return g
+}
+
+// A scenario is a kind of seed.
+type scenario struct {
+	name       string
+	play       func(*world)
+	validators int // or 0 if that is drawn
+}
+
+var (
+	lies     = scenario{name: "lies", play: (*world).runLies}
+	storm    = scenario{name: "storm", play: (*world).runStorm}
+	disaster = scenario{name: "disaster", play: (*world).runDisaster}
+)
+
+// rota gives each seed its scenario, from seed 1 on and round and round. Every kind comes early, so that a short run has them all.
+var rota = []scenario{
+	{name: "spenders", play: (*world).runSpenders, validators: spendersNetwork},
+	{name: "clocks", play: (*world).runWrongClocks},
+	{name: "slow", play: (*world).runSlowMatches},
+	{name: "drip", play: (*world).runDrip},
+	{name: "books", play: (*world).runFewBooks},
+	{name: "blackout", play: (*world).runBlackout},
+	disaster, storm,
+	lies, lies, lies, lies, lies, lies, lies, lies,
+	disaster, storm, storm, lies,
+}
+
+// extras are the scenarios that run only when they are asked for.
+var extras = map[string]func(*world){"crawl": (*world).runCrawl, "halts": (*world).runHalts, "relapse": (*world).runRelapse}
+
+func scenarioOf(seed uint64) scenario {
+	if *rowAmong > 0 {
+		return scenario{name: "row", play: func(w *world) { w.runRow(seed) }, validators: *rowAmong}
+	}
+	if *extra != "" {
+		return scenario{name: *extra, play: extras[*extra], validators: *size}
+	}
+	return rota[(seed-1)%uint64(len(rota))]
+}
+
+func runSeed(seed uint64) result {
+	s := scenarioOf(seed)
+	return newWorld(s.validators, hasHalts(seed)).run(s.play)
+}
+
+// hasHalts reports whether a seed's genesis has the usual halt gap, as in every second round of the rota.
+// In the other seeds no gap counts as a halt, so there cancel-only blocks can hide no fault.
+func hasHalts(seed uint64) bool {
+	round := (seed - 1) / uint64(len(rota))
+	return *extra != "" || round%2 == 1
+}
+
+func (w *world) run(play func(*world)) result {
+	go collectGarbage()
+	play(w)
+	w.counts["simulated seconds"] = int(w.age().Seconds())
+	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
+	return result{hex.EncodeToString(w.trace.Sum(nil)), w.counts}
+}
+
+// collectGarbage collects only while every other goroutine waits, so that the order in which they run
+// does not depend on the collector.
+func collectGarbage() {
+	const every = 256 << 20
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var collectedAt uint64
+	for range time.Tick(20 * time.Millisecond) {
+		awaitIdle()
+		metrics.Read(allocated)
+		if total := allocated[0].Value.Uint64(); total > collectedAt+every {
+			collectedAt = total
+			runtime.GC()
+		}
+	}
+}
+
+// listen is net.Listen, for whichever process calls it.
+func (w *world) listen(address string) (net.Listener, error) {
+	return w.processes[currentMeter()].host.Listen(address)
+}
+
+// dial is net.Dial, for whichever process calls it. Every consensus connection passes through a wiretap.
+func (w *world) dial(address string) (net.Conn, error) {
+	caller := w.processes[currentMeter()]
+	if caller == nil {
+		return w.outside.Dial(address, nil)
+	}
+	callee := slices.IndexFunc(w.machines, func(m *machine) bool { return m.address(consensusPort) == address })
+	if callee < 0 {
+		return caller.host.Dial(address, nil)
+	}
+	return caller.host.Dial(address, func(toCaller net.Conn) net.Conn {
+		toCallee, accepted := simnet.Extend(toCaller)
+		go w.wiretap(caller.machine, toCaller, w.machines[callee], toCallee)
+		return accepted
+	})
+}
+
+// note formats its line even when it is not printed, because formatting a map draws a random number.
+func (w *world) note(format string, args ...any) {
+	line := fmt.Sprintf("%8.3f %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
+	if *verbose {
+		fmt.Fprint(os.Stderr, line)
+	}
+}
+
+func (w *world) count(what string) { w.counts[what]++ }
+
+// fail ends the run.
+func (w *world) fail(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "at %.3f s: %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
+
+func (w *world) age() time.Duration { return time.Since(w.genesis.Time) }
+
+// those lists the machines for which keep is true.
+func (w *world) those(keep func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !keep(m) })
+}
+
+func (w *world) honest() []*machine { return w.those(func(m *machine) bool { return !m.liar }) }
+func (w *world) liars() []*machine  { return w.those(func(m *machine) bool { return m.liar }) }
+
+// f is the most power that may be faulty.
+func (w *world) f() int64 { return w.genesis.Validators.OneHonest() - 1 }
+
+func powerOf(machines []*machine) (power int64) {
+	for _, m := range machines {
+		power += m.power
+	}
+	return power
+}
+
+func chance(p float64) bool { return rand.Float64() < p }
+
+func oneOf[T any](options ...T) T { return options[rand.IntN(len(options))] }
+
+func between[N ~int | ~int64](low, high N) N { return low + rand.N(high-low+1) }
+
+func shuffled[T any](items []T) []T {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
+
+// poll waits for a condition, and reports false if it does not come within the limit.
+func poll(limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,148 @@
+package thief
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Promise is something that docs/trading.md says no trader can bring about.
+type Promise string
+
+// The promises that the referee checks.
+const (
+	IdleMoneyIsSafe       Promise = "an account with no position never loses money"
+	WithdrawalsPayInFull  Promise = "a withdrawal pays in full"
+	HaircutsAreBounded    Promise = "a deleveraged trader loses at most what the closed lots gained"
+	OnlyDeficitsArePaid   Promise = "neither the fund nor a haircut pays a pool more than its deficit"
+	IsolationHolds        Promise = "an isolated position loses at most its margin"
+	DepthIsReal           Promise = "the depth that is served could really fill"
+	FundingIsReal         Promise = "only orders that could really fill count in funding"
+	StaleOnlyReduces      Promise = "a stale market takes only fills that reduce risk"
+	MovesCannotBeCashed   Promise = "no fill leaves a pool unable to bear the way back of an index, or the loss of its stale positions"
+	AccountsCostMoney     Promise = "no price takes the last dollar of an account"
+	StopsFire             Promise = "nobody can delay or end another's stop"
+	TWAPsKeepToTheirTerms Promise = "nobody can hurry another's TWAP, move its price bound or end it"
+	QuotesAreSafe         Promise = "a cancel-only block takes no quote"
+	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
+	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
+	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
+)
+
+// The referee checks every promise after every block.
+type referee struct {
+	*game
+	prober player // trades only in trial blocks, which never commit
+
+	views map[unit.Address]ledger.AccountView // as the last block left them
+	// lastSolvent is the newest state in which no pool was bankrupt.
+	lastSolvent *ledger.State
+	// indexes are those of the blocks that may still count toward a volatility margin.
+	indexes []pastIndexes
+	// reopened is the time of the last ordinary block that followed a cancel-only one, or a gap of over reopeningGap.
+	reopened unit.Time
+	// lastHalt is the time of the newest block that came after a halt, or 0.
+	lastHalt unit.Time
+
+	// Whose resting orders the book has tested for margin since prices last moved.
+	testedAccounts map[unit.Address]bool
+	testedQuoters  map[quoter]bool
+}
+
+func newReferee(g *game) *referee {
+	return &referee{
+		game: g, prober: g.open("prober", 100_000_000_000*unit.USD),
+		testedAccounts: map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
+	}
+}
+
+// evidence is what the referee must find out before a block commits.
+type evidence struct {
+	stops []stop
+	// urgent is the honest traders' urgent actions that would succeed if the gang sent nothing.
+	urgent []envelope.Excerpt
+}
+
+func (r *referee) prepare(prices []unit.Ticks, ofHonest []*envelope.Envelope) evidence {
+	if r.views == nil {
+		r.views = viewsOf(r.state)
+		r.lastSolvent = r.state
+	}
+	r.checkDepth()
+	withoutGang := r.match(r.time, prices, ofHonest)
+	r.checkImpacts(withoutGang.Body.Impacts)
+	return evidence{stops: r.armedStops(), urgent: urgentActions(withoutGang)}
+}
+
+func (r *referee) judge(e evidence, result *match.Result) {
+	b := r.keepAccounts(r.views, result)
+	r.count(b)
+	r.noteTestedMargins(result)
+	r.noteIndexes(result.State)
+	r.checkCrossPools(b)
+	r.checkWithdrawals(b)
+	r.checkHaircuts(b)
+	r.checkPaymentsToPools(b)
+	r.checkStaleMarkets(b)
+	r.checkAddedRisk(b)
+	r.checkGifts(b)
+	r.checkGangsGain(b)
+	r.checkBounds(b)
+	r.checkCancelOnly(result)
+	r.checkStops(e.stops, result)
+	r.checkUrgentActions(e.urgent, result)
+
+	r.views = b.after
+	if deficit(equities(b.after), everyone) == 0 {
+		r.lastSolvent = result.State
+	}
+}
+
+func (r *referee) count(b *blockAccounts) {
+	seen := r.report.Seen
+	seen["block"]++
+	for _, fill := range b.Fills {
+		seen[fill.Kind.String()]++
+	}
+	for _, x := range b.Body.Actions {
+		if r.gang.owns[x.Account] {
+			seen[fmt.Sprint("the gang's account action ", x.Action.Kind)]++
+		}
+	}
+	for _, x := range b.Body.Orders {
+		if x.Action.Order.IsTWAP() && r.inGang(x.Account) {
+			seen["slice of the gang's"]++
+		}
+		if x.Account == r.gang.walletSubaccount.address {
+			seen["fill of a wallet's subaccount"]++
+		}
+	}
+	if deficit(b.opening, r.inGang) > 0 {
+		seen["bankrupt member of the gang"]++
+	}
+}
+
+// breach records the first time in a game that a promise is broken.
+func (r *referee) breach(promise Promise, format string, args ...any) {
+	if _, known := r.report.Breaches[promise]; !known {
+		r.report.Breaches[promise] = fmt.Sprintf("block %d: ", r.height) + fmt.Sprintf(format, args...)
+	}
+}
+
+func (r *referee) inGang(account unit.Address) bool { return r.gang.owns[account] }
+
+func everyone(unit.Address) bool { return true }
+
+// deficit adds up how far the bankrupt pools of some accounts are below zero.
+func deficit(equity map[pool]unit.Micros, counts func(unit.Address) bool) unit.Micros {
+	var sum unit.Micros
+	for p, amount := range equity {
+		if counts(p.account) && amount < 0 {
+			sum -= amount
+		}
+	}
+	return sum
+}
