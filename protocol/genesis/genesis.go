@@ -26,6 +26,9 @@ type Genesis struct {
 	EIP712     Domains     `json:"eip712,omitzero"`
 	Insurance  unit.Micros `json:"insurance_fund"`
 	Accounts   []Account   `json:"accounts"`
+
+	// Upgrade comes from a file of its own, and is no part of this one or of its hash.
+	Upgrade Upgrade `json:"-"`
 }
 
 // Custodians are the keys that vouch for deposits, Threshold of them at a time.

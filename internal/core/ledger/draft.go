@@ -93,6 +93,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		advances: s.advances.Edit(),
 		orders:   map[traderOrder]uint32{},
 	}
+	d.enterProtocol(height)
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.body.Cut = d.cut
 	d.noteStaleness()
@@ -236,6 +237,7 @@ func (d *Draft) sealAccounts() (trie.Trie[*Account], directory) {
 // have been admitted so far, so that no order comes back without its cancel.
 func (s *State) Reset(height unit.Height) *Result {
 	next := *s
+	next.enterProtocol(height)
 	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
 	next.resets++ // changes the root, so that a reset's certificate works once
 	r := &Result{State: &next, Header: block.Header{Reset: true}}

@@ -52,6 +52,7 @@ type State struct {
 type head struct {
 	genesis     *genesis.Genesis
 	genesisHash unit.Hash
+	protocol    genesis.Protocol
 
 	time     unit.Time
 	cut      block.Cut
@@ -105,6 +106,7 @@ func New(g *genesis.Genesis) *State {
 		markets: make([]market, len(g.Markets)),
 		funds:   funds{custody: g.Insurance, insurance: wide.Of(g.Insurance)},
 	}}
+	s.enterProtocol(1)
 	for i := range s.markets {
 		start := g.Markets[i].StartPrice()
 		s.markets[i] = market{spec: &g.Markets[i], stale: true, thisRange: rangeAt(start), lastRange: rangeAt(start)}

@@ -174,6 +174,7 @@ func checkKey(key []byte) error {
 }
 
 func (h *head) append(b []byte) []byte {
+	b = appendProtocol(b, h.protocol)
 	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
 	b = append(b, h.notesHash[:]...)
@@ -191,6 +192,7 @@ func (h *head) append(b []byte) []byte {
 }
 
 func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
+	h.protocol = readProtocol(r)
 	if r.Fill(h.genesisHash[:]); h.genesisHash != g.Hash() {
 		r.Fail("the ledger belongs to another genesis")
 	}

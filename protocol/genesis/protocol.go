@@ -1,0 +1,31 @@
+package genesis
+
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
+// A Protocol is one edition of the rules on which validators must agree. Any change to a root, a header,
+// a batch's verdict or the order of proposers is a new one. A block is executed by the protocol of its height.
+//
+// A rule that differs between protocols compares the block's with the first that has the new behaviour:
+//
+//	if draft.Protocol() < genesis.Protocol2 {
+type Protocol uint32
+
+// The protocols that this binary can execute.
+const (
+	Protocol1 Protocol = 1 // kept only to replay and read the blocks that the first release made
+	Protocol2 Protocol = 2
+)
+
+// Upgrade says where protocol 2 begins. It is kept beside the genesis, whose file and hash never change.
+// The zero value is a network that has had protocol 2 from its first block.
+type Upgrade struct {
+	// Height is the first of protocol 2.
+	Height unit.Height
+	// Operators has, for each of the genesis's validators, the offline key with which its operator signs decrees.
+	// A seat whose key is zero or missing cannot sign one.
+	Operators []unit.Key
+}
+
+// IsProtocol1 reports whether the block at a height is from before the upgrade. Code that has a ledger
+// asks that instead, since only the ledger knows where later protocols begin.
+func (g *Genesis) IsProtocol1(height unit.Height) bool { return max(height, 1) < g.Upgrade.Height }
