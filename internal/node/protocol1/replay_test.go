@@ -1,0 +1,208 @@
+package protocol1
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+type recordedChain struct {
+	Genesis []byte
+	Blocks  []recordedBlock // from height 1
+}
+
+// A recordedBlock has no body, since the header has its hash. An empty block has nothing.
+type recordedBlock struct {
+	Batches             [][]byte // below its cut, by origin and number
+	Header, Certificate []byte
+	Checkpoint, Records []byte // of every tenth: the hashes of the book and the ledger as they are stored
+}
+
+// If this fails, a rule has changed for old blocks too. Put the change behind a later
+// protocol. The chains are never recorded again: testdata/README.md says how they were made.
+func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
+	seen := map[string]bool{}
+	for _, name := range []string{"ordinary", "halts", "capped", "crashes"} {
+		t.Run(name, func(t *testing.T) {
+			r := &replay{T: t, seen: seen}
+			for i, b := range r.open(name) {
+				r.height = unit.Height(i + 1)
+				r.apply(b)
+				if b.Checkpoint != nil {
+					r.reloadBook(unit.Hash(b.Checkpoint))
+					r.reloadLedger(unit.Hash(b.Records))
+				}
+			}
+		})
+	}
+	if t.Failed() {
+		return
+	}
+	wanted := strings.Fields(`empty reset cancel-only void impact trade liquidation deleverage withdrawal
+		order cancel cancelByCloid modify batchModify scheduleCancel updateLeverage updateIsolatedMargin noop twapOrder twapCancel
+		createSubAccount subAccountModify subAccountTransfer usdSend withdraw3 approveAgent
+		resting armed waiting filled expired cancelled replaced dead_man open_interest_cap cancel_only stale_prices
+		sibling_filled position_closed self_trade would_cross insufficient_margin replayed key_not_allowed`)
+	for kind := envelope.Place; kind <= envelope.NameSubaccount; kind++ {
+		if kind <= envelope.Noop || kind >= envelope.Deposit {
+			wanted = append(wanted, fmt.Sprintf("action %d", kind))
+		}
+	}
+	for _, what := range wanted {
+		if !seen[what] {
+			t.Errorf("no chain has %q", what)
+		}
+	}
+}
+
+type replay struct {
+	*testing.T
+	genesis *genesis.Genesis
+	voter   *voter.Voter
+	matcher *match.Matcher
+	height  unit.Height
+	seen    map[string]bool
+}
+
+func (r *replay) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatalf("height %d: %v", r.height, err)
+	}
+}
+
+func (r *replay) state() *ledger.State { return r.voter.Head.Load().State }
+
+func (r *replay) open(name string) []recordedBlock {
+	file, err := os.ReadFile("testdata/" + name + ".gob.gz")
+	r.must(err)
+	unzipped, err := gzip.NewReader(bytes.NewReader(file))
+	r.must(err)
+	var chain recordedChain
+	r.must(gob.NewDecoder(unzipped).Decode(&chain))
+	r.genesis, err = genesis.Parse(chain.Genesis)
+	r.must(err)
+	r.genesis.Upgrade.Height = unit.Height(len(chain.Blocks) + 1)
+	r.voter, r.matcher = voter.New(0, ledger.New(r.genesis)), match.New(r.genesis)
+	return chain.Blocks
+}
+
+// apply has the matcher make the block again, and the voter check its bytes.
+func (r *replay) apply(b recordedBlock) {
+	if b.Header == nil {
+		r.seen["empty"] = true
+		r.voter.Advance(nil)
+		return
+	}
+	var header block.Header
+	header.Read(wire.NewReader(b.Header))
+	var made *ledger.Result
+	if header.Reset {
+		r.seen["reset"] = true
+		made, r.matcher = r.state().Reset(r.height), match.New(r.genesis)
+	} else {
+		made = r.match(header.Time, b.Batches)
+	}
+	if !bytes.Equal(made.Header.Append(nil), b.Header) {
+		r.Fatalf("height %d: the header is\n%+v, and was\n%+v", r.height, made.Header, header)
+	}
+	checked, err := r.voter.Check(r.height, [][]byte{b.Header, made.Body.Append(nil), b.Certificate})
+	r.must(err)
+	r.voter.Advance(checked)
+}
+
+func (r *replay) match(time unit.Time, raw [][]byte) *ledger.Result {
+	cut := slices.Clone(r.state().Cut())
+	batches := make([]lane.Checked, len(raw))
+	for i := range raw {
+		b, err := lane.Parse(raw[i])
+		r.must(err)
+		batches[i].Batch, cut[b.Origin] = b, b.Tip()
+		lane.Verify(r.genesis, nil, []*lane.Checked{&batches[i]})
+	}
+	span := lane.Merge(batches, len(cut))
+	result := r.matcher.Run(r.state(), match.Input{
+		Height: r.height, Time: time, Cut: cut,
+		Reports: span.Reports, Envelopes: span.Envelopes, Origins: span.Origins, Work: span.Work, Sound: span.Sound,
+	})
+	r.matcher.Commit()
+	r.noteContents(span, result)
+	return result.Result
+}
+
+func (r *replay) noteContents(span lane.Span, result *match.Result) {
+	for what, has := range map[string]bool{
+		"cancel-only": result.Header.CancelOnly, "void": slices.Contains(span.Sound, false),
+		"impact": len(result.Body.Impacts) > 0, "withdrawal": result.Header.Withdrawals.Count > 0,
+	} {
+		r.seen[what] = r.seen[what] || has
+	}
+	for _, e := range span.Envelopes {
+		if e.Request != nil {
+			r.seen[string(e.Request.Type)] = true
+		}
+		for _, a := range e.Actions {
+			r.seen[fmt.Sprintf("action %d", a.Kind)] = true
+		}
+	}
+	for _, f := range result.Fills {
+		r.seen[f.Kind.String()] = true
+	}
+	for _, s := range result.Statements {
+		for _, o := range s.Outcomes {
+			r.seen[o.Status.String()], r.seen[o.Reason.String()] = true, true
+		}
+	}
+}
+
+// reloadBook goes on from a checkpoint, which must have the bytes that the first release wrote.
+func (r *replay) reloadBook(want unit.Hash) {
+	var saved bytes.Buffer
+	checkpoint := r.matcher.Checkpoint()
+	_, err := checkpoint.WriteTo(&saved)
+	checkpoint.Release()
+	r.must(err)
+	if unit.Sum(saved.Bytes()) != want {
+		r.Fatalf("height %d: the checkpoint's bytes have changed", r.height)
+	}
+	r.matcher, err = match.Restore(r.genesis, &saved)
+	r.must(err)
+}
+
+// reloadLedger does the same with the ledger's records.
+func (r *replay) reloadLedger(want unit.Hash) {
+	var all []byte
+	var records [][2][]byte
+	r.state().Changes(nil, func(key, value []byte) {
+		all = wire.AppendBytes(wire.AppendBytes(all, key), value)
+		records = append(records, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+	})
+	if unit.Sum(all) != want {
+		r.Fatalf("height %d: the ledger's records have changed", r.height)
+	}
+	slices.SortFunc(records, func(a, b [2][]byte) int { return bytes.Compare(a[0], b[0]) })
+	state, err := ledger.Load(r.genesis, func(yield func(key, value []byte) bool) {
+		for _, record := range records {
+			if !yield(record[0], record[1]) {
+				return
+			}
+		}
+	})
+	r.must(err)
+	r.voter = voter.New(r.height, state)
+}
