@@ -48,11 +48,7 @@ func checkCommand() *cobra.Command {
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if genesisFile != "" {
-				g, err := config.ReadGenesis(genesisFile)
-				if err == nil {
-					fmt.Fprintln(cmd.OutOrStdout(), g.Hash())
-				}
-				return err
+				return checkGenesis(cmd, genesisFile)
 			}
 			home, err := config.Load(dir)
 			if err != nil {
@@ -71,8 +67,23 @@ func checkCommand() *cobra.Command {
 		},
 	}
 	homeFlag(cmd, &dir)
-	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check only this genesis `FILE`, and print its hash")
+	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check only this genesis `FILE`, as for a new network, and print its hash")
 	return cmd
+}
+
+func checkGenesis(cmd *cobra.Command, path string) error {
+	g, err := config.ReadNewGenesis(path)
+	if err != nil {
+		if running, laxErr := config.ReadGenesis(path); laxErr == nil {
+			return fmt.Errorf("%w\nA network that already runs on this file keeps it, with the hash %v", err, running.Hash())
+		}
+		return err
+	}
+	for _, note := range g.Omissions() {
+		fmt.Fprintln(cmd.ErrOrStderr(), note)
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), g.Hash())
+	return nil
 }
 
 func describeHome(out io.Writer, h *config.Home) {

@@ -6,8 +6,6 @@ package genesis
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -59,22 +57,6 @@ type Account struct {
 type Position struct {
 	Market unit.Market `json:"market"`
 	Size   unit.Lots   `json:"lots"`
-}
-
-// Parse reads and validates a genesis file.
-func Parse(text []byte) (*Genesis, error) {
-	g, decoder := new(Genesis), json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(g); err != nil {
-		return nil, fmt.Errorf("%w: %v", ErrInvalid, err)
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return nil, fmt.Errorf("%w: text follows the closing brace", ErrInvalid)
-	}
-	if err := g.Validate(); err != nil {
-		return nil, err
-	}
-	return g, nil
 }
 
 // Marshal writes the genesis file.

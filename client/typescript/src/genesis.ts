@@ -137,7 +137,7 @@ interface GenesisFile {
 /** Reads a genesis file, which must come from someone you trust. It throws `bad_genesis`. */
 export function parseGenesis(json: string): Genesis {
   try {
-    const { chain_id, time, validators, markets, rules, eip712, custodians } = JSON.parse(json) as GenesisFile;
+    const { chain_id, time, validators, markets, rules, eip712, custodians } = JSON.parse(json.trimStart()) as GenesisFile;
     if (!chain_id) throw new Error("it has no chain_id");
     return {
       chainId: chain_id,

@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -195,7 +196,7 @@ func verifyReceipt(_ context.Context, s *session, args []string) error {
 		return fmt.Errorf("%w: %w", usage.Err, err)
 	}
 	var receipt client.WithdrawalReceipt
-	if err := json.Unmarshal(text, &receipt); err != nil {
+	if err := textfile.UnmarshalJSON(text, &receipt, textfile.IgnoreUnknown); err != nil {
 		return fmt.Errorf("%w: %s is not a receipt: %w", client.ErrBadProof, args[0], err)
 	}
 	w, err := client.NewVerifier(s.genesis).Withdrawal(&receipt)

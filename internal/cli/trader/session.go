@@ -3,7 +3,6 @@ package trader
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -156,14 +156,17 @@ func (s *session) loadNetwork() error {
 			path = filepath.Join(Home(), "devnet")
 		}
 	}
-	if filepath.Ext(path) != ".json" {
+	if !strings.EqualFold(filepath.Ext(path), ".json") {
 		path = filepath.Join(path, config.DirectoryFile)
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("%w: %w: start one with `halyard devnet`, or name one with --network", errNoNetwork, err)
 	}
-	if err := json.Unmarshal(text, &s.directory); err != nil || s.directory.Genesis == "" || len(s.directory.Endpoints) == 0 {
+	if err := textfile.UnmarshalJSON(text, &s.directory, textfile.IgnoreUnknown); err != nil {
+		return fmt.Errorf("%w: %s: %w", errNoNetwork, path, err)
+	}
+	if s.directory.Genesis == "" || len(s.directory.Endpoints) == 0 {
 		return fmt.Errorf(`%w: %s must be like {"genesis": "genesis.json", "endpoints": ["http://127.0.0.1:8080"]}`, errNoNetwork, path)
 	}
 	if !filepath.IsAbs(s.directory.Genesis) {
@@ -172,12 +175,8 @@ func (s *session) loadNetwork() error {
 	return s.loadGenesis(s.directory.Genesis)
 }
 
-func (s *session) loadGenesis(path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("%w: %w", genesis.ErrInvalid, err)
-	}
-	s.genesis, err = genesis.Parse(text)
+func (s *session) loadGenesis(path string) (err error) {
+	s.genesis, err = config.ReadGenesis(path)
 	return err
 }
 

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -15,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -93,9 +93,7 @@ func ReadCard(path string) (card Card, err error) {
 func readJSON(path string, into any) error {
 	text, err := os.ReadFile(path)
 	if err == nil {
-		decoder := json.NewDecoder(bytes.NewReader(text))
-		decoder.DisallowUnknownFields()
-		err = decoder.Decode(into)
+		err = textfile.UnmarshalJSON(text, into, textfile.RefuseUnknown)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrCard, path, err)

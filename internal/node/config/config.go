@@ -22,13 +22,16 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/prometheus/common/model"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -149,10 +152,17 @@ type Duration struct{ time.Duration }
 // MarshalText writes what time.ParseDuration reads.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
-// UnmarshalText reads what time.ParseDuration does.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
+// UnmarshalText reads what time.ParseDuration does, and also days, weeks and years, as in "7d".
+func (d *Duration) UnmarshalText(text []byte) error {
+	var err error
+	if d.Duration, err = time.ParseDuration(string(text)); err == nil {
+		return nil
+	}
+	if long, longErr := model.ParseDuration(string(text)); longErr == nil {
+		d.Duration = time.Duration(long)
+		return nil
+	}
+	return fmt.Errorf("%w; write it as in '500ms', '1h30m' or '7d'", err)
 }
 
 // Default is every setting but the peers and the price sources.
@@ -178,13 +188,16 @@ func Default() Config {
 // Parse reads a config file. What it leaves out keeps its default.
 func Parse(text []byte) (Config, error) {
 	c := Default()
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)
+	err := toml.NewDecoder(bytes.NewReader(textfile.Text(text))).DisallowUnknownFields().Decode(&c)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return c, fmt.Errorf("line %d: there is no setting %s", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
+		if setting := strings.Join(malformed.Key(), "."); setting != "" {
+			return c, fmt.Errorf("line %d: %s: %w", line, setting, err)
+		}
 		return c, fmt.Errorf("line %d: %w", line, err)
 	}
 	return c, err
@@ -314,6 +327,9 @@ func address(name, value string) error {
 	_, port, _ := net.SplitHostPort(value) // the port is empty on error
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 		return fmt.Errorf("%s is %q; it must be host:port", name, value)
+	}
+	if strings.ContainsFunc(value, unicode.IsSpace) {
+		return fmt.Errorf("%s is %q; it must have no spaces", name, value)
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	for i := range cards {
 		g.Validators = append(g.Validators, cards[i].validator(1))
 	}
-	if err := cmp.Or(checkCards(g, cards), g.Validate(), refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
+	if err := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(dir, 0o755); err != nil {
@@ -82,7 +82,7 @@ func checkCards(g *genesis.Genesis, cards []Card) error {
 // Join completes an enrolled home folder from the folder that Assemble wrote. It
 // trusts nothing there but a genesis with that hash, and writes nothing otherwise.
 func Join(dir, assembled, hash string) (*Home, error) {
-	g, err := ReadGenesis(filepath.Join(assembled, GenesisFile))
+	g, err := ReadNewGenesis(filepath.Join(assembled, GenesisFile))
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -175,12 +176,19 @@ func WriteConfig(dir string, c Config) error {
 }
 
 // ReadGenesis reads and validates a genesis file.
-func ReadGenesis(path string) (*genesis.Genesis, error) {
+func ReadGenesis(path string) (*genesis.Genesis, error) { return readGenesis(path, genesis.Parse) }
+
+// ReadNewGenesis is ReadGenesis with the further checks for a network that is being founded.
+func ReadNewGenesis(path string) (*genesis.Genesis, error) {
+	return readGenesis(path, genesis.ParseNew)
+}
+
+func readGenesis(path string, parse func([]byte) (*genesis.Genesis, error)) (*genesis.Genesis, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", genesis.ErrInvalid, err)
 	}
-	g, err := genesis.Parse(text)
+	g, err := parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%w (in %s)", err, path)
 	}
@@ -205,7 +213,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	seed, err := hex.DecodeString(strings.TrimSpace(string(textfile.Text(text))))
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, fmt.Errorf("%w: %s must hold %d hex digits", ErrInvalid, path, 2*ed25519.SeedSize)
 	}
