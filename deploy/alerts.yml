@@ -108,12 +108,12 @@ groups:
 
       - alert: HalyardSheddingOrders
         expr: >-
-          sum without (verdict) (rate(halyard_api_envelopes_total{verdict="overloaded"}[5m]))
+          sum without (verdict) (rate(halyard_api_envelopes_total{verdict=~"overloaded|placements_shed"}[5m]))
           > 0.01 * sum without (verdict) (rate(halyard_api_envelopes_total[5m]))
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Over 1% of envelopes are refused as overloaded.
+          summary: Over 1% of envelopes are refused as overloaded, or lose their placements.
 
       - alert: HalyardCertificateExpiring
         expr: halyard_certificate_expiry_timestamp_seconds - time() < 14 * 86400

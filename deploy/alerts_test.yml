@@ -216,13 +216,17 @@ tests:
       - {series: 'halyard_api_envelopes_total{job="halyard", instance="well", verdict="received"}', values: '0+1000x60'}
       - {series: 'halyard_api_envelopes_total{job="halyard", instance="ill", verdict="overloaded"}', values: '0+50x60'}
       - {series: 'halyard_api_envelopes_total{job="halyard", instance="ill", verdict="received"}', values: '0+1000x60'}
+      - {series: 'halyard_api_envelopes_total{job="halyard", instance="makers", verdict="placements_shed"}', values: '0+50x60'}
+      - {series: 'halyard_api_envelopes_total{job="halyard", instance="makers", verdict="received"}', values: '0+1000x60'}
     alert_rule_test:
       - {eval_time: 0s, alertname: HalyardSheddingOrders, exp_alerts: []}
       - eval_time: 30m
         alertname: HalyardSheddingOrders
         exp_alerts:
           - exp_labels: {severity: ticket, job: halyard, instance: ill}
-            exp_annotations: {summary: "Over 1% of envelopes are refused as overloaded."}
+            exp_annotations: {summary: "Over 1% of envelopes are refused as overloaded, or lose their placements."}
+          - exp_labels: {severity: ticket, job: halyard, instance: makers}
+            exp_annotations: {summary: "Over 1% of envelopes are refused as overloaded, or lose their placements."}
 
   - name: HalyardCertificateExpiring
     interval: 30s

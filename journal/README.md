@@ -280,3 +280,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |
 | 256 | [On a starved host, dials piled up until none could finish](bug-256-dials-pile-up.md) | fixed |
 | 257 | [A new order overtakes those that a quickly restarted upstream has lost](bug-257-order-overtakes-after-a-quick-restart.md) | **open** |
+| 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
+| 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |

@@ -151,7 +151,7 @@ func TestADeployedValidator(t *testing.T) {
 			t.Errorf("deploy/ names %s, which is not exported", name)
 		}
 	}
-	for _, line := range []string{"halyard_voting 1", "halyard_witnessing 1", `halyard_api_envelopes_total{verdict="overloaded"} 0`} {
+	for _, line := range []string{"halyard_voting 1", "halyard_witnessing 1", `halyard_api_envelopes_total{verdict="overloaded"} 0`, `halyard_api_envelopes_total{verdict="placements_shed"} 0`} {
 		if !strings.Contains(metrics, "\n"+line+"\n") {
 			t.Errorf("the metrics lack %q", line)
 		}

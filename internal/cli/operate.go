@@ -133,6 +133,7 @@ one's signer.listen, and over TCP signs only for the node key that genesis names
 	}
 	cmd.Flags().StringVar(&dir, "home", ".", "the folder with validator.key and genesis.json")
 	cmd.Flags().StringVar(&address, "validator", "", "the validator's signer.listen: tcp://HOST:PORT or unix:///PATH")
+	cmd.AddCommand(exportKeyCommand())
 	return cmd
 }
 

@@ -125,6 +125,9 @@ func printSurvey(out io.Writer, survey *feed.Survey) {
 		if source.Failure != nil {
 			fmt.Fprintf(out, "%s is failing: %v\n", source.Name, source.Failure)
 		}
+		for _, complaint := range source.Complaints {
+			fmt.Fprintf(out, "%s says: %q\n", source.Name, complaint)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -74,6 +75,7 @@ type Link struct {
 	endpoint  *privval.SignerListenerEndpoint
 	client    *privval.SignerClient
 	connected atomic.Bool
+	hungUp    atomic.Bool // the signer answered the last request to sign by closing the connection
 	stop      func() error
 }
 
@@ -163,6 +165,9 @@ func (l *Link) SignProposal(proposal *cmtproto.Proposal) error {
 // sign drops the connection after any failure but the signer's own refusal.
 func (l *Link) sign(ask func() error, take func() (message, sig []byte)) error {
 	if !l.Connected() {
+		if l.hungUp.Load() {
+			return fmt.Errorf("%w: %w", signrecord.ErrRefused, errAway)
+		}
 		return errAway
 	}
 	err := ask()
@@ -174,6 +179,10 @@ func (l *Link) sign(ask func() error, take func() (message, sig []byte)) error {
 			err = errors.New("its signature is not valid")
 		}
 	}
+	if errors.Is(err, io.EOF) { // This is how TMKMS refuses a step before its last.
+		err = fmt.Errorf("%w: it closed the connection when asked to; its own log may say why", signrecord.ErrRefused)
+	}
+	l.hungUp.Store(errors.Is(err, signrecord.ErrRefused))
 	if err != nil {
 		l.drop(err)
 	}

@@ -156,3 +156,26 @@ func TestANodeKeepsTheBlocksBehindItsOutcomesAndItsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeLoadsAsWindowsSavesIt(t *testing.T) {
+	dir := t.TempDir()
+	g, configs := network()
+	if err := Found(dir, g, configs); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{ConfigFile, GenesisFile, KeyFile} {
+		path := filepath.Join(HomeOf(dir, 0), name)
+		text, _ := os.ReadFile(path)
+		saved := "\ufeff" + strings.NewReplacer("\n", "\r\n", "720h0m0s", "7d").Replace(string(text))
+		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	home, err := Load(HomeOf(dir, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if home.Genesis.Hash() != g.Hash() || home.Config.History.Keep.Duration != 7*24*time.Hour {
+		t.Errorf("it has the genesis %v, and keeps history for %v", home.Genesis.Hash(), home.Config.History.Keep)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -121,4 +122,21 @@ func TestJoinTrustsOnlyTheHash(t *testing.T) {
 		t.Fatal(err)
 	}
 	refused("not the one on ben's card", dir, g.Hash().String())
+}
+
+func TestJoinRefusesAGenesisThatLeavesOutAFee(t *testing.T) {
+	home, ana := enrol(t, "ana")
+	dir, _, err := assemble(t, ana)
+	path := filepath.Join(dir, GenesisFile)
+	text, _ := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(path, regexp.MustCompile(`"maker_fee".*`).ReplaceAll(text, nil), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	g, err := ReadGenesis(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Join(home, dir, g.Hash().String()); err == nil || !strings.Contains(err.Error(), "markets[0].maker_fee: it is missing") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -182,7 +182,7 @@ func reportOf(t *testing.T, preset, message string) []unit.Ticks {
 	if err != nil {
 		t.Fatal(err)
 	}
-	quotes, _ := f.parse([]byte(message))
+	quotes, _, _ := f.parse([]byte(message))
 	return judge([]Heard{{quotes: quotes}}, Trusting(""), testGenesis, time.Now()).ticks(testGenesis)
 }
 

@@ -9,10 +9,12 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 )
@@ -21,7 +23,15 @@ const (
 	// maxMessageBytes has room for a large exchange's whole list of tickers.
 	maxMessageBytes = 8 << 20
 	// maxRetryWait is where the doubling wait after each failure levels off.
+	// Kraken bans an address that dials about every 4 s.
 	maxRetryWait = 5 * time.Second
+	// lastingStream is how long a connection must live before the wait after it is short again.
+	// A quote does not show that, since a venue may send a snapshot and close.
+	lastingStream = time.Minute
+	// subscriptionsPerSecond is the lowest of the venues' limits, which is Coinbase's.
+	subscriptionsPerSecond = 8
+	// A reader keeps so many of a source's different complaints.
+	maxComplaints = 64
 )
 
 // A reader follows one source.
@@ -31,11 +41,12 @@ type reader struct {
 	logger   *slog.Logger
 	stop     context.CancelFunc
 
-	failures int // since the last quote; only run's goroutine uses it
+	outageLogged bool // only run's goroutine uses it
 
-	mu      sync.Mutex
-	quotes  map[string]quote
-	failure error
+	mu         sync.Mutex
+	quotes     map[string]quote
+	failure    error
+	complaints []string
 }
 
 func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
@@ -48,7 +59,7 @@ func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
 func (r *reader) heard() Heard {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Heard{Name: r.name, Failure: r.failure, inUSDT: r.inUSDT(), quotes: maps.Clone(r.quotes)}
+	return Heard{Name: r.name, Failure: r.failure, Complaints: slices.Clone(r.complaints), inUSDT: r.inUSDT(), quotes: maps.Clone(r.quotes)}
 }
 
 func (r *reader) run(ctx context.Context) {
@@ -56,14 +67,19 @@ func (r *reader) run(ctx context.Context) {
 	if r.streams {
 		read = r.stream
 	}
+	backoff := r.interval
 	for {
+		began := time.Now()
 		err := read(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		wait := r.interval
+		if err == nil || time.Since(began) >= lastingStream {
+			backoff = r.interval
+		}
+		wait := backoff
 		if err != nil {
-			wait = max(wait, min(wait<<min(r.failures, 10), maxRetryWait))
+			backoff = max(r.interval, min(2*backoff, maxRetryWait))
 			r.noteFailure(err)
 		}
 		if watch.Sleep(ctx, wait) != nil {
@@ -77,8 +93,8 @@ func (r *reader) noteFailure(err error) {
 	if inner, ok := errors.AsType[*url.Error](err); ok {
 		err = inner.Err
 	}
-	r.failures++
-	if r.failures == 1 {
+	if !r.outageLogged {
+		r.outageLogged = true
 		r.logger.Warn("a price source is failing", "source", r.name, "err", err)
 	}
 	r.mu.Lock()
@@ -88,19 +104,37 @@ func (r *reader) noteFailure(err error) {
 
 // take keeps the quotes in a message and reports whether there were any.
 func (r *reader) take(message []byte) (bool, error) {
-	quotes, err := r.parse(message)
+	quotes, complaint, err := r.parse(message)
 	if len(quotes) == 0 {
+		r.noteComplaint(complaint)
 		return false, err
 	}
-	if r.failures > 0 {
+	if r.outageLogged {
+		r.outageLogged = false
 		r.logger.Info("a price source is back", "source", r.name)
 	}
-	r.failures = 0
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.Copy(r.quotes, quotes)
+	now := time.Now()
+	for coin, q := range quotes {
+		// A venue may answer from several caches, so a later answer can be older.
+		if held := r.quotes[coin]; !q.at.Before(held.at) || held.at.After(now) {
+			r.quotes[coin] = q
+		}
+	}
 	r.failure = nil
 	return true, nil
+}
+
+// noteComplaint keeps and logs what a source has said in place of prices, once for each text.
+func (r *reader) noteComplaint(text string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if text == "" || len(r.complaints) == maxComplaints || slices.Contains(r.complaints, text) {
+		return
+	}
+	r.complaints = append(r.complaints, text)
+	r.logger.Warn("a price source has refused a request", "source", r.name, "says", text)
 }
 
 func (r *reader) poll(ctx context.Context) error {
@@ -141,11 +175,11 @@ func (r *reader) stream(ctx context.Context) error {
 	}
 	defer conn.CloseNow()
 	conn.SetReadLimit(maxMessageBytes)
-	for _, message := range r.subscriptions() {
-		if err := conn.Write(ctx, websocket.MessageText, []byte(message)); err != nil {
-			return err
+	go func() { // apart from the reading, since it takes seconds
+		if err := r.subscribe(ctx, conn); err != nil {
+			cancel(err)
 		}
-	}
+	}()
 	for {
 		_, message, err := conn.Read(ctx)
 		if err != nil {
@@ -155,4 +189,17 @@ func (r *reader) stream(ctx context.Context) error {
 			silence.Reset(MaxAge)
 		}
 	}
+}
+
+func (r *reader) subscribe(ctx context.Context, conn *websocket.Conn) error {
+	pace := rate.NewLimiter(subscriptionsPerSecond, 1)
+	for _, message := range r.subscriptions() {
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
+		if err := conn.Write(ctx, websocket.MessageText, []byte(message)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

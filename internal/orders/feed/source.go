@@ -190,14 +190,32 @@ func (f *format) subscriptions() (messages []string) {
 
 // parse returns the quotes in a message, by coin. One with none, such as a heartbeat, is not
 // an error. A ticker whose prices are nonsense is kept, so that it ends the quote before it.
-func (f *format) parse(message []byte) (map[string]quote, error) {
+func (f *format) parse(message []byte) (quotes map[string]quote, complaint string, err error) {
 	var document any
 	if err := json.Unmarshal(message, &document); err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	quotes := map[string]quote{}
+	quotes = map[string]quote{}
 	f.findTickers(document, nil, quotes)
-	return quotes, nil
+	return quotes, fmt.Sprintf("%.300s", strings.Join(findComplaints(document), ": ")), nil
+}
+
+// complaintFields are where the venues put their reasons for refusing a request.
+var complaintFields = []string{"error", "msg", "message", "reason"}
+
+func findComplaints(node any) (texts []string) {
+	fields, _ := node.(map[string]any)
+	for _, name := range complaintFields {
+		switch value := fields[name].(type) {
+		case string:
+			if value != "" {
+				texts = append(texts, value)
+			}
+		case map[string]any:
+			texts = append(texts, findComplaints(value)...)
+		}
+	}
+	return texts
 }
 
 func (f *format) findTickers(node, stamp any, quotes map[string]quote) {

@@ -29,6 +29,8 @@ type quote struct {
 type Heard struct {
 	Name    string
 	Failure error // nil while it works
+	// Complaints are its own words on what it has refused, such as a symbol that it does not list.
+	Complaints []string
 
 	inUSDT bool
 	quotes map[string]quote // by Halyard's name for the coin

@@ -12,9 +12,10 @@ var (
 		Name: "halyard_api_envelopes_total", Help: "Envelopes submitted here, by verdict: received, or a refusal's code.",
 	}, []string{"verdict"})
 
-	// These two start at 0, since Prometheus sees no increase in a counter that first appears at 1.
+	// These start at 0, since Prometheus sees no increase in a counter that first appears at 1.
 	receivedEnvelopes = envelopeVerdicts.WithLabelValues("received")
 	_                 = envelopeVerdicts.WithLabelValues(refusal.Overloaded.String())
+	_                 = envelopeVerdicts.WithLabelValues(refusal.PlacementsShed.String())
 )
 
 func countVerdicts(all ...error) {

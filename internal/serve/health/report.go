@@ -180,10 +180,10 @@ func (r *Report) WhyNotVoting() string {
 		return "it is reading its disk"
 	case l.Voting:
 		return ""
-	case l.SignerAway:
-		return "its remote signer is not connected"
 	case l.SignerRefuses:
 		return "its remote signer refuses to sign: read the signer's log"
+	case l.SignerAway:
+		return "its remote signer is not connected"
 	case l.Fetched.Total > 0:
 		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
 	case l.Proven > l.Height+1:

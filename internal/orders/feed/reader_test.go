@@ -1,0 +1,93 @@
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+func readerOf(t *testing.T, source Source, log slog.Handler) *reader {
+	f, err := source.resolve(testGenesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newReader(f, testInterval, slog.New(log))
+}
+
+func TestReaderKeepsTheNewerQuoteUnlessItIsFromTheFuture(t *testing.T) {
+	r, now := readerOf(t, Source{Preset: "halyard", URL: "http://127.0.0.1"}, slog.DiscardHandler), time.Now()
+	for _, step := range []struct {
+		age         time.Duration
+		price, want float64
+	}{{time.Second, 100, 100}, {4 * time.Second, 90, 100}, {time.Second, 101, 101}, {-time.Hour, 500, 500}, {0, 102, 102}} {
+		r.take([]byte(tickersAt(now.Add(-step.age), "BTC", step.price)))
+		if got := r.heard().quotes["BTC"].bid; got != step.want {
+			t.Errorf("after a quote of %v from %v ago it has %v, not %v", step.price, step.age, got, step.want)
+		}
+	}
+}
+
+func TestReaderShowsEachRefusalOnce(t *testing.T) {
+	var log strings.Builder
+	r := readerOf(t, Source{Preset: "kraken"}, slog.NewTextHandler(&log, nil))
+	for _, message := range slices.Repeat([]string{
+		`{"error":"Currency pair not supported XBT/USD","method":"subscribe","success":false}`,
+		`{"type":"error","message":"Failed to subscribe","reason":"X-USD is not a valid product"}`,
+		`{"error":{"code":2,"msg":"Invalid request"},"id":1}`,
+		`{"code":"0","msg":"","data":[]}`, `{"channel":"heartbeat"}`, `"pong"`,
+	}, 2) {
+		r.take([]byte(message))
+	}
+	want := []string{"Currency pair not supported XBT/USD", "Failed to subscribe: X-USD is not a valid product", "Invalid request"}
+	if got := r.heard().Complaints; !slices.Equal(got, want) || strings.Count(log.String(), want[0]) != 1 {
+		t.Errorf("it shows %q, and has logged:\n%s", got, &log)
+	}
+}
+
+// timeEvents runs a reader against a venue until that has called event n times, and returns how long that took.
+func timeEvents(t *testing.T, preset string, n int, venue func(ctx context.Context, conn *websocket.Conn, event func())) time.Duration {
+	events := make(chan struct{}, 1000)
+	url := serve(t, "ws", func(w http.ResponseWriter, r *http.Request) {
+		if conn, err := websocket.Accept(w, r, nil); err == nil {
+			defer conn.CloseNow()
+			venue(t.Context(), conn, func() { events <- struct{}{} })
+		}
+	})
+	began := time.Now()
+	go readerOf(t, Source{Preset: preset, URL: url}, slog.DiscardHandler).run(t.Context())
+	for range n {
+		<-events
+	}
+	return time.Since(began)
+}
+
+func TestReaderBacksOffFromAVenueThatClosesAfterItsSnapshot(t *testing.T) {
+	const dials = 9
+	took := timeEvents(t, "halyard", dials, func(ctx context.Context, conn *websocket.Conn, dialled func()) {
+		conn.Write(ctx, websocket.MessageText, []byte(tickersAt(time.Now(), "BTC", 100)))
+		dialled()
+	})
+	if least := testInterval<<(dials-1) - testInterval; took < least {
+		t.Errorf("%d dials took %v, and the doubling waits alone are %v", dials, took, least)
+	}
+}
+
+func TestReaderPacesItsSubscriptions(t *testing.T) {
+	took := timeEvents(t, "coinbase", 3, func(ctx context.Context, conn *websocket.Conn, subscribed func()) {
+		for {
+			if _, _, err := conn.Read(ctx); err != nil {
+				return
+			}
+			subscribed()
+		}
+	})
+	if took < 2*time.Second/subscriptionsPerSecond {
+		t.Errorf("three subscriptions came in %v", took)
+	}
+}
