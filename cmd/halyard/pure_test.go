@@ -31,6 +31,10 @@ var excused = map[string][]string{
 	"protocol/ecrecover":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 	"internal/core/offheap": {"syscall"},                                             // maps anonymous memory
 	"protocol/signature":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
+	"protocol/textfile": { // decoders; it sorts the keys of its one map
+		"encoding", "maps", "reflect", "golang.org/x/text/encoding/unicode", "golang.org/x/text/transform",
+		"github.com/go-json-experiment/json", "github.com/go-json-experiment/json/jsontext", "github.com/go-json-experiment/json/v1",
+	},
 }
 
 // A clock, a disk or the consensus engine in the core could make honest validators disagree.

@@ -148,9 +148,9 @@ func errorAt(text []byte, offset int64, field jsontext.Pointer, cause error) err
 	var path strings.Builder
 	for token := range field.Tokens() {
 		if _, err := strconv.Atoi(token); err == nil {
-			fmt.Fprintf(&path, "[%s]", token)
+			path.WriteString("[" + token + "]")
 		} else {
-			fmt.Fprintf(&path, ".%s", token)
+			path.WriteString("." + token)
 		}
 	}
 	if path.Len() == 0 {
