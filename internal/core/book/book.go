@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -60,6 +61,8 @@ type sums struct {
 // by assignment.
 type head struct {
 	sums
+	protocol genesis.Protocol // of the latest block, which decides the version of a checkpoint
+
 	arrivals uint64  // orders that ever arrived
 	begun    uint64  // arrivals when the latest block began
 	horizon  unit.ID // IDs below it count as used, and are forgotten
@@ -85,6 +88,7 @@ func (h *head) summary() block.BookSummary {
 // New returns an empty book.
 func New() *Book {
 	b := new(Book)
+	b.protocol = genesis.Protocol2
 	for i := range b.sections {
 		b.sections[i].byAddress = map[unit.Address]*Account{}
 		b.sections[i].queues = map[unit.Height]*queue{}
@@ -97,6 +101,9 @@ func New() *Book {
 
 // Summary describes the book with its outstanding changes.
 func (b *Book) Summary() block.BookSummary { return b.summary() }
+
+// EnterProtocol puts the book under the protocol of the block at hand. Undo takes that back.
+func (b *Book) EnterProtocol(p genesis.Protocol) { b.protocol = p }
 
 // Committed describes the committed book.
 func (b *Book) Committed() block.BookSummary { return b.committed.summary() }

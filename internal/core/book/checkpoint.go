@@ -3,6 +3,7 @@ package book
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"iter"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -114,17 +116,33 @@ const (
 	deferredFrame            // after all deadlines
 	endFrame
 
-	checkpointVersion = 9
-	tiedToShift       = 2 // an order's position shares a byte with its labels
-	maxFrameBytes     = MaxEvidence + 256
+	tiedToShift   = 2 // an order's position shares a byte with its labels
+	maxFrameBytes = MaxEvidence + 256
 )
+
+// The versions of a checkpoint. Validators compare checkpoints by their hashes,
+// so a book is always written in the version of its own protocol.
+const (
+	versionOfProtocol1 uint8 = 9
+	versionOfProtocol2 uint8 = 10
+)
+
+// ErrUnknownVersion is the error for a checkpoint from another release. Such a checkpoint need not be damaged.
+var ErrUnknownVersion = errors.New("unknown version")
+
+func (c *Checkpoint) version() uint8 {
+	if c.head.protocol < genesis.Protocol2 {
+		return versionOfProtocol1
+	}
+	return versionOfProtocol2
+}
 
 // WriteTo writes the checkpoint. One goroutine at a time may call it, whatever
 // the book is doing meanwhile.
 func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
 	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
-	f := wire.AppendUint(out.begin(headFrame), uint8(checkpointVersion))
+	f := wire.AppendUint(out.begin(headFrame), c.version())
 	for _, n := range []uint64{c.head.arrivals, c.head.begun, uint64(c.head.horizon), c.head.digest, c.head.history} {
 		f = wire.AppendUint(f, n)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -87,6 +88,11 @@ func (d *frameDecoder) readFrames() error {
 		if first != (kind == headFrame) {
 			r.Fail("the head is out of place")
 		}
+		if first {
+			if err := d.readVersion(r); err != nil {
+				return err
+			}
+		}
 		d.group.frames = append(d.group.frames, frame{kind: kind})
 		d.readFrame(&d.group.frames[len(d.group.frames)-1], r)
 		if err := r.Close(); err != nil {
@@ -145,10 +151,20 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 	}
 }
 
-func (d *frameDecoder) readHead(r *wire.Reader) {
-	if v := wire.Uint[uint8](r); v != checkpointVersion {
-		r.Fail("version %d", v)
+// readVersion reads the first field of the head. If that is missing or malformed, r has the error.
+func (d *frameDecoder) readVersion(r *wire.Reader) error {
+	switch version := wire.Uint[uint8](r); {
+	case version == versionOfProtocol1:
+		d.head.protocol = genesis.Protocol1
+	case version == versionOfProtocol2:
+		d.head.protocol = genesis.Protocol2
+	case r.Err() == nil:
+		return fmt.Errorf("%w %d: this release reads %d and %d", ErrUnknownVersion, version, versionOfProtocol1, versionOfProtocol2)
 	}
+	return nil
+}
+
+func (d *frameDecoder) readHead(r *wire.Reader) {
 	d.head.arrivals = wire.UpTo(r, uint64(math.MaxInt64)) // far below notArrived
 	d.head.begun = wire.Uint[uint64](r)
 	d.head.horizon = wire.Uint[unit.ID](r)

@@ -46,6 +46,7 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*B
 	if b.digest != decoder.head.digest {
 		return nil, fmt.Errorf("book checkpoint: %w: the orders do not match their digest", wire.ErrMalformed)
 	}
+	b.protocol = decoder.head.protocol
 	b.arrivals = decoder.head.arrivals
 	b.begun = decoder.head.begun
 	b.horizon = decoder.head.horizon

@@ -61,7 +61,12 @@ type Matcher struct {
 
 // New returns a Matcher with an empty book.
 func New(g *genesis.Genesis) *Matcher {
-	return &Matcher{genesis: g, book: book.New(), limits: blockLimits, crew: crewFor, spare: newBuffers(len(g.Markets))}
+	b := book.New()
+	if g.IsProtocol1(1) { // Its first block brings it up to date.
+		b.EnterProtocol(genesis.Protocol1)
+		b.Commit()
+	}
+	return &Matcher{genesis: g, book: b, limits: blockLimits, crew: crewFor, spare: newBuffers(len(g.Markets))}
 }
 
 // A block gets another goroutine for so many envelopes, up to a bound: waking

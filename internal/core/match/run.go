@@ -158,11 +158,15 @@ func (r *run) enlargeCrew(orders int) {
 	r.book.Crew = r.crew
 }
 
+// isProtocol1 reports whether the block is one of the first release's, which is being replayed by its own rules.
+func (r *run) isProtocol1() bool { return r.draft.Protocol() < genesis.Protocol2 }
+
 func (r *run) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
 
 func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	rules := &m.genesis.Rules
 	m.book.Crew = m.crew(len(in.Envelopes))
+	m.book.EnterProtocol(state.ProtocolAt(in.Height))
 	if m.book.Horizon() == 0 { // Every block raises it, so this is the book's first.
 		armSwitches(m.book, state)
 	}
