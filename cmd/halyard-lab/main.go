@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	_ "github.com/halyard-exchange/halyard/internal/testkit/localmarks" // The lab's networks are thrown away.
 	"github.com/halyard-exchange/halyard/lab/run/link"
 )
 

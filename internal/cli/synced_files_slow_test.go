@@ -33,6 +33,7 @@ func TestWhatACommandHasMadeSurvivesAPowerCut(t *testing.T) {
 		})
 		return files
 	}
+	t.Setenv("HALYARD_RUNTIME_DIR", t.TempDir()) // Marks are not meant to survive.
 	hash := ""
 	for _, line := range []string{
 		"keys new alice",

@@ -12,7 +12,8 @@ process.once("SIGTERM", () => process.exit(1));
 
 export async function startDevnet(binary, flags = []) {
   const home = mkdtempSync(join(tmpdir(), "halyard-"));
-  const child = spawn(binary, ["devnet", "--api-port", "0", ...flags], { env: { ...process.env, HALYARD_HOME: home } });
+  const env = { ...process.env, HALYARD_HOME: home, HALYARD_RUNTIME_DIR: join(home, "runtime") };
+  const child = spawn(binary, ["devnet", "--api-port", "0", ...flags], { env });
   running.add(child);
   const exited = once(child, "close").finally(() => {
     running.delete(child);

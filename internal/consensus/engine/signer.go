@@ -61,6 +61,10 @@ func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
 		return nil, err
 	}
 	record.UseWith(cfg.Validators[self].PubKey)
+	if record.Unmarkable != nil {
+		cfg.Logger.Warn("every restart will count as a reboot: set "+signrecord.RuntimeDirVariable+" to a private folder in memory",
+			"why", record.Unmarkable)
+	}
 	if record.Loss != nil {
 		cfg.Logger.Warn("the record of signatures cannot be relied on: learning from the peers what this validator may sign",
 			"file", cfg.Record, "why", record.Loss)

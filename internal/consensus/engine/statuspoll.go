@@ -106,7 +106,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		peers:     make([]polledPeer, len(cfg.Validators)),
 	}
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
-	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo}
+	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted}
 	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
 	return p

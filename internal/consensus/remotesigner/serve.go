@@ -57,6 +57,10 @@ func Serve(ctx context.Context, cfg ServeConfig) error {
 		return err
 	}
 	record.UseWith(cfg.Key.Public().(ed25519.PublicKey))
+	if record.Unmarkable != nil {
+		cfg.Logger.Warn("every restart will count as a reboot: set "+signrecord.RuntimeDirVariable+" to a private folder in memory",
+			"why", record.Unmarkable)
+	}
 	if record.Loss != nil {
 		cfg.Logger.Warn("the record of signatures cannot be relied on: only the validator's protects the next few heights",
 			"file", cfg.Record, "why", record.Loss)

@@ -2,7 +2,8 @@
 //
 // A validator records each signature on its disk (package signrecord), and never signs two things for one step. But
 // a disk can be wiped, or restored from a backup. The record shows when that has happened, and rule 5 then applies.
-// A snapshot of the whole machine leaves no such trace, so rules 1 to 4 apply at every start, as a second defence.
+// It applies after a reboot too, which cannot be told from a restored snapshot of the volume. A snapshot that includes
+// the machine's memory leaves no trace at all, so rules 1 to 4 apply at every start, as a second defence.
 //
 // The validator learns from its peers what it may sign. It does that with a status poll: it asks every peer for its
 // newest commit, and for the votes that it has seen the asker sign. Those include the asker's precommit in that
@@ -55,8 +56,9 @@
 //
 // # Rule 5: a validator that may have forgotten is no witness to the past
 //
-// A record may be missing, damaged or a copy, or a peer may hand back a vote that it lacks. The validator's disk is
-// then [Doubted], and it says so in its answers. The doubt is written into the record, and outlasts a restart.
+// A record may be missing, damaged, a copy or from before a reboot, or a peer may hand back a vote that it lacks.
+// The validator's disk is then [Doubted], and it says so in its answers. The doubt is written into the record, and
+// outlasts a restart.
 //
 //   - For rule 1, it needs the answers of a quorum of others whose disks are [Intact], or else of every peer.
 //   - For rule 3, every peer must hand back, since any one may hold a vote that the others lack.
@@ -70,9 +72,19 @@
 // It ends a height sooner if every peer has answered from the open height with no lock, and over a third are intact.
 // No quorum had precommitted there, so the validator never reached the next. Only rules 1 to 4 then apply at that one.
 //
+// # Rule 6: after a mere reboot, use the slack in the quorums
+//
+// Two quorums of 60 share 22 validators, and only 19 may lie. Where there is such slack, a validator whose record is
+// in doubt only for a reboot need not hear every peer. Once the height has been open for StallWait, it is enough to
+// hear so many intact peers that every quorum has an honest one of them. That one shows any block that was decided,
+// or its lock on it. If the reboot did hide a rollback, the validator may contradict a vote that none of them saw. It
+// is then one more liar for that height, which the slack allows for.
+//
+// A network of 3f+1 has no slack, and no such rule would be safe there. journal/rolled-back-volumes.md shows why.
+//
 // # An example
 //
-// Validator A of four restarts on last night's snapshot, at height 100. B and C answer with a commit of height 500,
+// Validator A of four is put back, memory and all, to height 100. B and C answer with a commit of height 500,
 // so heights up to 502 are in doubt. A signs nothing while it fetches the blocks up to 500 (rule 4). If D is up,
 // the other three decide 501 and 502, and A signs again from 503 (rule 2). If D is down, they cannot. B and C then
 // hand back A's precommit for block X in round 0 of height 501, which shows that A's record is old. So A waits for D
@@ -82,5 +94,5 @@
 //
 // [Guard] holds these rules. [SyncStatus] draws on the same poll to tell whether the validator is current enough to
 // answer clients. Neither does I/O or reads a clock, and neither is safe for concurrent use. Package engine runs
-// the poll, and verifies each commit before it reports one. docs/recovery.md has the limits, for operators.
+// the poll, and verifies each commit before it reports one. docs/signing-safety.md has the limits.
 package signguard

@@ -74,6 +74,7 @@ type Guard struct {
 	remembered []*cmtproto.Vote // its recorded votes of heights that have yet to open
 	learntLock *cmtproto.Vote   // the record's LearntLock
 	hasGoAhead bool
+	rebooted   bool // its record is in doubt only because the machine has restarted
 	exposed    bool // since this start, a peer has handed back a vote that the record should have shown
 
 	open openHeight
@@ -101,6 +102,7 @@ func New(cfg Config, height int64, now time.Time) *Guard {
 		peerDisks:     make([]Disk, cfg.Powers.Validators()),
 		lastInDoubt:   unknown,
 		forgotTo:      unknown,
+		rebooted:      cfg.Record.Rebooted,
 	}
 	g.Enter(height, now)
 	g.Remember(cfg.Record)
@@ -211,7 +213,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	return justCleared
 }
 
-// mayClear reports whether the open height is to be cleared now, by rules 3 and 5.
+// mayClear reports whether the open height is to be cleared now, by rules 3, 5 and 6.
 func (g *Guard) mayClear(now time.Time) bool {
 	if g.open.cleared || !g.InDoubt(g.open.height) || g.behind() {
 		return false
@@ -222,6 +224,9 @@ func (g *Guard) mayClear(now time.Time) bool {
 	handedBack := func(peer int) bool { return g.open.handedBack[peer] }
 	waited := now.Sub(g.open.since)
 	if g.Disk() == Doubted {
+		if waited >= StallWait && g.rebootIsCoveredBy(g.heardAtOpenHeight) {
+			return true
+		}
 		wanted := g.Needed() || waited >= StallWait
 		return wanted && g.cfg.Powers.All(g.heardAtOpenHeight)
 	}

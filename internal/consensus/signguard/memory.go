@@ -1,6 +1,6 @@
 package signguard
 
-// This file has rule 5: what a validator that may have forgotten something is allowed to do.
+// This file has rules 5 and 6: what a validator that may have forgotten something is allowed to do.
 
 import (
 	"errors"
@@ -47,7 +47,7 @@ func (g *Guard) ForgotTo() int64 {
 // every peer is asked again.
 func (g *Guard) Learnt() signrecord.Record {
 	signed := g.open.signed
-	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), LearntLock: signed.lock}
+	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), Rebooted: g.rebooted, LearntLock: signed.lock}
 	if g.hasGoAhead {
 		learnt.Proposal = signed.proposal
 		learnt.Prevote = signed.prevote
@@ -108,7 +108,17 @@ func (g *Guard) hearVote(vote *cmtproto.Vote) {
 		g.exposed = true
 		g.open.cleared = false
 	}
+	if g.rebooted && signrecord.VoteStep(vote).After(g.lastSigned) && g.cfg.signedVote(vote) {
+		g.rebooted = false // It was a rollback, so rule 5 applies in full.
+		g.open.cleared = false
+	}
 	g.Recall(vote)
+}
+
+// rebootIsCoveredBy reports whether the intact peers in a set are enough for rule 6.
+func (g *Guard) rebootIsCoveredBy(in func(peer int) bool) bool {
+	witness := func(peer int) bool { return in(peer) && g.peerDisks[peer] == Intact }
+	return g.rebooted && g.cfg.Powers.ToleratesSelfAsLiar() && g.cfg.Powers.WitnessEveryQuorum(witness)
 }
 
 // boundForgotten finds the last height at which a validator with a lost record may have signed, if the answers allow.
@@ -117,7 +127,7 @@ func (g *Guard) boundForgotten() {
 		return
 	}
 	intact := func(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
-	if g.cfg.Powers.QuorumWithoutSelf(intact) || g.cfg.Powers.All(g.heard) {
+	if g.cfg.Powers.QuorumWithoutSelf(intact) || g.cfg.Powers.All(g.heard) || g.rebootIsCoveredBy(g.heard) {
 		g.forgotTo = max(g.decidedHeight+heightsInDoubt, g.highestSigned)
 	}
 }
@@ -175,7 +185,7 @@ func (g *Guard) adoptLock(lock *cmtproto.Vote) {
 // forgotten nothing, or has blocks to fetch first, or the chain can go on without it.
 func (g *Guard) Unheard() (peers []int) {
 	canSitOut := g.forgotTo != unknown && !g.Needed()
-	if g.Disk() != Doubted || g.behind() || canSitOut {
+	if g.Disk() != Doubted || g.behind() || canSitOut || g.rebootIsCoveredBy(g.heardAtOpenHeight) {
 		return nil
 	}
 	for peer := range g.answered {

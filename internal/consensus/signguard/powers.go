@@ -8,6 +8,7 @@ type PeerPowers struct {
 	powers []int64 // by validator
 	self   int
 	total  int64
+	unit   int64 // the greatest power that divides every validator's
 }
 
 // NewPeerPowers takes the voting power of every validator, and the index of this one.
@@ -15,8 +16,16 @@ func NewPeerPowers(powers []int64, self int) PeerPowers {
 	p := PeerPowers{powers: powers, self: self}
 	for _, power := range powers {
 		p.total += power
+		p.unit = gcd(p.unit, power)
 	}
 	return p
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // Validators returns how many validators there are.
@@ -54,6 +63,30 @@ func (p PeerPowers) ThirdWithoutSelf(in func(peer int) bool) bool {
 // one of them is honest.
 func (p PeerPowers) OverAThirdWithoutSelf(in func(peer int) bool) bool {
 	return 3*p.withoutSelf(in) > p.total
+}
+
+// WitnessEveryQuorum reports whether the peers in the set are so many that every quorum has an honest one of them.
+// That takes 39 of 60 equal validators, and 2f+1 of 3f+1.
+func (p PeerPowers) WitnessEveryQuorum(in func(peer int) bool) bool {
+	shared := p.withoutSelf(in) + p.leastQuorum() - p.total
+	return shared > p.mostLiars()
+}
+
+// ToleratesSelfAsLiar reports whether two quorums would still share an honest validator if this one lied, beside all
+// who may. That holds for 60 equal validators, and not for 3f+1.
+func (p PeerPowers) ToleratesSelfAsLiar() bool {
+	shared := 2*p.leastQuorum() - p.total
+	return shared > p.mostLiars()+p.powers[p.self]
+}
+
+// leastQuorum is a lower bound on the power of a quorum.
+func (p PeerPowers) leastQuorum() int64 {
+	return (2*(p.total/p.unit)/3 + 1) * p.unit
+}
+
+// mostLiars is an upper bound on the power of a set that has under a third.
+func (p PeerPowers) mostLiars() int64 {
+	return (p.total/p.unit - 1) / 3 * p.unit
 }
 
 func (p PeerPowers) withSelf(in func(peer int) bool) int64 {

@@ -15,6 +15,7 @@ type stored struct {
 	Round    int32 `json:"round"`
 	Step     int   `json:"step"`
 	ForgotTo int64 `json:"forgot_to,string"`
+	Rebooted bool  `json:"rebooted,omitempty"`
 	origin
 
 	Proposal []byte   `json:"proposal"`
@@ -32,6 +33,8 @@ type origin struct {
 	File    string `json:"file"`     // as identify gives it
 	// Key is the public key that the record was made for, in hex. Only the first version of a record has it.
 	Key string `json:"key,omitempty"`
+	// Marked says that the writer kept a mark in memory (mark.go). The first release did not.
+	Marked bool `json:"marked,omitempty"`
 }
 
 func (s stored) checksum() string {
@@ -51,7 +54,7 @@ func Unmarshal(text []byte) (Record, error) {
 
 func encode(r Record, from origin) ([]byte, error) {
 	last := r.Last()
-	s := stored{Height: last.Height, Round: last.Round, Step: last.phase, ForgotTo: r.ForgotTo, origin: from}
+	s := stored{Height: last.Height, Round: last.Round, Step: last.phase, ForgotTo: r.ForgotTo, Rebooted: r.Rebooted, origin: from}
 	if r.Proposal != nil {
 		encoded, err := r.Proposal.Marshal()
 		if err != nil {
@@ -85,7 +88,7 @@ func decode(text []byte) (Record, origin, error) {
 	if s.Checksum != s.checksum() {
 		return Record{}, origin{}, errors.New("its checksum is wrong")
 	}
-	r := Record{ForgotTo: s.ForgotTo}
+	r := Record{ForgotTo: s.ForgotTo, Rebooted: s.Rebooted}
 	if s.Proposal != nil {
 		r.Proposal = new(cmtproto.Proposal)
 		if err := r.Proposal.Unmarshal(s.Proposal); err != nil {

@@ -33,9 +33,12 @@ type File struct {
 	chainID string
 	record  Record
 	madeFor string // the key that the file names, if any
+	marked  string // the digest of the version on disk, if it is known to be the newest
 
 	// Loss says why Open could not believe the file to be the newest, or is nil.
 	Loss error
+	// Unmarkable says why Open found no place for marks, or is nil. Every start then counts as a reboot.
+	Unmarkable error
 }
 
 // CreateFor writes the record of a key that has just been made. It must never be called for any other.
@@ -69,7 +72,19 @@ func Open(path, chainID string) (*File, error) {
 	if err := durable.SyncDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return Read(path, chainID)
+	f, err := Read(path, chainID)
+	if err != nil {
+		return nil, err
+	}
+	m, err := markOf(path)
+	if err != nil {
+		return nil, err
+	}
+	f.Unmarkable = m.makeFolder()
+	if f.marked == "" {
+		return f, nil
+	}
+	return f, m.set(f.marked) // That process may also have left a mark that names the version before.
 }
 
 // checkWritable finds at the start what the first signature would, which may come much later.
@@ -94,8 +109,13 @@ func Read(path, chainID string) (*File, error) {
 		f.record, f.Loss = believe(text, identity, chainID)
 		f.madeFor = keyNamedIn(text)
 	}
+	if f.Loss == nil {
+		if err := f.checkMark(text); err != nil {
+			return nil, err
+		}
+	}
 	if f.Loss != nil {
-		f.record.ForgotTo = Unknown
+		f.record = f.record.doubted(f.Loss)
 	}
 	return f, nil
 }
@@ -197,6 +217,7 @@ func (f *File) Adopt(other Record) error {
 func (f *File) Learn(learnt Record) error {
 	next := f.record.with(learnt)
 	next.ForgotTo = learnt.ForgotTo
+	next.Rebooted = learnt.Rebooted
 	return f.update(next)
 }
 
@@ -232,25 +253,46 @@ func (f *File) write(record Record) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f.fill(draft, record), draft.Close()); err != nil {
+	version, err := f.fill(draft, record)
+	if err := errors.Join(err, draft.Close()); err != nil {
 		return err
 	}
-	return durable.Rename(draftPath, f.path)
+	return f.install(draftPath, version)
 }
 
-func (f *File) fill(draft *os.File, record Record) error {
+// install puts a draft in the record's place. The mark names both versions meanwhile, so that a kill is never taken
+// for a rollback. It names only the new one before that one's signature can leave.
+func (f *File) install(draftPath, version string) error {
+	m, err := markOf(f.path)
+	if err != nil {
+		return err
+	}
+	if f.marked != "" {
+		if err := m.set(f.marked, version); err != nil {
+			return err
+		}
+	}
+	if err := durable.Rename(draftPath, f.path); err != nil {
+		return err
+	}
+	f.marked = version
+	return m.set(version)
+}
+
+// fill writes and syncs a draft, and returns its digest.
+func (f *File) fill(draft *os.File, record Record) (version string, err error) {
 	identity, err := identify(draft.Name())
 	if err != nil {
-		return err
+		return "", err
 	}
-	text, err := encode(record, origin{ChainID: f.chainID, File: identity, Key: f.madeFor})
+	text, err := encode(record, origin{ChainID: f.chainID, File: identity, Key: f.madeFor, Marked: true})
 	if err != nil {
-		return err
+		return "", err
 	}
 	if _, err := draft.Write(text); err != nil {
-		return err
+		return "", err
 	}
-	return draft.Sync()
+	return digest(text), draft.Sync()
 }
 
 func read(path string) (text []byte, identity string, err error) {

@@ -7,8 +7,8 @@
 // A record is worth only as much as the certainty that it is the newest. So it is made with the key, when nothing can
 // have been signed, and each version names the very file that it was written to. A copy is another file. A record
 // that is missing, damaged or a copy says that the key may have signed anything, until its owner has learnt better
-// (package signguard). A snapshot of a whole volume or machine preserves the file itself, and cannot be told from a
-// power cut: docs/recovery.md has the argument.
+// (package signguard). A snapshot of a volume preserves the file itself, so the machine's memory must name the version
+// too (mark.go). A record is therefore in doubt after a reboot as well: docs/signing-safety.md has the argument.
 package signrecord
 
 import (
@@ -34,6 +34,16 @@ type Record struct {
 
 	// ForgotTo is the highest height at which the key may have signed something that this record does not show.
 	ForgotTo int64
+	// Rebooted says that the only ground for ForgotTo is a reboot: nothing has shown the record to be old.
+	Rebooted bool
+}
+
+// doubted returns what is left of a record after that loss.
+func (r Record) doubted(loss error) Record {
+	wasWhole := r.ForgotTo == 0 || r.ForgotTo < r.Last().Height
+	r.Rebooted = loss == errRebooted && (wasWhole || r.Rebooted)
+	r.ForgotTo = Unknown
+	return r
 }
 
 // Votes lists the signed votes that are not nil.

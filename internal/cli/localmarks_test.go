@@ -1,0 +1,3 @@
+package cli
+
+import _ "github.com/halyard-exchange/halyard/internal/testkit/localmarks"
