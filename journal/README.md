@@ -282,3 +282,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 257 | [A new order overtakes those that a quickly restarted upstream has lost](bug-257-order-overtakes-after-a-quick-restart.md) | **open** |
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
+| 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |

@@ -80,7 +80,7 @@
 // or its lock on it. If the reboot did hide a rollback, the validator may contradict a vote that none of them saw. It
 // is then one more liar for that height, which the slack allows for.
 //
-// A network of 3f+1 has no slack, and no such rule would be safe there. journal/rolled-back-volumes.md shows why.
+// A network of 3f+1 has no slack, and no such rule would be safe there. journal/bug-270-rolled-back-volumes.md shows why.
 //
 // # An example
 //
@@ -94,5 +94,5 @@
 //
 // [Guard] holds these rules. [SyncStatus] draws on the same poll to tell whether the validator is current enough to
 // answer clients. Neither does I/O or reads a clock, and neither is safe for concurrent use. Package engine runs
-// the poll, and verifies each commit before it reports one. docs/signing-safety.md has the limits.
+// the poll, and verifies each commit before it reports one. docs/recovery.md has the limits, for operators.
 package signguard

@@ -97,12 +97,12 @@ type openHeight struct {
 func New(cfg Config, height int64, now time.Time) *Guard {
 	g := &Guard{
 		cfg:           cfg,
+		rebooted:      cfg.Record.Rebooted,
 		answered:      make([]bool, cfg.Powers.Validators()),
 		peerSignsFrom: make([]int64, cfg.Powers.Validators()),
 		peerDisks:     make([]Disk, cfg.Powers.Validators()),
 		lastInDoubt:   unknown,
 		forgotTo:      unknown,
-		rebooted:      cfg.Record.Rebooted,
 	}
 	g.Enter(height, now)
 	g.Remember(cfg.Record)
