@@ -168,6 +168,7 @@ func (g *Guard) Recall(vote *cmtproto.Vote) {
 	if !g.cfg.signedVote(vote) {
 		return
 	}
+	g.noticeRollback(vote)
 	g.highestSigned = max(g.highestSigned, vote.Height)
 	g.lastSigned = g.lastSigned.Max(signrecord.VoteStep(vote))
 	if newAtOpenHeight {

@@ -108,11 +108,15 @@ func (g *Guard) hearVote(vote *cmtproto.Vote) {
 		g.exposed = true
 		g.open.cleared = false
 	}
-	if g.rebooted && signrecord.VoteStep(vote).After(g.lastSigned) && g.cfg.signedVote(vote) {
-		g.rebooted = false // It was a rollback, so rule 5 applies in full.
+	g.Recall(vote)
+}
+
+// noticeRollback ends rule 6 if a vote of this validator's is one that its record lacks.
+func (g *Guard) noticeRollback(vote *cmtproto.Vote) {
+	if g.rebooted && signrecord.VoteStep(vote).After(g.lastSigned) {
+		g.rebooted = false
 		g.open.cleared = false
 	}
-	g.Recall(vote)
 }
 
 // rebootIsCoveredBy reports whether the intact peers in a set are enough for rule 6.
