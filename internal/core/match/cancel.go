@@ -313,6 +313,9 @@ func (r *run) listReplacement(p placement, c claim, code refusal.Code) {
 		p.claimed = true
 		d := p.trader.desk
 		d.replacing[subject{p.trader, p.id}] = len(d.placements)
+		if p.order.ClientID != (unit.ClientID{}) {
+			d.lastNamed[naming{p.trader, p.order.ClientID}] = p.id
+		}
 		if p.order.IsExit() {
 			p.replacesExit = true
 			d.replacedExits = append(d.replacedExits, len(d.placements))

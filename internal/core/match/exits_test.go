@@ -158,6 +158,7 @@ func (m *model) inherit(o *modelOrder) {
 		if o.Replaces == 0 {
 			isOpen := slices.Contains(m.orders, old)
 			isTarget = isOpen && old.ClientID == o.x.Request.Items[o.x.Index].TargetName && old.x.ID() < o.x.ID()
+			isTarget = isTarget || old == m.listedReplacement(&o.x)
 		}
 		if !isTarget {
 			continue

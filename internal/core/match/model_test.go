@@ -40,6 +40,8 @@ type model struct {
 	adjusted    []unit.Address // have set leverage or moved margin, or are near their margin
 	lastChances []*modelOrder  // for which this block is the last
 
+	replacements []*modelOrder // all that have joined the queue
+
 	completed []*modelOrder  // orders in brackets whose fill settleExits has yet to follow
 	woken     []*modelOrder  // exits that their entries have armed, since the last pass of triggers began
 	seen      map[string]int // what happened that no outcome shows
@@ -129,6 +131,7 @@ func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Stat
 	m.horizon = max(unit.ID(in.Time-m.genesis.Rules.NonceBehind), state.Floor()+1)
 	m.outcomes, m.poorer, m.queue, m.sweeps = map[unit.Address][]block.Outcome{}, map[unit.Address]bool{}, nil, nil
 	m.crumbs = map[unit.Address]int{}
+	m.replacements = nil
 	var actions []*modelOrder
 	for _, e := range in.Envelopes {
 		actions = append(actions, ordersIn(e, e.Lapsed(in.Time))...)
@@ -397,6 +400,7 @@ func (m *model) cancel(o *modelOrder) {
 		}
 		if o.claimed = true; c.fresh() && code == refusal.None {
 			m.queue = append(m.queue, o)
+			m.replacements = append(m.replacements, o)
 		} else if c.fresh() {
 			m.settle(o, block.Dropped, code)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -63,22 +64,55 @@ func (r *run) modify(p placement) {
 		r.expireReplacement(&p, c)
 		return
 	}
-	code := refusal.OrderClosed
-	item := &request.Items[p.index]
-	if !item.ByName() {
+	var code refusal.Code
+	if name, byName := p.ReplacedName(p.index); byName {
+		code = r.replaceNamed(&p, name, c)
+	} else {
 		r.inherit(&p, p.order.Replaces)
-	} else if h := t.FirstNamed(item.TargetName, p.id); h != 0 {
-		r.inheritFrom(&p, h)
-	}
-	if !item.ByName() {
 		code = r.cancelOrder(t, p.order.Replaces, refusal.Replaced)
-	} else if r.cancelNamed(t, item.TargetName, p.id, c, refusal.Replaced) {
-		code = refusal.None
 	}
 	if request.Always {
 		code = refusal.None
 	}
 	r.listReplacement(p, c, code)
+}
+
+// A naming is one client ID of one account.
+type naming struct {
+	trader *trader
+	name   unit.ClientID
+}
+
+// replaceNamed runs the cancel of a modification by client ID. If that ends no order, it says so.
+func (r *run) replaceNamed(p *placement, name unit.ClientID, c claim) refusal.Code {
+	t := p.trader
+	listed, isListed := r.listedReplacement(t, name, p.id)
+	if h := t.FirstNamed(name, p.id); h != 0 {
+		r.inheritFrom(p, h)
+	} else if isListed {
+		r.inherit(p, listed)
+	}
+	if isListed {
+		r.cancelOrder(t, listed, refusal.Replaced)
+	}
+	wasOpen := r.cancelNamed(t, name, p.id, c, refusal.Replaced)
+	if !wasOpen && !isListed {
+		return refusal.OrderClosed
+	}
+	return refusal.None
+}
+
+// listedReplacement finds the order that an earlier modification in this block has put in the place of an open one.
+// It waits for the block's placements, so a second modification would not find it in the book.
+// It must be the last to be listed with that client ID, have an ID below limit, and not have been cancelled since.
+func (r *run) listedReplacement(t *trader, name unit.ClientID, limit unit.ID) (unit.ID, bool) {
+	id := t.desk.lastNamed[naming{t, name}]
+	i, isListed := t.desk.replacing[subject{t, id}]
+	if !isListed || id >= limit || r.draft.Protocol() < genesis.Protocol2 {
+		return 0, false
+	}
+	_, isCancelled := r.overtaken(t, id, &t.desk.placements[i].order)
+	return id, !isCancelled
 }
 
 // noop uses up a request's nonce. As on Hyperliquid, what the signer has signed with that

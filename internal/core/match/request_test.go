@@ -180,7 +180,10 @@ func (m *model) cancelReplaced(x *signed, c claim) (code refusal.Code) {
 	} else {
 		named := envelope.Order{ClientID: x.Request.Items[x.Index].TargetName}
 		w := wideCancel{x.Account, x.ID(), envelope.Action{Kind: envelope.CancelByClientID, Order: named}, refusal.Replaced}
-		if !slices.ContainsFunc(m.orders, w.reaches) {
+		if listed := m.listedReplacement(x); listed != nil {
+			m.seen["modified twice by name"]++
+			m.cancelOrder(x.Account, listed.x.ID(), refusal.Replaced)
+		} else if !slices.ContainsFunc(m.orders, w.reaches) {
 			code = refusal.OrderClosed
 		}
 		m.cancelWide(w, c)
@@ -189,6 +192,21 @@ func (m *model) cancelReplaced(x *signed, c claim) (code refusal.Code) {
 		return refusal.None
 	}
 	return code
+}
+
+// listedReplacement is the block's last replacement with the client ID that x modifies, if x reaches it and no cancel has.
+func (m *model) listedReplacement(x *signed) *modelOrder {
+	for _, o := range slices.Backward(m.replacements) {
+		if o.x.Account != x.Account || o.ClientID != x.Request.Items[x.Index].TargetName {
+			continue
+		}
+		isCancelled := slices.ContainsFunc(m.person(x.Account).cancels, func(w wideCancel) bool { return w.reaches(o) })
+		if isCancelled || o.x.ID() >= x.ID() || !slices.Contains(m.queue, o) {
+			return nil
+		}
+		return o
+	}
+	return nil
 }
 
 // replacesGuard reports whether an open order that x would replace has a trigger, is reduce-only or is in a bracket.

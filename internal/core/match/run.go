@@ -75,6 +75,7 @@ type desk struct {
 	roster     []*trader            // in order of first mention, which no result depends on
 	overflow   map[subject]struct{} // IDs used beyond their account's message rate
 	replacing  map[subject]int      // the placements whose ID is used already, by index
+	lastNamed  map[naming]unit.ID   // the last of those to be listed under each client ID
 	expired    []drop
 	placements []placement
 	turns      []turn
@@ -137,7 +138,7 @@ func (d *desk) empty() {
 	clear(d.makers)
 	*d = desk{
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
-		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
+		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, lastNamed: map[naming]unit.ID{},
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
 		demands: d.demands, makers: d.makers, scratch: d.scratch,

@@ -225,6 +225,9 @@ func (r *result) problem(x *explainer, i int) *failure {
 		const text = "block %d found no open order with this cloid, but the cancel is in force: " +
 			"any that was signed before it and is still on its way will be canceled when it arrives"
 		return refuse(r.Reason, withStockText(r.Reason, fmt.Sprintf(text, r.height)))
+	case wasReplaced(&r.Outcome):
+		const text = "Order %d was cancelled in block %d, with nothing filled, by a later modification. See the answer to that one."
+		return refuse(refusal.OrderClosed, fmt.Sprintf(text, e.ID(i), r.height))
 	case r.Status == block.Cancelled, r.Status == block.Expired:
 		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))
 	case r.Reason == refusal.CancelOnly:
