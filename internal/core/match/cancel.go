@@ -121,6 +121,9 @@ func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	code := refusal.None
 	switch a.Kind {
 	case envelope.Cancel:
+		if r.cancelUnknown(t, e, a.Target) {
+			return
+		}
 		if code = r.cancelOrder(t, a.Target, refusal.None); code == refusal.None {
 			return // the order's own outcome says it
 		}

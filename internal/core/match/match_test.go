@@ -66,7 +66,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused", "slice traded", "slice cut short", "TWAP filled",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 		"dropped cancel_only", "waits for quotes", "held near the index", "taken from a reserve", "filled in part, and waits for quotes",
-		"modified twice by name",
+		"modified twice by name", "cancelled order_closed",
 		"crumb dropped", "crumb met without a step",
 	} {
 		if seen[what] == 0 {

@@ -404,6 +404,7 @@ func (m *model) cancel(o *modelOrder) {
 		} else if c.fresh() {
 			m.settle(o, block.Dropped, code)
 		}
+	case a.Kind == envelope.Cancel && m.cancelUnknown(x, a.Target):
 	case a.Kind == envelope.Cancel:
 		if code := m.cancelOrder(x.Account, a.Target, refusal.None); code != refusal.None && c.fresh() {
 			m.answer(x, code)

@@ -50,6 +50,7 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 		if target > id { // That mark lasts only as long as the replacement can be placed, and the order may come later.
 			r.awaitLate(t, target)
 		}
+	case r.cancelUnknown(t, e, target):
 	default:
 		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
 	}

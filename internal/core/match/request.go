@@ -67,6 +67,8 @@ func (r *run) modify(p placement) {
 	var code refusal.Code
 	if name, byName := p.ReplacedName(p.index); byName {
 		code = r.replaceNamed(&p, name, c)
+	} else if r.cancelUnknown(t, p.Envelope, p.order.Replaces) {
+		code = refusal.OrderClosed
 	} else {
 		r.inherit(&p, p.order.Replaces)
 		code = r.cancelOrder(t, p.order.Replaces, refusal.Replaced)

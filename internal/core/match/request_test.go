@@ -175,7 +175,9 @@ func (m *model) cancelReplaced(x *signed, c claim) (code refusal.Code) {
 	if m.voided(x) {
 		return refusal.Replayed
 	}
-	if target := x.Action.Order.Replaces; target != 0 {
+	if target := x.Action.Order.Replaces; target != 0 && m.cancelUnknown(x, target) {
+		code = refusal.OrderClosed
+	} else if target != 0 {
 		code = m.cancelOrder(x.Account, target, refusal.Replaced)
 	} else {
 		named := envelope.Order{ClientID: x.Request.Items[x.Index].TargetName}
@@ -192,6 +194,25 @@ func (m *model) cancelReplaced(x *signed, c claim) (code refusal.Code) {
 		return refusal.None
 	}
 	return code
+}
+
+// cancelUnknown uses up an ID that a request names, if no order so far has had it.
+func (m *model) cancelUnknown(x *signed, target unit.ID) bool {
+	if x.Request == nil {
+		return false
+	}
+	for _, e := range m.Envelopes {
+		for i, a := range e.Actions {
+			if e.Account == x.Account && e.ID(i) == target && a.Kind == envelope.Place && m.authorised(&signed{Excerpt: e.Excerpt(i)}) {
+				return false
+			}
+		}
+	}
+	if !m.claim(x.Account, target).fresh() {
+		return false
+	}
+	m.tell(x.Account, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.OrderClosed})
+	return true
 }
 
 // listedReplacement is the block's last replacement with the client ID that x modifies, if x reaches it and no cancel has.

@@ -76,6 +76,7 @@ type desk struct {
 	overflow   map[subject]struct{} // IDs used beyond their account's message rate
 	replacing  map[subject]int      // the placements whose ID is used already, by index
 	lastNamed  map[naming]unit.ID   // the last of those to be listed under each client ID
+	arriving   map[subject]bool     // nil until isInBlock needs it
 	expired    []drop
 	placements []placement
 	turns      []turn

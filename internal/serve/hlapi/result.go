@@ -27,7 +27,7 @@ type result struct {
 	passedOver bool
 	// replaced is the order that the action named to be replaced, if that block cancelled it.
 	replaced unit.ID
-	// inForce says that a cancel by client ID ended no order in that block, but will end any that it has overtaken.
+	// inForce says that a cancel, or that of a modification, ended no order in that block, but will end any that it has overtaken.
 	inForce bool
 	// spared is an open order that has the cloid to be cancelled, but an ID that the cancel does not reach.
 	spared unit.ID
@@ -99,6 +99,11 @@ func cancelledForGood(o *block.Outcome) bool {
 	return o != nil && o.Status == block.Cancelled && o.Reason != refusal.Replaced
 }
 
+// wasNeverPlaced reports whether an outcome is of an ID that a cancel named, and for which the block found no order.
+func wasNeverPlaced(o *block.Outcome) bool {
+	return o != nil && o.Status == block.Cancelled && o.Reason == refusal.OrderClosed
+}
+
 func wasReplaced(o *block.Outcome) bool {
 	return o != nil && o.Status == block.Cancelled && o.Reason == refusal.Replaced
 }
@@ -143,6 +148,7 @@ func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 	case first != nil && a.Kind == envelope.Place:
 		r.Outcome = *last
 		r.traded = n.traded[id]
+		r.inForce = r.Reason == refusal.OrderClosed && wasNeverPlaced(n.last[a.Order.Replaces])
 	case first != nil:
 		r.Outcome = *first
 		if a.Kind == envelope.CancelByClientID && r.Status == block.Done && !n.cancelledByName(a.Order.ClientID, id) {
@@ -150,6 +156,9 @@ func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 			r.Reason = refusal.OrderClosed
 			r.inForce = true
 		}
+	case a.Kind == envelope.Cancel && wasNeverPlaced(n.last[a.Target]):
+		r.Outcome = block.Outcome{ID: id, Status: block.Refused, Reason: refusal.OrderClosed}
+		r.inForce = true
 	case a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]):
 		r.Outcome = block.Outcome{ID: id, Status: block.Done}
 	case a.Kind == envelope.CancelByClientID && here && n.cancelledByName(a.Order.ClientID, id):
@@ -189,7 +198,7 @@ type itemStatus struct {
 	Code    string  `json:"code,omitempty"`
 	// Canceled is Halyard's own: the old order that a modification ended, although its new one failed.
 	Canceled unit.ID `json:"canceled,omitempty"`
-	// InForce is Halyard's own too: a cancel by cloid found no open order, but ends any that is still on its way.
+	// InForce is Halyard's own too: a cancel found no open order, but ends any that is still on its way.
 	InForce bool `json:"inForce,omitempty"`
 }
 
@@ -221,6 +230,10 @@ func (r *result) problem(x *explainer, i int) *failure {
 		return unknown(e, fmt.Sprintf("block %d found no earlier order with this cloid, but this validator cannot tell whether a later one is open", r.height))
 	case r.Status == block.Done, r.Status.IsOpen(), r.traded.size > 0:
 		return nil
+	case r.inForce && (e.Actions[i].Kind == envelope.Cancel || e.Actions[i].Order.Replaces != 0):
+		const text = "block %d found that account %v has had no order with this oid: check it, and the vaultAddress. " +
+			"If that order is still on its way, it will not be placed"
+		return refuse(r.Reason, withStockText(r.Reason, fmt.Sprintf(text, r.height, e.Account)))
 	case r.inForce:
 		const text = "block %d found no open order with this cloid, but the cancel is in force: " +
 			"any that was signed before it and is still on its way will be canceled when it arrives"
@@ -248,7 +261,7 @@ const oldOrderInDoubt = " (The old order may have been, or may yet be, canceled 
 // that no block has had, and any cancel runs under a used ID.
 // So the cancel is known to have failed only if it named an ID, and the block refused it.
 func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
-	if r.replaced != 0 {
+	if r.replaced != 0 || r.inForce {
 		return true
 	}
 	if !e.Request.Type.Modifies() || !r.decided {
