@@ -182,3 +182,11 @@ func readClientID(r *wire.Reader) (id unit.ClientID) {
 	}
 	return id
 }
+
+// ClosesAtOnce reports whether the order can only reduce a position, in its own block, and leaves nothing in the book.
+// Such an order may exceed its account's message rate.
+func (o *Order) ClosesAtOnce() bool {
+	isImmediate := !o.TimeInForce.Rests() && o.Trigger == NoTrigger
+	standsAlone := o.Link == Unlinked && o.Replaces == 0
+	return o.ReduceOnly && isImmediate && standsAlone
+}

@@ -100,6 +100,16 @@ func (s *State) admitFunding(account *Account, actions []envelope.Action) error 
 		wide.Product(o.Size, m.mark.Initial).Micros(), equity.Micros(), m.spec.FormatSize(unit.Lots(equity.Micros()/m.mark.Initial)), m.spec.Name)
 }
 
+// Reduces reports whether the account has a position that an order on that side and market would reduce.
+func (s *State) Reduces(address unit.Address, o *envelope.Order) bool {
+	account, exists := s.Account(address)
+	if !exists {
+		return false
+	}
+	p := account.position(o.Market)
+	return p.Size != 0 && p.ClosingSide() == o.Side
+}
+
 func explainSigner(code refusal.Code, e *envelope.Envelope) error {
 	switch code {
 	case refusal.None:

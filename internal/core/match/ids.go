@@ -3,6 +3,8 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -57,6 +59,27 @@ func (r *run) idsInWindow(t *trader) int {
 		rate = funds.MessageRate()
 	}
 	return rate * int(r.genesis.Rules.NonceBehind/unit.Second)
+}
+
+// A holding is one account's position in one market.
+type holding struct {
+	trader *trader
+	market unit.Market
+}
+
+// passesBeyondRate lets one order for each position through in a block, so that an account whose quotes have
+// used up its rate can still close. That order does not rest, so it takes none of the memory that the rate bounds.
+func (r *run) passesBeyondRate(p *placement) bool {
+	t, o := p.trader, &p.order
+	if r.draft.Protocol() < genesis.Protocol2 || !o.ClosesAtOnce() {
+		return false
+	}
+	position := holding{t, o.Market}
+	if t.desk.closing[position] || r.check(p) != refusal.None || r.tradable(t, o, o.Size) == 0 {
+		return false
+	}
+	t.desk.closing[position] = true
+	return true
 }
 
 // closeThrottles replaces the block's IDs beyond each account's rate with one mark.

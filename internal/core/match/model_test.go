@@ -41,6 +41,7 @@ type model struct {
 	lastChances []*modelOrder  // for which this block is the last
 
 	replacements []*modelOrder // all that have joined the queue
+	beyondRate   []*modelOrder // that have passed all the same
 
 	completed []*modelOrder  // orders in brackets whose fill settleExits has yet to follow
 	woken     []*modelOrder  // exits that their entries have armed, since the last pass of triggers began
@@ -131,7 +132,7 @@ func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Stat
 	m.horizon = max(unit.ID(in.Time-m.genesis.Rules.NonceBehind), state.Floor()+1)
 	m.outcomes, m.poorer, m.queue, m.sweeps = map[unit.Address][]block.Outcome{}, map[unit.Address]bool{}, nil, nil
 	m.crumbs = map[unit.Address]int{}
-	m.replacements = nil
+	m.replacements, m.beyondRate = nil, nil
 	var actions []*modelOrder
 	for _, e := range in.Envelopes {
 		actions = append(actions, ordersIn(e, e.Lapsed(in.Time))...)
@@ -611,7 +612,7 @@ func (m *model) useID(o *modelOrder) (goesOn bool) {
 		m.settle(o, block.Cancelled, refusal.DeadMan)
 	case len(reaching) > 0:
 		m.settle(o, block.Cancelled, refusal.None)
-	case c == throttled:
+	case c == throttled && !m.passesBeyondRate(o):
 		m.settle(o, block.Dropped, refusal.RateLimited)
 	case m.meetsLateCancel(o):
 		m.settle(o, block.Cancelled, refusal.Replaced)
@@ -619,6 +620,18 @@ func (m *model) useID(o *modelOrder) (goesOn bool) {
 		return true
 	}
 	return false
+}
+
+func (m *model) passesBeyondRate(o *modelOrder) bool {
+	isMarketOrder := !o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && o.bracket == 0
+	isSecond := slices.ContainsFunc(m.beyondRate, func(first *modelOrder) bool { return first.x.Account == o.x.Account && first.Market == o.Market })
+	isValid := m.draft.CheckOrder(m.draft.Trader(o.x.Account), o.x.ID(), &o.Order) == refusal.None
+	if !o.ReduceOnly || !isMarketOrder || isSecond || !isValid || m.tradable(o) == 0 {
+		return false
+	}
+	m.seen["closed beyond the rate"]++
+	m.beyondRate = append(m.beyondRate, o)
+	return true
 }
 
 func (m *model) mayApprove(o *modelOrder) bool {

@@ -81,7 +81,7 @@ func (r *run) useID(p *placement) {
 		r.conclude(p, block.Dropped, refusal.Replayed)
 	case overtaken:
 		r.conclude(p, block.Cancelled, reason)
-	case c == throttled:
+	case c == throttled && !r.passesBeyondRate(p):
 		r.conclude(p, block.Dropped, refusal.RateLimited)
 	case r.meetsAwaitingCancel(p), r.meetsLateCancel(p):
 		r.conclude(p, block.Cancelled, refusal.Replaced)

@@ -77,6 +77,7 @@ type desk struct {
 	replacing  map[subject]int      // the placements whose ID is used already, by index
 	lastNamed  map[naming]unit.ID   // the last of those to be listed under each client ID
 	arriving   map[subject]bool     // nil until isInBlock needs it
+	closing    map[holding]bool     // the positions for which an order has passed beyond the message rate
 	expired    []drop
 	placements []placement
 	turns      []turn
@@ -139,7 +140,8 @@ func (d *desk) empty() {
 	clear(d.makers)
 	*d = desk{
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
-		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, lastNamed: map[naming]unit.ID{},
+		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
+		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{},
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
 		demands: d.demands, makers: d.makers, scratch: d.scratch,

@@ -47,7 +47,7 @@ func WithCaller(ctx context.Context, _ net.Conn) context.Context {
 }
 
 // ForCancels returns a context that draws on the connection's second credit, which is for requests
-// that cancel. AdmitRecovered takes credit for every refusal, so in an overload a maker's
+// that cancel orders or close positions. AdmitRecovered takes credit for every refusal, so in an overload a maker's
 // refused placements would otherwise leave nothing for its cancels.
 func ForCancels(ctx context.Context) context.Context {
 	return context.WithValue(ctx, callerKey{}, ctx.Value(cancellerKey{}))

@@ -95,6 +95,7 @@ type candidate struct {
 	fingerprint fingerprint
 	cancels     int  // how much of its Weight
 	late        bool // older than the nonce window, which only a cancel survives
+	onlyCloses  bool // it has nothing but orders that would reduce positions at once
 	doubted     bool // its caller had no credit for it
 	verdict     *error
 
@@ -103,7 +104,7 @@ type candidate struct {
 
 func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
 	return candidate{
-		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), verdict: verdict,
+		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), onlyCloses: onlyCloses(e, state), verdict: verdict,
 		late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
 	}
 }

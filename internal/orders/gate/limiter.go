@@ -30,6 +30,9 @@ const (
 	// Changes of an account's keys, which only its owner can sign, have a small
 	// allowance too: a stolen key must not spend what it takes to revoke it.
 	keysRate, keysBurst = 1, ledger.MaxKeys
+	// Orders that only close positions fall back on an allowance of their own, so an account that has
+	// quoted too fast can still get out. It counts orders, and holds enough to close many positions at once.
+	closesRate, closesBurst = 2, 64
 	// limitedAccounts bounds the accounts whose spending is remembered. The one
 	// that has been silent longest is forgotten, and starts afresh.
 	limitedAccounts = 1 << 16
@@ -46,9 +49,9 @@ type limiter struct {
 }
 
 type allowance struct {
-	ledger                unit.Hash // the state that the rates are from
-	cancels, others, keys *rate.Limiter
-	late                  *lateAllowances // nil until the account needs them
+	ledger                        unit.Hash // the state that the rates are from
+	cancels, others, keys, closes *rate.Limiter
+	late                          *lateAllowances // nil until the account needs them
 }
 
 func newLimiter() *limiter {
@@ -62,6 +65,7 @@ func newAllowance(openOrders, perSecond int) *allowance {
 		others:  rate.NewLimiter(rate.Limit(perSecond), others),
 		cancels: rate.NewLimiter(rate.Limit(cancelFactor*perSecond), cancels),
 		keys:    rate.NewLimiter(keysRate, keysBurst),
+		closes:  rate.NewLimiter(closesRate, closesBurst),
 	}
 }
 
@@ -104,6 +108,22 @@ func (a *allowance) coversKey(c candidate, now time.Time) bool {
 	return !c.othersPaid && len(c.Actions) == 1 && (kind == envelope.GrantKey || kind == envelope.RevokeKey) && a.keys.TokensAt(now) >= 1
 }
 
+// coversClose reports whether c only closes positions, and the allowance for that has room.
+func (a *allowance) coversClose(c candidate, now time.Time) bool {
+	return c.onlyCloses && a.closes.TokensAt(now) >= float64(len(c.Actions))
+}
+
+// onlyCloses reports whether each action of e is an order that would at once reduce a position that the account has.
+func onlyCloses(e *envelope.Envelope, state *ledger.State) bool {
+	for i := range e.Actions {
+		a := &e.Actions[i]
+		if a.Kind != envelope.Place || !a.Order.ClosesAtOnce() || !state.Reduces(e.Account, &a.Order) {
+			return false
+		}
+	}
+	return true
+}
+
 // fit returns as much of c as the allowance covers: all of it, or else its cancels.
 func (a *allowance) fit(c candidate, now time.Time) (candidate, error) {
 	err := a.check(c, now)
@@ -120,7 +140,7 @@ func (a *allowance) check(c candidate, now time.Time) error {
 	}
 	cancels, others := c.charges()
 	tooManyCancels := a.cancels.TokensAt(now) < float64(cancels)
-	tooManyOthers := a.others.TokensAt(now) < float64(others)
+	tooManyOthers := a.others.TokensAt(now) < float64(others) && !a.coversClose(c, now)
 	if c.late && (tooManyCancels || tooManyOthers) {
 		return errLate
 	}
@@ -128,8 +148,9 @@ func (a *allowance) check(c candidate, now time.Time) error {
 		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v cancels a second; one action can cancel a market, or everything", a.cancels.Limit())
 	}
 	if tooManyOthers {
-		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v actions a second, in bursts of %d: slow down or deposit more; cancels still pass",
-			a.others.Limit(), a.others.Burst())
+		const text = "the account's equity allows %v actions a second, in bursts of %d: slow down or deposit more; " +
+			"cancels still pass, and so do %d reduce-only IOC orders a second if they are sent apart from other actions"
+		return refusal.Errorf(refusal.RateLimited, text, a.others.Limit(), a.others.Burst(), closesRate)
 	}
 	return nil
 }
@@ -141,5 +162,7 @@ func (a *allowance) spend(c candidate, now time.Time) {
 	}
 	cancels, others := c.charges()
 	a.cancels.AllowN(now, cancels)
-	a.others.AllowN(now, others)
+	if isPaid := a.others.AllowN(now, others); !isPaid && c.onlyCloses {
+		a.closes.AllowN(now, len(c.Actions))
+	}
 }

@@ -116,10 +116,12 @@ func (s *Server) admit(
 	if cannotAnswer == nil && !r.Type.Cancels() {
 		cannotAnswer = s.checkCurrent()
 	}
-	if r.Type.Cancels() || r.Type.Modifies() {
-		ctx = gate.ForCancels(ctx)
-	} else if cannotAnswer != nil {
+	hasCancel := r.Type.Cancels() || r.Type.Modifies()
+	if !hasCancel && cannotAnswer != nil {
 		return nil, nil, ruled(cannotAnswer)
+	}
+	if hasCancel || onlyCloses(r) {
+		ctx = gate.ForCancels(ctx)
 	}
 	ruling := s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
 		state, _ := s.Node.Ledger()
@@ -146,6 +148,12 @@ func (s *Server) admit(
 		}
 		return err
 	}}
+}
+
+// onlyCloses reports whether a request has nothing but reduce-only market orders.
+func onlyCloses(r *hyperliquid.Request) bool {
+	doesMore := func(it eip712.Item) bool { return !it.ReduceOnly || !it.Kind.Immediate() || it.Kind.Triggered() }
+	return r.Type == eip712.Order && !slices.ContainsFunc(r.Items, doesMore)
 }
 
 // inDoubt reports whether the gate cannot say if a request will reach a block.

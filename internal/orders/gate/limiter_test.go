@@ -1,0 +1,38 @@
+package gate
+
+import (
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestAnAccountOverItsRateCanCloseAPositionButNotFlood(t *testing.T) {
+	funded := traders()
+	funded.Accounts[0].Positions = []genesis.Position{{Size: -10}}
+	funded.Accounts[1].Positions = []genesis.Position{{Size: 10}}
+	v := newValidator(funded)
+	g := New(v)
+	send := func(side unit.Side, tif envelope.TimeInForce, reduceOnly bool, others ...envelope.Action) string {
+		order := testkit.Place(envelope.Order{Side: side, Size: 1, Price: 100_000, Expiry: 1000, TimeInForce: tif, ReduceOnly: reduceOnly})
+		v.nonce += 2
+		return admit(trusted(t), g, testkit.Sign(testkit.Key("poor"), v.nonce, append(others, order)...).Raw)
+	}
+	equal(t, "within the rate", send(unit.Sell, envelope.IOC, true), "received")
+	allowance, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
+	allowance.others = rate.NewLimiter(0, 0)
+	allowance.closes.SetLimit(0) // so that the test's own time earns nothing
+
+	equal(t, "not reduce-only", send(unit.Sell, envelope.IOC, false), "rate_limited")
+	equal(t, "nothing to reduce", send(unit.Buy, envelope.IOC, true), "rate_limited")
+	equal(t, "a reduce-only quote", send(unit.Sell, envelope.PostOnly, true), "rate_limited")
+	equal(t, "beside another order", send(unit.Sell, envelope.IOC, true, buy), "rate_limited")
+	for range closesBurst {
+		equal(t, "a close", send(unit.Sell, envelope.IOC, true), "received")
+	}
+	equal(t, "one too many", send(unit.Sell, envelope.IOC, true), "rate_limited")
+}
