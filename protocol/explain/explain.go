@@ -137,7 +137,8 @@ func underRules(g *genesis.Genesis, code refusal.Code) string {
 	case refusal.ExpiryTooFar:
 		return fmt.Sprintf("an expiry or a deadline may be at most %d blocks, or %v, ahead; choose an earlier one", rules.MaxLifetime, rules.MaxSpan().Duration())
 	case refusal.TooManyOrders:
-		return fmt.Sprintf("an account may keep one order open for each $%v of equity, and %d at most; cancel some, or deposit more",
+		return fmt.Sprintf("an account may keep one order open for each $%v of equity, and %d at most; cancel some, or deposit more. "+
+			"The last few orders left of a large EIP-712 request count as one for each 256 bytes of it",
 			rules.EquityPerOrder, genesis.MaxOpenOrders)
 	case refusal.RateLimited:
 		return fmt.Sprintf("an account may send %d actions a second, and one more for each $%v of equity; slow down, or deposit more",

@@ -26,6 +26,9 @@ type Account struct {
 	totals     []Totals              // by market and side
 	names      *btree.BTreeG[naming] // of the open orders that have a client ID
 	ties       *btree.BTreeG[tie]    // of those that are tied to a position or a bracket
+
+	sources     map[unit.Hash]source // of those with Bulk
+	extraPlaces int32                // see Places
 }
 
 type naming struct {
@@ -102,6 +105,9 @@ func (b *Book) attach(r ref) {
 	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
 	a.open++
 	a.bulk += int32(rec.Bulk)
+	if rec.Bulk > 0 {
+		b.joinSource(a, r)
+	}
 	if rec.tied() {
 		b.tie(a, r)
 	}
@@ -120,6 +126,9 @@ func (b *Book) detach(r ref) {
 	a.ids.set(entry{id: rec.ID})
 	a.open--
 	a.bulk -= int32(rec.Bulk)
+	if rec.Bulk > 0 {
+		b.leaveSource(a, r)
+	}
 	if rec.tied() {
 		b.untie(a, r)
 	}

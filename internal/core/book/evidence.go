@@ -94,6 +94,7 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 		panic("book: an order has too much evidence")
 	}
 	home := b.sectionOf(a.slot)
+	home.recallSource(a, evidence)
 	if len(evidence) >= len(prefix{}) {
 		if !a.hasPrefix {
 			a.prefix, a.hasPrefix = prefix(evidence), true

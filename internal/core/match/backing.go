@@ -194,7 +194,7 @@ func (t *trader) mayHoldUnsigned() bool { return t.keysChanged || t.holdsOrdersO
 
 // isNewlyEmptied reports whether a trader has equity for no order, unless an earlier block found that and nothing has changed.
 func (r *run) isNewlyEmptied(t *trader) bool {
-	if !t.mayBePoorer || r.excessOrders(t) != t.Weight() {
+	if !t.mayBePoorer || r.excessOrders(t) != r.placesOf(t) {
 		return false
 	}
 	wasEmptied := t.sweep != nil && t.sweep.wasEmptied

@@ -37,13 +37,13 @@ func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 }
 
 // An order keeps the whole of its EIP-712 request in the book, even if it is that request's last. So beyond
-// ordinaryBytes, it counts once more against its account's limit of open orders for each bulkBytes of the request.
+// ordinaryBytes, a request needs one more place among its account's open orders for each bulkBytes: see open_limit.go.
 const (
 	ordinaryBytes = 512
 	bulkBytes     = 256
 )
 
-// bulkOf is how many more times an order from q counts. A native order has no request.
+// bulkOf is how many more places q needs. A native order has no request.
 func bulkOf(q *envelope.Request) uint8 {
 	if q == nil {
 		return 0

@@ -95,11 +95,11 @@ func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
 	if m.isOver(maker) {
 		size = 0
 	}
-	weight := countOf(maker.x.Account, m.whenTakerBegan)
+	weight := weightOf(maker.x.Account, m.whenTakerBegan)
 	isThin := owner.Equity()*unit.Micros(fitting) < m.draft.Trader(taker.x.Account).Equity()*unit.Micros(weight)
 	isThin = isThin && owner.Equity() < 50*m.genesis.Rules.EquityPerOrder*unit.Micros(weight)
 	isThin = isThin && owner.Equity() <= m.draft.Trader(taker.x.Account).Equity()
-	ownWeight := countOf(maker.x.Account, []*modelOrder{maker})
+	ownWeight := weightOf(maker.x.Account, []*modelOrder{maker})
 	value, _ := m.genesis.Markets[maker.Market].Notional(maker.Price, size)
 	isSmall := size*unit.Lots(fitting) < (taker.Size-taker.filled)*unit.Lots(ownWeight)
 	return isThin && isSmall && value < 1000*m.genesis.Rules.MinOrderValue*unit.Micros(ownWeight)

@@ -563,7 +563,7 @@ func (m *model) precheck() {
 	roomForAll := map[unit.Address]bool{}
 	for _, o := range m.queue {
 		a := o.x.Account
-		roomForAll[a] = countOf(a, m.orders)+countOf(a, m.queue) <= m.draft.Trader(a).MaxOpenOrders()
+		roomForAll[a] = countOf(a, m.orders)+weightOf(a, m.queue) <= m.draft.Trader(a).MaxOpenOrders()
 	}
 	m.hasApproved = map[unit.Address]bool{}
 	var passed []*modelOrder
@@ -586,6 +586,20 @@ func (m *model) precheck() {
 
 // countOf is how much an account's orders count against its limit.
 func countOf(a unit.Address, orders []*modelOrder) (count int) {
+	byEnvelope := map[unit.Fingerprint][]*modelOrder{}
+	for _, o := range orders {
+		if o.x.Account == a {
+			byEnvelope[o.x.source] = append(byEnvelope[o.x.source], o)
+		}
+	}
+	for _, siblings := range byEnvelope {
+		count += max(len(siblings), weightOf(a, siblings[:1]))
+	}
+	return count
+}
+
+// weightOf is how much they would count if each were the last of its request.
+func weightOf(a unit.Address, orders []*modelOrder) (count int) {
 	for _, o := range orders {
 		if o.x.Account != a {
 			continue

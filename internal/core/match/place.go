@@ -45,14 +45,6 @@ func (p *placement) excerpt(s *scratch) envelope.Excerpt {
 	return envelope.Excerpt{Seal: p.Seal, Index: uint8(p.index), Action: p.Actions[p.index], Path: s.path}
 }
 
-// weight is how many times the order counts against its account's limit of open orders.
-func (p *placement) weight() int {
-	if p.fired != nil {
-		return 1 + int(bulkOf(p.fired.Request))
-	}
-	return 1 + int(bulkOf(p.Request))
-}
-
 // conclude ends an order that never met the book.
 func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 	p.concluded = true
@@ -184,7 +176,7 @@ func (r *run) execute(p *placement) (filled unit.Lots, status block.Status, reas
 func (r *run) rest(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) (block.Status, refusal.Code) {
 	t, o := p.trader, &p.order
 	switch {
-	case t.Weight()+p.weight() > t.funds.MaxOpenOrders():
+	case r.placesOf(t)+r.placesFor(p) > t.funds.MaxOpenOrders():
 		return block.Dropped, refusal.TooManyOrders
 	case ladder.Waits():
 	case o.ReduceOnly:

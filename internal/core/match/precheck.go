@@ -50,7 +50,7 @@ func (r *run) precheck(p *placement, index uint32) {
 	}
 	t := p.trader
 	if t.placing > 0 { // this is the first of them
-		t.roomForAll = t.Weight()+int(t.placing) <= t.funds.MaxOpenOrders()
+		t.roomForAll = r.placesOf(t)+int(t.placing) <= t.funds.MaxOpenOrders()
 		t.placing = 0
 	}
 	r.useID(p)

@@ -108,9 +108,9 @@ func (r *run) trim(d *desk) {
 // excessOrders is how far a trader is over its limit of open orders. An account that has been closed may have none.
 func (r *run) excessOrders(t *trader) int {
 	if r.funds(t) == nil {
-		return t.Weight()
+		return r.placesOf(t)
 	}
-	return t.Weight() - t.funds.MaxOpenOrders()
+	return r.placesOf(t) - t.funds.MaxOpenOrders()
 }
 
 // disarmIfEmptied takes the dead-man switch from an account that has paid or traded all its equity away.
@@ -121,22 +121,23 @@ func (r *run) disarmIfEmptied(t *trader) {
 	}
 }
 
-// mostExpendable lists a trader's newest open orders, up to that weight, in order of ID. It takes one that waits for a
+// mostExpendable lists a trader's newest open orders, enough to free so many places, in order of ID. It takes one that waits for a
 // trigger or for its entry only when no other is left, since a stranger's fill of one lot can bring a trim about.
-func (r *run) mostExpendable(t *trader, weight int) []drop {
+func (r *run) mostExpendable(t *trader, places int) []drop {
 	open := make([]drop, 0, t.OpenCount())
 	for h, o := range t.Before(unit.MaxID + 1) {
 		open = append(open, drop{t, h, o.ID})
 	}
 	var chosen []drop
+	freedBy := r.countFreedPlaces(t)
 	for _, waiting := range []bool{false, true} {
 		for _, each := range slices.Backward(open) {
-			if weight <= 0 {
+			if places <= 0 {
 				break
 			}
 			if o, _ := r.book.Order(each.order); o.Ladder.Waits() == waiting {
 				chosen = append(chosen, each)
-				weight -= 1 + int(o.Bulk)
+				places -= freedBy(each.order)
 			}
 		}
 	}
