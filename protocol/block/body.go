@@ -54,11 +54,12 @@ type Body struct {
 	Orders   []envelope.Excerpt // the orders behind Matches, each once, in order of first use
 	Matches  []Match
 	Usage    []Usage // by validator, or else empty
+	Digests  BookDigests
 }
 
 // Append encodes y.
 func (y *Body) Append(b []byte) []byte {
-	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Closed)
+	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Digests.joinTo(y.Closed))
 	b = wire.AppendUint(wire.AppendList(b, y.Actions), uint64(len(y.Wallets)))
 	for i := range y.Wallets {
 		b = append(b, y.Wallets[i][:]...)
@@ -73,7 +74,7 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Cut = wire.List[Tip](r, genesis.MaxValidators)
 	y.Reports = wire.List[Report](r, genesis.MaxValidators)
 	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
-	y.Closed = append(Bits(nil), r.Bytes(MaxSpans/8)...)
+	y.Closed = append(Bits(nil), y.Digests.cutFrom(r.Bytes(MaxSpans/8), r)...)
 	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
 	y.Wallets = nil
 	for range r.Count(MaxWallets) {

@@ -131,7 +131,7 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 		return nil, err
 	}
 	d.Charge(b.Body.Usage)
-	r := d.Seal()
+	r := d.SealWith(func() block.BookDigests { return b.Body.Digests })
 	r.Header.Statements, r.Header.Book = b.Header.Statements, b.Header.Book
 	switch {
 	case r.Header.Body != b.Header.Body:

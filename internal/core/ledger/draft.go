@@ -151,9 +151,19 @@ func (d *Draft) forgetActions() {
 	}
 }
 
-// Seal finishes the block, after which the Draft and its Traders must not be
-// used. If Liquidate has not been called, Seal calls it with an empty book.
-func (d *Draft) Seal() *Result {
+// Seal is SealWith for a block that no book has matched.
+func (d *Draft) Seal() *Result { return d.SealWith(noDigests) }
+
+func noDigests() block.BookDigests { return block.BookDigests{} }
+
+// SealWith finishes the block, after which the Draft and its Traders must not be
+// used. If Liquidate has not been called, it calls that with an empty book.
+// It calls digests at most once, on another goroutine, while it hashes the ledger.
+func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
+	if d.protocol < genesis.Protocol2 {
+		digests = noDigests
+	}
+	digests = sync.OnceValue(digests)
 	d.Liquidate(func(*Liquidation) {})
 	d.useFilledWallets()
 	parties := d.parties()
@@ -168,8 +178,12 @@ func (d *Draft) Seal() *Result {
 	r.Header.CancelOnly = d.mode.CancelOnly
 	var hashing sync.WaitGroup
 	var notesHash unit.Hash
-	hashing.Go(r.hashContents)
-	hashing.Go(func() { notesHash = r.encodeNotes(d.parent) })
+	hashing.Go(func() {
+		r.Body.Digests = digests()
+		r.hashBody()
+	})
+	hashing.Go(r.hashLists)
+	hashing.Go(func() { notesHash = r.encodeNotes(d.parent, digests) })
 	hashing.Go(func() {
 		d.storeRecords()
 		next.reports, next.filled = d.reports.Freeze(), d.filled.freeze()
@@ -241,17 +255,21 @@ func (s *State) Reset(height unit.Height) *Result {
 	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
 	next.resets++ // changes the root, so that a reset's certificate works once
 	r := &Result{State: &next, Header: block.Header{Reset: true}}
-	next.notesHash = r.encodeNotes(s)
+	next.notesHash = r.encodeNotes(s, noDigests)
 	next.seal()
-	r.hashContents()
+	r.hashBody()
+	r.hashLists()
 	return r.after(height, s)
 }
 
-// hashContents fills in the part of the header that does not depend on the state.
-func (r *Result) hashContents() {
+// hashBody and hashLists fill in the part of the header that does not depend on the state.
+func (r *Result) hashBody() {
 	const orderBytes, matchBytes = 256, 48 // about; only to spare regrowing
 	r.EncodedBody = r.Body.Append(make([]byte, 0, orderBytes*len(r.Body.Orders)+matchBytes*len(r.Body.Matches)))
 	r.Header.Body = unit.Sum(r.EncodedBody)
+}
+
+func (r *Result) hashLists() {
 	r.FillTree = merkle.Of(r.Fills)
 	r.Header.Fills = block.ListOf(r.FillTree)
 	r.Header.Withdrawals = block.ListOf(merkle.Of(r.Withdrawals))

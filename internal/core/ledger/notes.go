@@ -21,6 +21,33 @@ type Notes struct {
 	Transfers []Transfer
 	Funding   []FundingPaid // by market, if this block paid it
 	Holders   []Holder      // of positions that paid or received some, by account
+
+	// Digests is nil in a reset, and in a block of protocol 1. Only the ProvenNotes have it.
+	Digests *Digests
+}
+
+// Digests are the hashes of all else that peers pass on of a block. The body gives them too,
+// but through the notes they can be proved when nobody has the body any more.
+type Digests struct {
+	block.BookDigests
+	Step unit.Hash // see StepDigest
+}
+
+// StepDigest is the hash of what a book needs of a block's body in order to match that block again.
+func StepDigest(cut block.Cut, usage []block.Usage) unit.Hash {
+	return unit.Sum(wire.AppendList(wire.AppendList(nil, cut), usage))
+}
+
+// Append encodes d.
+func (d *Digests) Append(b []byte) []byte {
+	return append(append(append(b, d.Terms[:]...), d.Endings[:]...), d.Step[:]...)
+}
+
+// Read decodes d.
+func (d *Digests) Read(r *wire.Reader) {
+	r.Fill(d.Terms[:])
+	r.Fill(d.Endings[:])
+	r.Fill(d.Step[:])
 }
 
 // FillNote is what a fill did to its two parties.
@@ -93,8 +120,12 @@ func restOf(others, notesHash unit.Hash) unit.Hash {
 }
 
 // encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
-func (r *Result) encodeNotes(parent *State) unit.Hash {
+func (r *Result) encodeNotes(parent *State, digests func() block.BookDigests) unit.Hash {
 	r.ProvenNotes = r.Notes(parent).Append(make([]byte, notesProofBytes))
+	if ofBook := digests(); ofBook != (block.BookDigests{}) { // It may have to wait, and so comes last.
+		all := Digests{ofBook, StepDigest(r.Body.Cut, r.Body.Usage)}
+		r.ProvenNotes = all.Append(r.ProvenNotes)
+	}
 	return unit.Sum(r.ProvenNotes[notesProofBytes:])
 }
 
@@ -191,13 +222,22 @@ func (s *State) holders(paid []FundingPaid) (holders []Holder) {
 
 // Append encodes n.
 func (n *Notes) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendList(wire.AppendList(wire.AppendList(b, n.Fills), n.Transfers), n.Funding), n.Holders)
+	b = wire.AppendList(wire.AppendList(wire.AppendList(wire.AppendList(b, n.Fills), n.Transfers), n.Funding), n.Holders)
+	if n.Digests != nil {
+		b = n.Digests.Append(b)
+	}
+	return b
 }
 
 // Read decodes n.
 func (n *Notes) Read(r *wire.Reader) {
 	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, block.MaxActions)
 	n.Funding, n.Holders = wire.List[FundingPaid](r, genesis.MaxMarkets), wire.List[Holder](r, math.MaxInt32)
+	n.Digests = nil
+	if len(r.Rest()) > 0 {
+		n.Digests = new(Digests)
+		n.Digests.Read(r)
+	}
 }
 
 // Append encodes n.

@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -174,6 +175,9 @@ func (h *head) horizon() unit.ID { return unit.ID(max(h.time-h.genesis.Rules.Non
 // guard nothing any more, and lists the spans between the others.
 func (d *Draft) review() {
 	left := min(minReviewed+d.parent.filled.count/reviewLap, block.MaxSpans)
+	if d.protocol >= genesis.Protocol2 { // The book's digests share the room of the spans' bits.
+		left = min(left, block.MaxSpans-8*block.DigestsBytes)
+	}
 	horizon, from := d.horizon(), d.reviewed
 	var (
 		since     unit.ID // of the account in d.reviewed

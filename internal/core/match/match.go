@@ -11,6 +11,7 @@ package match
 import (
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -143,16 +144,19 @@ func (r *run) play(in Input) {
 	r.hideSecondExits()
 }
 
-// finish sums up the block. Its parts write nothing that another reads.
+// finish sums up the block. Its parts write nothing that another reads, except for the digests.
 func (r *run) finish() *Result {
 	var result Result
 	var statements block.List
-	r.crew.Do(
-		func() { result.Result = r.draft.Seal() },
-		r.book.FileExpiries,
-		func() { result.Depth = r.depthChanges() },
-		func() { result.Statements, result.Terms, statements = r.statements() },
-	)
+	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
+	listOutcomes := sync.OnceFunc(func() { result.Statements, result.Terms, statements = r.statements() })
+	// This does itself whatever the crew has not begun, so a crew of one does not wait for ever.
+	digests := func() block.BookDigests {
+		listOutcomes()
+		listDepth()
+		return r.digestsOf(&result)
+	}
+	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, r.book.FileExpiries, listDepth, listOutcomes)
 	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
 	return &result
 }

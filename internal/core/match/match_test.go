@@ -142,7 +142,9 @@ func (c *comparison) block() {
 		c.speculate(c.matcher.Stack, got.State)
 		c.seen["stack"]++
 	}
-	want, statements := c.model.run(c.state, in)
+	want, statements := c.model.run(c.state, in, block.BookDigests{
+		Terms: unit.Sum(AppendTerms(nil, got.Terms, got.Depth)), Endings: unit.Sum(EncodeEndings(got.Statements, got.Terms)),
+	})
 	c.equal("fills", got.Fills, want.Fills)
 	c.equal("statements", len(got.Statements), len(statements))
 	for i := range statements {

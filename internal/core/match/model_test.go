@@ -127,7 +127,7 @@ func (m *model) person(a unit.Address) *person {
 	return m.people[a]
 }
 
-func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Statement) {
+func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*ledger.Result, []block.Statement) {
 	m.Input, m.draft, m.room = in, state.Begin(in.Height, in.Time, in.Cut), m.limits
 	m.horizon = max(unit.ID(in.Time-m.genesis.Rules.NonceBehind), state.Floor()+1)
 	m.outcomes, m.poorer, m.queue, m.sweeps = map[unit.Address][]block.Outcome{}, map[unit.Address]bool{}, nil, nil
@@ -202,7 +202,7 @@ func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Stat
 		statements = append(statements, block.Statement{Account: a, First: first, Outcomes: m.outcomes[a]})
 		first += uint32(len(m.outcomes[a]))
 	}
-	return m.draft.Seal(), statements
+	return m.draft.SealWith(func() block.BookDigests { return digests }), statements
 }
 
 func compareAddresses(x, y unit.Address) int { return bytes.Compare(x[:], y[:]) }

@@ -63,6 +63,9 @@ type buffers struct {
 	routes    []uint8 // the shard of each envelope
 	steps     []step
 	forecasts []forecast // by demandIndex
+
+	encodedTerms []byte // see digestsOf
+
 	scratch
 }
 

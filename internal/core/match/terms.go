@@ -9,7 +9,7 @@ import (
 
 // Terms is what was ordered. An outcome does not say, and nothing outside the
 // book could remember it for millions of orders, so the matcher hands it over
-// beside each outcome. No header commits to it.
+// beside each outcome. See block.BookDigests for how a block commits to it.
 type Terms struct {
 	Price        unit.Ticks
 	Size         unit.Lots // of an exit of the whole position: envelope.WholePosition until it fires

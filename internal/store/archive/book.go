@@ -138,7 +138,7 @@ func (a *Archive) readBook(h unit.Height) (*Book, error) {
 
 // appendRest encodes all of b but its statements.
 func (b *Book) appendRest(to []byte) []byte {
-	return wire.AppendList(wire.AppendList(to, b.Terms), b.Depth)
+	return match.AppendTerms(to, b.Terms, b.Depth)
 }
 
 func (b *Book) readRest(encoded []byte) error {

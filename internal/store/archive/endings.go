@@ -7,51 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// An Ending is the last outcome of an order that had a fill, or of a TWAP. Such orders stay in a trader's history
-// long after the other outcomes have gone, so their endings are kept for as long as their blocks.
-type Ending struct {
-	Account  unit.Address
-	Sequence uint32 // of the outcome in its block
-	Outcome  block.Outcome
-	Terms    match.Terms
-}
-
-// Append encodes e.
-func (e *Ending) Append(b []byte) []byte {
-	b = wire.AppendUint(append(b, e.Account[:]...), e.Sequence)
-	return e.Terms.Append(e.Outcome.Append(b))
-}
-
-// Read decodes e.
-func (e *Ending) Read(r *wire.Reader) {
-	r.Fill(e.Account[:])
-	e.Sequence = wire.Uint[uint32](r)
-	e.Outcome.Read(r)
-	e.Terms.Read(r)
-}
-
 // encodeEndings gives the same bytes on every validator that has the book.
-func (b *Book) encodeEndings() []byte {
-	var endings []Ending
-	for i := range b.Statements {
-		statement := &b.Statements[i]
-		for j := range statement.Outcomes {
-			outcome, sequence := &statement.Outcomes[j], statement.First+uint32(j)
-			if !outcome.Status.Ends() || int(sequence) >= len(b.Terms) {
-				continue
-			}
-			if terms := &b.Terms[sequence]; outcome.Filled > 0 || terms.IsTWAP() {
-				endings = append(endings, Ending{statement.Account, sequence, *outcome, *terms})
-			}
-		}
-	}
-	return wire.AppendList(nil, endings)
-}
+func (b *Book) encodeEndings() []byte { return match.EncodeEndings(b.Statements, b.Terms) }
 
 // putEndings adds a block's encoded endings to a batch, with their hash.
 func putEndings(b *batch, h unit.Height, encoded []byte) {
@@ -67,7 +28,7 @@ func (a *Archive) EndingsHash(h unit.Height) ([]byte, error) {
 }
 
 // Endings lists those of the block of record r, or returns a *NotKeptError.
-func (a *Archive) Endings(r *Record) ([]Ending, error) {
+func (a *Archive) Endings(r *Record) ([]match.Ending, error) {
 	if r.Header.Statements.Count == 0 {
 		return nil, nil
 	}
@@ -78,7 +39,7 @@ func (a *Archive) Endings(r *Record) ([]Ending, error) {
 		return nil, &NotKeptError{Height: r.Height, KeptFrom: r.Height + 1}
 	}
 	reader := wire.NewReader(encoded)
-	endings := wire.List[Ending](reader, math.MaxInt32)
+	endings := wire.List[match.Ending](reader, math.MaxInt32)
 	if err := reader.Close(); err != nil {
 		return nil, fmt.Errorf("archive: the endings of block %d: %w", r.Height, err)
 	}

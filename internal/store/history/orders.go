@@ -222,7 +222,7 @@ func (x *Index) readEndings(r *archive.Record) (func(*segment), error) {
 	}, err
 }
 
-func (g *segment) addEndings(r *archive.Record, endings []archive.Ending) {
+func (g *segment) addEndings(r *archive.Record, endings []match.Ending) {
 	for i := range endings {
 		e := &endings[i]
 		g.addLasting(e.Account, Place{r.Height, r.Time, e.Sequence}, &e.Outcome, &e.Terms)

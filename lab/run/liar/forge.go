@@ -153,7 +153,7 @@ func (t *turn) addFill(maker, taker envelope.Excerpt, size unit.Lots) (b *block.
 		}
 	}
 	makerCode, takerCode := d.Trade(&maker, &taker, size)
-	r := d.Seal()
+	r := d.SealWith(func() block.BookDigests { return body.Digests })
 	b = &block.Block{Header: r.Header, Body: r.Body}
 	if passed = makerCode == refusal.None && takerCode == refusal.None; !passed {
 		next := uint32(len(b.Body.Orders))
