@@ -30,8 +30,8 @@ async function quote() {
   const held = positions.reduce((sum, p) => sum + (p.side === "long" ? p.contracts : -p.contracts), 0);
   const centre = markPrice * (1 - (HALF_SPREAD * held) / MAX_POSITION);
 
-  // A block runs all its cancels first, an edit's included. So only the older quote of a side moves in a round:
-  // if both did, an order that came just before them would meet an empty book.
+  // Only the older quote of a side moves in a round. The other keeps its place in the queue,
+  // and stays on the book even if the new one is dropped.
   const [edits, fresh, surplus] = [[], [], []];
   for (const [side, sign] of Object.entries({ buy: 1, sell: -1 })) {
     const wanted = sign * held + QUOTES * SIZE <= MAX_POSITION ? QUOTES : 0;

@@ -157,8 +157,8 @@ func (m *maker) followFills(ctx context.Context, from unit.Height) error {
 	return nil
 }
 
-// quote moves one pair, and waits for its block. A block runs all its cancels first,
-// so if both pairs moved, an order that came just before them would meet an empty book.
+// quote moves one pair, and waits for its block. The other pair keeps its place in the queue,
+// and stays on the book even if the new one is dropped.
 func (m *maker) quote(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()

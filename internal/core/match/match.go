@@ -124,7 +124,6 @@ func (r *run) play(in Input) {
 	r.placeReplacedExits()
 	r.settleExits()
 	r.keepRoomFor(book.Falling, book.Rising, book.Scheduled)
-	r.reserveRoomForTakers()
 	r.fetchMakers()
 	r.place()
 	if !r.draft.CancelOnly() {

@@ -171,6 +171,11 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 		m.keptTrades, m.keptRequests = m.tradeRoom()/4, m.draft.RequestRoom()/4
 	}
 	m.queue = slices.DeleteFunc(m.queue, isReplacedExit)
+	cannotTrade := func(o *modelOrder) bool { return o.TimeInForce == envelope.PostOnly || o.Trigger != envelope.NoTrigger }
+	m.placeFirst(cannotTrade)
+	m.placeFirst(func(o *modelOrder) bool {
+		return cannotTrade(o) || o.TimeInForce == envelope.Limit && len(m.crossing(o.Market, o.Side, o.Price)) == 0
+	})
 	m.reserveForTakers(m.queue)
 	for _, o := range m.queue {
 		m.place(o)
@@ -658,6 +663,23 @@ func (m *model) mayApprove(o *modelOrder) bool {
 
 // open lists the orders that count against their accounts' limits.
 func (m *model) open() []*modelOrder { return slices.Concat(m.orders, m.approved) }
+
+// placeFirst places the orders of a kind ahead of the others, unless they must stay behind one of their own account's.
+func (m *model) placeFirst(isOfKind func(*modelOrder) bool) {
+	var left []*modelOrder
+	for _, o := range m.queue {
+		holdsItBack := func(earlier *modelOrder) bool {
+			return earlier.x.Account == o.x.Account && (earlier.Market == o.Market || !slices.Contains(m.approved, o))
+		}
+		if isOfKind(o) && !slices.ContainsFunc(left, holdsItBack) {
+			m.place(o)
+			m.settleExits()
+		} else {
+			left = append(left, o)
+		}
+	}
+	m.queue = left
+}
 
 func (m *model) place(o *modelOrder) {
 	o.claimed = true

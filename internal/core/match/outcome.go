@@ -16,13 +16,13 @@ type report struct {
 	block.Outcome
 	terms  Terms
 	trader uint32
-	after  uint32 // how many of the desk's turns came before it
+	after  uint32 // how many of the desk's approved orders had come to rest before it
 }
 
 func (r *run) report(t *trader, o block.Outcome, terms Terms) {
 	t.countOutcome()
 	d := t.desk
-	d.reports = grow.Append(d.reports, report{Outcome: o, terms: terms, trader: t.number, after: uint32(d.turnsTaken)})
+	d.reports = grow.Append(d.reports, report{Outcome: o, terms: terms, trader: t.number, after: uint32(len(d.rested))})
 }
 
 func (t *trader) countOutcome() {

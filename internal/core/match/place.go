@@ -2,6 +2,7 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -56,22 +57,13 @@ func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 	r.report(p.trader, out, terms)
 }
 
-// place takes the block's orders in the order they came.
-func (r *run) place() {
-	for position, i := range r.routes {
-		d := &r.desks[i]
-		for d.turnsTaken < len(d.turns) && d.turns[d.turnsTaken].position == uint32(position) {
-			r.takeTurn(d, &d.turns[d.turnsTaken])
-			d.turnsTaken++
-		}
-	}
-	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
-}
-
-func (r *run) takeTurn(d *desk, t *turn) {
+// takeTurn lets one placement meet the book.
+func (r *run) takeTurn(q queuedTurn) {
+	d, t := r.turnOf(q)
 	staged := &t.staged
 	if t.approved() && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
 		r.book.Arrive(staged)
+		d.rested = grow.Append(d.rested, t.placement)
 		return
 	}
 	p := &d.placements[t.placement]

@@ -23,6 +23,9 @@ type turn struct {
 	staged    book.Staged // with no Handle unless the order is approved
 	position  uint32      // of its envelope
 	placement uint32      // its index at the desk
+	trader    uint32      // its owner's number there
+	market    unit.Market
+	firstPass pass
 }
 
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
@@ -57,7 +60,7 @@ func (r *run) precheck(p *placement, index uint32) {
 	if p.concluded || p.replacesExit {
 		return
 	}
-	next := turn{position: uint32(p.position), placement: index}
+	next := turn{position: uint32(p.position), placement: index, trader: t.number, market: p.order.Market, firstPass: firstPassFor(&p.order)}
 	if r.mayApprove(p) {
 		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
 		t.hasApproved = true

@@ -60,7 +60,8 @@ type subject struct {
 // buffers are kept from block to block, to spare the garbage collector.
 type buffers struct {
 	desks     [shard.Count]desk
-	routes    []uint8 // the shard of each envelope
+	routes    []uint8      // the shard of each envelope
+	queue     []queuedTurn // in the block's order
 	steps     []step
 	forecasts []forecast // by demandIndex
 
@@ -72,25 +73,27 @@ type buffers struct {
 // A desk is a run's part for the accounts of one shard. An account's cancels and the pre-trade checks
 // of its orders depend on no other account, so the desks do them side by side; see byShard.
 type desk struct {
-	shard      int
-	inbox      []posting
-	traders    map[unit.Address]*trader
-	roster     []*trader            // in order of first mention, which no result depends on
-	overflow   map[subject]struct{} // IDs used beyond their account's message rate
-	replacing  map[subject]int      // the placements whose ID is used already, by index
-	lastNamed  map[naming]unit.ID   // the last of those to be listed under each client ID
-	arriving   map[subject]bool     // nil until isInBlock needs it
-	closing    map[holding]bool     // the positions for which an order has passed beyond the message rate
-	expired    []drop
-	placements []placement
-	turns      []turn
-	turnsTaken int
-	demands    []demand              // by demandIndex
-	makers     map[book.Handle]maker // see fetchMakers
-	reports    []report
-	ended      []ending
-	outcomes   int // in reports, and of approved orders
-	reported   int // traders with an outcome
+	shard       int
+	inbox       []posting
+	traders     map[unit.Address]*trader
+	roster      []*trader            // in order of first mention, which no result depends on
+	overflow    map[subject]struct{} // IDs used beyond their account's message rate
+	replacing   map[subject]int      // the placements whose ID is used already, by index
+	lastNamed   map[naming]unit.ID   // the last of those to be listed under each client ID
+	arriving    map[subject]bool     // nil until isInBlock needs it
+	closing     map[holding]bool     // the positions for which an order has passed beyond the message rate
+	expired     []drop
+	placements  []placement
+	turns       []turn
+	turnsQueued int
+	passedOver  marketSets            // where the present pass has left an order of each trader
+	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
+	demands     []demand              // by demandIndex
+	makers      map[book.Handle]maker // see fetchMakers
+	reports     []report
+	ended       []ending
+	outcomes    int // in reports, and of approved orders
+	reported    int // traders with an outcome
 
 	replacedExits    []int         // the placements that are exits and replacements, by index
 	filledInBrackets []bracketNote // for settleExits
@@ -146,6 +149,7 @@ func (d *desk) empty() {
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{},
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
+		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
 		demands: d.demands, makers: d.makers, scratch: d.scratch,
 	}

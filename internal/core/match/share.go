@@ -60,13 +60,10 @@ const reservedPart = 12
 // Otherwise a few dollars of wash trades early in the block could shut them all out.
 func (r *run) reserveRoomForTakers() {
 	var takers []*trader
-	for i := range r.desks {
-		d := &r.desks[i]
-		for j := range d.turns {
-			if t := r.likelyTaker(d, &d.turns[j]); t != nil && !t.takes {
-				t.takes = true
-				takers = append(takers, t)
-			}
+	for _, q := range r.queue {
+		if t := r.likelyTaker(r.turnOf(q)); t != nil && !t.takes {
+			t.takes = true
+			takers = append(takers, t)
 		}
 	}
 	slices.SortFunc(takers, byAddress)

@@ -53,21 +53,19 @@ func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, ter
 	}
 	// An approved order that came to rest made no report, to spare the goroutine that took the turns.
 	written := uint32(0)
-	writeTurns := func(end uint32) {
+	writeRested := func(end uint32) {
 		for ; written < end; written++ {
-			if t := &d.turns[written]; t.approved() {
-				p := &d.placements[t.placement]
-				rested := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
-				write(p.trader.number, &rested, new(TermsOf(&p.order)))
-			}
+			p := &d.placements[d.rested[written]]
+			rested := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
+			write(p.trader.number, &rested, new(TermsOf(&p.order)))
 		}
 	}
 	for i := range d.reports {
 		p := &d.reports[i]
-		writeTurns(p.after)
+		writeRested(p.after)
 		write(p.trader, &p.Outcome, &p.terms)
 	}
-	writeTurns(uint32(len(d.turns)))
+	writeRested(uint32(len(d.rested)))
 }
 
 // A listing is what it takes to sort a trader, in one place.

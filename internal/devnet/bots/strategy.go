@@ -32,8 +32,8 @@ const halves = 2
 // newMaker quotes its share of the markets. Its quotes are not post-only, so
 // they fill a trader's resting order when the index moves through it.
 //
-// It moves half of a ladder in a turn. A block runs all its cancels first, so a
-// trader whose order came before the new quotes would otherwise meet an empty book.
+// It moves half of a ladder in a turn. The other half stays on the book even if
+// the new quotes are dropped.
 func newMaker(g *genesis.Genesis, maker int) strategy {
 	type quoted struct {
 		index unit.Ticks

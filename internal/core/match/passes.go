@@ -1,0 +1,138 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A block runs all its cancels first, so a maker that requotes is off the book until its new orders are placed.
+// No taker may come in between, or it would fall through to a far price. So the block goes through its
+// placements in three passes, each in the block's order, and only the last pass can trade.
+//
+// An account's own orders keep their sequence wherever one could depend on another: a take-profit may need
+// the position that an IOC opens, and a quote the margin that one frees.
+
+// A pass is one time through the block's placements. Each takes what earlier ones have left of their kinds too.
+type pass uint8
+
+const (
+	postOnlyPass pass = iota // orders that cannot trade on arrival: post-only ones, and those with a trigger
+	limitPass                // limit orders that would not trade
+	takersPass               // all the rest
+)
+
+// firstPassFor is the earliest pass that may take an order.
+func firstPassFor(o *envelope.Order) pass {
+	switch {
+	case o.TimeInForce == envelope.PostOnly || o.Trigger != envelope.NoTrigger:
+		return postOnlyPass
+	case o.TimeInForce == envelope.Limit:
+		return limitPass
+	}
+	return takersPass
+}
+
+// A queuedTurn is a turn that has yet to be taken: its desk, and its index there.
+type queuedTurn struct{ desk, index uint32 }
+
+func (r *run) turnOf(q queuedTurn) (*desk, *turn) {
+	d := &r.desks[q.desk]
+	return d, &d.turns[q.index]
+}
+
+// place lets the block's placements meet the book.
+func (r *run) place() {
+	r.queueTurns()
+	if !r.isProtocol1() {
+		r.placeMakers(postOnlyPass)
+		r.placeMakers(limitPass)
+	}
+	r.reserveRoomForTakers()
+	for _, q := range r.queue {
+		r.takeTurn(q)
+	}
+	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
+}
+
+// queueTurns merges the desks' turns into the block's order.
+func (r *run) queueTurns() {
+	r.queue = grow.Reuse(r.queue)
+	for position, i := range r.routes {
+		d := &r.desks[i]
+		for d.turnsQueued < len(d.turns) && d.turns[d.turnsQueued].position == uint32(position) {
+			r.queue = grow.Append(r.queue, queuedTurn{desk: uint32(i), index: uint32(d.turnsQueued)})
+			d.turnsQueued++
+		}
+	}
+}
+
+// placeMakers makes one of the passes that come before the takers, and leaves in the queue what it passes over.
+func (r *run) placeMakers(now pass) {
+	for i := range r.desks {
+		d := &r.desks[i]
+		d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
+	}
+	left := r.queue[:0]
+	for _, q := range r.queue {
+		d, t := r.turnOf(q)
+		if t.firstPass > now || d.followsPassedOverOrder(t) || r.isMarketableLimit(d, t) {
+			d.passedOver.add(t.trader, t.market)
+			left = append(left, q)
+		} else {
+			r.takeTurn(q)
+		}
+	}
+	r.queue = left
+}
+
+// followsPassedOverOrder reports whether an order could depend on an earlier one of its account, which this pass has left.
+// An approved order has its margin and its place among the account's open orders already, so only its own market matters.
+func (d *desk) followsPassedOverOrder(t *turn) bool {
+	if t.approved() {
+		return d.passedOver.has(t.trader, t.market)
+	}
+	return d.passedOver.hasAny(t.trader)
+}
+
+// isMarketableLimit reports whether an order is a limit order that would trade if it were placed now.
+func (r *run) isMarketableLimit(d *desk, t *turn) bool {
+	if t.firstPass != limitPass {
+		return false
+	}
+	if t.approved() { // which spares reading the placement
+		return r.crosses(t.market, unit.Side(t.staged.Ladder), t.staged.Price)
+	}
+	o := &d.placements[t.placement].order
+	return r.crosses(o.Market, o.Side, o.Price)
+}
+
+// marketSets has a set of markets for each trader of a desk, by its number. All unknown markets count as one.
+type marketSets struct {
+	bits    []uint64
+	words   int // for each trader
+	markets int
+}
+
+// reset empties every set.
+func (s *marketSets) reset(traders, markets int) {
+	s.markets, s.words = markets, markets/64+1
+	s.bits = slices.Grow(s.bits[:0], traders*s.words)[:traders*s.words]
+	clear(s.bits)
+}
+
+func (s *marketSets) of(trader uint32) []uint64 { return s.bits[int(trader)*s.words:][:s.words] }
+
+func (s *marketSets) add(trader uint32, market unit.Market) {
+	bit := min(int(market), s.markets)
+	s.of(trader)[bit/64] |= 1 << (bit % 64)
+}
+
+func (s *marketSets) has(trader uint32, market unit.Market) bool {
+	bit := min(int(market), s.markets)
+	return s.of(trader)[bit/64]&(1<<(bit%64)) != 0
+}
+
+func (s *marketSets) hasAny(trader uint32) bool { return slices.Max(s.of(trader)) != 0 }
