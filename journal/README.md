@@ -283,3 +283,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |
+| 332 | [Slips on the screen cost money](bug-332-slips-on-the-screen.md) | fixed |

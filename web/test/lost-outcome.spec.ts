@@ -16,6 +16,7 @@ test("the dialog cannot send a transfer again once its outcome is lost for good"
   const dialog = page.getByRole("dialog");
   await dialog.getByRole("textbox", { name: "Amount" }).fill("6000");
   await dialog.getByRole("textbox", { name: "To" }).fill(Key.generate().address);
+  await dialog.getByRole("checkbox", { name: "I have checked" }).check();
   const button = dialog.locator("button.primary");
   await button.click();
 

@@ -11,6 +11,7 @@ export { bracket, type Exit, marketExit, positionExits, WHOLE_POSITION } from ".
 export * as api from "./gen/halyard/v1/exchange_pb.js";
 export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Tier, type Validator } from "./genesis.js";
 export { pages } from "./history.js";
+export { parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";
 export type { Queries } from "./query.js";
 export { MAX_SEND } from "./sender.js";

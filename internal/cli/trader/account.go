@@ -24,6 +24,9 @@ func transferCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkPayee(args[1]); err != nil {
+			return err
+		}
 		to, err := s.namedAccount(args[1])
 		if err != nil {
 			return err
@@ -31,7 +34,7 @@ func transferCommand() *cobra.Command {
 		if err := s.checkOwnerIsMain(ctx, args[1]); err != nil {
 			return err
 		}
-		// An address has no checksum, and money sent to a mistyped one is gone.
+		// An address in lower case has no checksum, and money sent to a mistyped one is gone.
 		if isTypedAddress(args[1]) && !open {
 			if _, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
 				return fmt.Errorf("%w: there is no account %v yet: check the address, and add --open if it is right", usage.Err, to)

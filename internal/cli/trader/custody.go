@@ -147,6 +147,9 @@ takes whatever may leave when the block comes, so that a late payment cannot spo
 		if args[1] == "" || len(args[1]) > envelope.MaxDestinationLen {
 			return fmt.Errorf("%w: a destination has from 1 to %d bytes", usage.Err, envelope.MaxDestinationLen)
 		}
+		if err := checkPayee(args[1]); err != nil {
+			return err
+		}
 		result, err := s.perform(ctx, client.Withdraw(amount, args[1]))
 		if err != nil {
 			return err

@@ -100,7 +100,8 @@ export function Transfers({ address }: { address: Address }) {
       >
         {(transfer) => {
           const incoming = transfer.to === address;
-          const other = incoming ? transfer.from : transfer.to;
+          // The API leaves out the zero address, which a transfer can name all the same.
+          const other = (incoming ? transfer.from : transfer.to) || (transfer.kind === "transfer" && `0x${"0".repeat(40)}`);
           const amount = incoming ? transfer.amount : `-${transfer.amount}`;
           const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
           return (

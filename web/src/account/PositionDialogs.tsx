@@ -165,7 +165,7 @@ function ExitsForm({ market, position, page, afterSave }: Props & { page: Answer
       <p className="note">
         When the index reaches a price that you set here, the whole position is closed at market, within{" "}
         {shareOf(TRIGGER_SLIPPAGE)} of that price. Exits end with their position. Empty a field to cancel its exit.
-        {hasOthers && " These are the oldest of each kind: the others are under Open orders."}
+        {hasOthers && " These are the oldest of each kind: the others are under Open orders. A new price replaces them all."}
       </p>
     </SendForm>
   );
@@ -179,7 +179,8 @@ function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder
   for (const kind of TRIGGER_KINDS) {
     const existing = exitsOf(position, orders, kind);
     const [old] = existing;
-    if (prices[kind].trim() === old?.triggerPrice && closesAll(market, position, existing)) continue;
+    const isUnchanged = prices[kind].trim() === old?.triggerPrice;
+    if (isUnchanged && closesAll(market, position, existing)) continue;
     const exit = readExit(market, side, kind, prices[kind], market.parsePrice(position.indexPrice));
     if (exit && old) {
       // A replacement is never parted from its cancel, so the position is guarded throughout, unless a block drops it.
@@ -187,9 +188,12 @@ function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder
       steps.push({ what: nameOfExit(market, exit), action: { kind: "place", ...exit, ...terms } });
     } else if (exit) {
       added.push(exit);
-    } else if (old) {
-      const what = `Cancel the ${EXIT_NAMES[kind].toLowerCase()} on ${market.name}`;
-      steps.push({ what, action: { kind: "cancel", order: Number(old.id) } });
+    }
+    // Any other exit of this kind would still close a part of the position at its old price.
+    const superseded = isUnchanged ? [] : existing.slice(exit ? 1 : 0);
+    for (const { id, triggerPrice } of superseded) {
+      const what = `Cancel the ${EXIT_NAMES[kind].toLowerCase()} on ${market.name} at ${priceOf(market, triggerPrice)}`;
+      steps.push({ what, action: { kind: "cancel", order: Number(id) } });
     }
   }
   const placements = added.length > 0 ? positionExits(market.index, side, ...(added as [Exit])) : [];

@@ -30,6 +30,24 @@ export function Dialog({ title, children }: { title: string; children: ReactNode
   );
 }
 
+interface Progress {
+  busy?: boolean;
+  failure?: string;
+  endedInDoubt?: boolean;
+  /** Of the form's entries in the list of activity. */
+  keys?: number[];
+}
+
+/** What a form has sent. If it is kept outside the dialog, the form shows the same when it is opened again. */
+export class Sending extends Store<Progress> {
+  /** Whether a form is showing it. */
+  isShown = false;
+
+  constructor() {
+    super({});
+  }
+}
+
 interface Props {
   /** On the button. */
   label: string;
@@ -40,6 +58,7 @@ interface Props {
   warning?: string;
   /** On the button while it waits. */
   busyLabel?: string;
+  sending?: Sending;
   children?: ReactNode;
 }
 
@@ -47,28 +66,39 @@ interface Props {
  * A dialog's fields and its button. It stays open, and says why, if any of its actions fails. While an outcome is unknown
  * it says so, and cannot send again.
  */
-export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting for a block…", children }: Props) {
-  const [state, setState] = useState<{ busy?: boolean; failure?: string; endedInDoubt?: boolean; newestBefore?: number }>({});
-  const isInDoubt = (entry: Entry) => entry.stage === "Unknown" && entry.key > state.newestBefore!;
-  const inDoubt = useStore(activity).find(isInDoubt);
-  const form = useRef<HTMLFormElement>(null);
+export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting for a block…", sending: kept, children }: Props) {
+  const [sending] = useState(() => kept ?? new Sending());
+  const state = useStore(sending);
+  const [wasBusyAtOpening, setWasBusyAtOpening] = useState(state.busy);
+  useEffect(() => {
+    sending.isShown = true;
+    return () => {
+      sending.isShown = false;
+      if (!sending.get().busy) sending.set({}); // how it ended has been seen
+    };
+  }, [sending]);
+  const own = useStore(activity).filter(({ key }) => state.keys?.includes(key));
+  const inDoubt = own.find((entry) => entry.stage === "Unknown");
   const canSend = send && !state.busy && !state.endedInDoubt;
   const submit = async (event: SubmitEvent) => {
     event.preventDefault();
     if (!canSend) return;
-    setState({ busy: true, newestBefore: Math.max(-1, ...activity.get().map((entry) => entry.key)) });
-    const entries = await send();
+    setWasBusyAtOpening(false);
+    const before = activity.get();
+    const sent = send();
+    sending.set({ busy: true, keys: activity.get().flatMap((entry) => (before.includes(entry) ? [] : entry.key)) });
+    const entries = await sent;
     const unknown = entries.find((entry) => entry.stage === "Unknown");
     const failed = unknown ?? entries.find((entry) => entry.tone === "bad");
-    setState({ failure: failed && `${failed.stage}. ${failed.detail}`, endedInDoubt: Boolean(unknown) });
+    sending.set({ failure: failed && `${failed.stage}. ${failed.detail}`, endedInDoubt: Boolean(unknown) });
     if (failed) return;
     if (onDone) onDone(entries);
-    else if (form.current) closeDialog(); // otherwise it was dismissed, and another may be open by now
+    else if (sending.isShown) closeDialog(); // otherwise it was dismissed, and another may be open by now
   };
   const idleWarning = state.endedInDoubt ? state.failure : (warning ?? state.failure);
   return (
-    <form className="stack" onSubmit={submit} autoComplete="off" ref={form}>
-      {children}
+    <form className="stack" onSubmit={submit} autoComplete="off">
+      {state.busy && wasBusyAtOpening ? <p className="notice">Still on its way: {own[0]?.what ?? "the last one"}.</p> : children}
       <Warning>{state.busy ? inDoubt && `${inDoubt.stage}. ${inDoubt.detail}` : idleWarning}</Warning>
       <button className="primary" disabled={!canSend}>
         {state.busy ? busyLabel : label}

@@ -5,6 +5,7 @@ import { useHead } from "../data/live";
 import { orderLifetimeMs, useSession } from "../data/session";
 import { Store, useStore } from "../data/store";
 import { Choice } from "../parts/Choice";
+import { openDialog } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Check, Field, Shares, Warning } from "../parts/Field";
 import { fixed, money, priceOf, shareOf, sizeOf, words } from "../parts/format";
@@ -27,6 +28,7 @@ import {
 } from "./draft";
 import { ExitFields } from "./ExitFields";
 import { NO_EXITS, opposite, TRIGGER_SLIPPAGE, waitsForRise } from "./exits";
+import { FarPriceDialog, findFarOrder } from "./FarPrice";
 import { Leverage } from "./Leverage";
 import { type Estimate, estimate, type Intent, maxSize, type Setting, SLIPPAGE } from "./plan";
 
@@ -102,8 +104,14 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
   const send = (event: SubmitEvent) => {
     event.preventDefault();
     if (!steps || !canTrade) return;
-    void act(client, ...steps);
-    edit({ size: "", exits: NO_EXITS }); // so that a second press of Enter is not a second order
+    const place = () => {
+      void act(client, ...steps);
+      edit({ size: "", exits: NO_EXITS }); // so that a second press of Enter is not a second order
+    };
+    const { index } = setting!;
+    const far = findFarOrder(steps, index);
+    if (far) openDialog(<FarPriceDialog market={market} order={far} index={index} onConfirm={place} />);
+    else place();
   };
 
   const unit = (

@@ -5,7 +5,7 @@ import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exc
 import type { Step } from "../data/activity";
 import { INDEX_IS_OLD } from "../data/age";
 import { cents, priceOf, sizeOf, words } from "../parts/format";
-import { figure } from "../parts/typed";
+import { figure, optionalFigure } from "../parts/typed";
 import { type ExitPrices, firesAt, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
 import { type Intent, orderOf, type Setting } from "./plan";
@@ -144,7 +144,7 @@ function triggerStep({ market, stake }: Setting, draft: Draft, intent: Intent): 
   const { side, size, reduceOnly } = intent;
   const trigger = { kind: draft.triggerKind, price: intent.later! };
   if (firesAt(stake.index, side, trigger)) throw new Error("The index is already past that trigger, so it would fire at once.");
-  const limit = readPrice(market, draft.triggerLimit);
+  const limit = optionalFigure("Limit", draft.triggerLimit, (text) => market.parsePrice(text));
   const order: Order = limit
     ? { kind: "place", market: market.index, side, size, price: limit }
     : marketOrder({ market: market.index, side, size, reference: trigger.price, slippage: TRIGGER_SLIPPAGE });

@@ -2,7 +2,7 @@
 
 import { type Exit, type Lots, type Market, marketExit, type Side, type Ticks } from "@halyard-exchange/client";
 import { priceOf } from "../parts/format";
-import { figure } from "../parts/typed";
+import { optionalFigure } from "../parts/typed";
 
 /**
  * How far past its trigger an order may trade, in millionths. It is wide, because a stop that the market has
@@ -28,8 +28,8 @@ export const firesAt = (index: Ticks, side: Side, { kind, price }: Exit["trigger
 
 /** Reads one exit, whose `side` closes the position. It throws if the exit would fire with the index at `from`. */
 export function readExit(market: Market, side: Side, kind: TriggerKind, text: string, from: Ticks): Exit | undefined {
-  const price = figure(text, (text) => market.parsePrice(text));
-  if (price === 0n) return undefined;
+  const price = optionalFigure(EXIT_NAMES[kind], text, (text) => market.parsePrice(text));
+  if (price === undefined) return undefined;
   if (firesAt(from, side, { kind, price })) {
     const where = waitsForRise(side, kind) ? "above" : "below";
     throw new Error(`${EXIT_NAMES[kind]} must be ${where} ${priceOf(market, from)}, or it would fire at once.`);

@@ -1,18 +1,20 @@
 // Withdrawals and transfers, which only the account's owner can sign.
 
-import { type Address, formatMicros, type ID, parseAddress, parseMicros } from "@halyard-exchange/client";
+import { type Address, formatMicros, type ID, parseMicros } from "@halyard-exchange/client";
 import { useState } from "react";
+import { useAccount } from "../account/account";
 import { useExchange, useOwnAccount } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
-import { closeDialog, Dialog, openDialog, SendForm } from "../parts/Dialog";
+import { closeDialog, Dialog, openDialog, SendForm, Sending } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
-import { Field, Shares } from "../parts/Field";
+import { Check, Field, Shares } from "../parts/Field";
 import { cents, fixed, money, shortHex } from "../parts/format";
 import { Pending } from "../parts/Table";
 import { attempt, figure } from "../parts/typed";
 import { DepositDialog } from "./Deposit";
+import { readDestination, readPayee } from "./payee";
 import { useOwner, useStanding, whyMoneyWaits } from "./standing";
 
 export function MoneyButtons() {
@@ -52,6 +54,10 @@ export function readAmount(text: string, most: bigint): bigint {
 /** This amount takes all that may leave when its block comes, so a stranger's gift cannot spoil it. */
 const ALL_WITHDRAWABLE = 2n ** 63n - 1n;
 
+// A payment outlives its dialog, so that opening that again does not invite a second one.
+const withdrawing = new Sending();
+const transferring = new Sending();
+
 function WithdrawDialog() {
   const { client, login, clock } = useSession();
   const { actAsOwner, busyLabel } = useOwner();
@@ -62,22 +68,24 @@ function WithdrawDialog() {
 
   const most = parseMicros(account?.withdrawable ?? "0");
   const { value: amount, mistake } = attempt(() => (text.trim() === "all" ? ALL_WITHDRAWABLE : readAmount(text, most)));
+  const { value: payee, mistake: badPayee } = attempt(() => readDestination(destination.trim()));
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const withdraw = () =>
     actAsOwner(`Withdraw ${amount === ALL_WITHDRAWABLE ? "everything" : money(amount!)}`, {
       kind: "withdraw",
       amount: amount!,
-      destination: destination.trim(),
+      destination: payee!,
     });
   return (
     <Dialog title="Withdraw">
       <SendForm
         label="Withdraw"
         busyLabel={busyLabel}
-        send={amount && destination.trim() ? withdraw : undefined}
+        sending={withdrawing}
+        send={amount && payee ? withdraw : undefined}
         onDone={([entry]) => openDialog(<ReceiptDialog account={client.account!} id={entry!.id!} />)}
-        warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake)}
+        warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee)}
       >
         <Amount most={most} value={text} onChange={setText} />
         <Field label="Pay to" placeholder="Address or bank account" value={destination} onChange={setDestination} />
@@ -95,13 +103,20 @@ function WithdrawDialog() {
 }
 
 function TransferDialog() {
+  const { client } = useSession();
   const { actAsOwner, busyLabel } = useOwner();
   const account = useOwnAccount().data;
   const [text, setText] = useState("");
   const [payee, setPayee] = useState("");
   const most = parseMicros(account?.transferable ?? "0");
   const { value: amount, mistake: badAmount } = attempt(() => readAmount(text, most));
-  const { value: to, mistake: badAddress } = attempt(() => payee.trim() && parseAddress(payee.trim()));
+  const { value: to, mistake: badAddress } = attempt(() =>
+    payee.trim() ? readPayee(payee.trim(), client.account, account?.keys ?? []) : undefined,
+  );
+  const receiver = useAccount(to);
+  const [confirmed, setConfirmed] = useState<Address>();
+  const isUnknown = receiver.data === null || Boolean(receiver.problem && !receiver.data);
+  const isPayable = to && (receiver.data || confirmed === to);
   const transfer = () =>
     actAsOwner(`Transfer ${money(amount!)} to ${shortHex(to!)}`, { kind: "transfer", to: to!, amount: amount! });
   return (
@@ -109,7 +124,8 @@ function TransferDialog() {
       <SendForm
         label="Transfer"
         busyLabel={busyLabel}
-        send={amount && to ? transfer : undefined}
+        sending={transferring}
+        send={amount && isPayable ? transfer : undefined}
         warning={badAmount ?? badAddress}
       >
         <Amount most={most} value={text} onChange={setText} />
@@ -120,6 +136,21 @@ function TransferDialog() {
             <code>{to || "–"}</code>
           </Fact>
         </Facts>
+        {to && isUnknown && (
+          <>
+            <p className="warning">
+              {receiver.data === null
+                ? "There is no account at this address yet."
+                : "No validator can say whether this address has an account."}{" "}
+              If it is mistyped, the money is lost.
+            </p>
+            <Check
+              label="I have checked the address"
+              checked={confirmed === to}
+              onChange={(checked) => setConfirmed(checked ? to : undefined)}
+            />
+          </>
+        )}
         <p className="note">It goes to another Halyard account in the next block, and cannot be taken back.</p>
       </SendForm>
     </Dialog>

@@ -1,0 +1,50 @@
+// A limit that is far on the wrong side of the market is likely a slip, and would trade at once. So the screen asks first.
+
+import type { Market, Order, Ticks } from "@halyard-exchange/client";
+import type { Step } from "../data/activity";
+import { closeDialog, Dialog } from "../parts/Dialog";
+import { priceOf } from "../parts/format";
+
+/** It is over the slippage that the screen itself gives any order. */
+const FAR_PERCENT = 11n;
+
+/** The price at which the order will meet the book. */
+const referenceOf = (order: Order, index: Ticks) => order.trigger?.price ?? index;
+
+function isFar(order: Order, index: Ticks): boolean {
+  if (order.schedule || order.timeInForce === "post_only") return false;
+  const reference = referenceOf(order, index);
+  const excess = order.side === "buy" ? order.price - reference : reference - order.price;
+  return excess * 100n > reference * FAR_PERCENT;
+}
+
+export const findFarOrder = (steps: Step[], index: Ticks): Order | undefined =>
+  steps.flatMap(({ action }) => (action.kind === "place" ? [action] : [])).find((order) => isFar(order, index));
+
+interface Props {
+  market: Market;
+  order: Order;
+  index: Ticks;
+  onConfirm: () => void;
+}
+
+export function FarPriceDialog({ market, order, index, onConfirm }: Props) {
+  const confirm = () => {
+    closeDialog();
+    onConfirm();
+  };
+  return (
+    <Dialog title="Is this price right?">
+      <div className="stack">
+        <p>
+          You would {order.side} {market.name} for as {order.side === "buy" ? "much" : "little"} as {priceOf(market, order.price)}
+          , and the {order.trigger ? "trigger" : "index"} is {priceOf(market, referenceOf(order, index))}.
+        </p>
+        <div className="row even">
+          <button onClick={closeDialog}>Change it</button>
+          <button onClick={confirm}>Send it anyway</button>
+        </div>
+      </div>
+    </Dialog>
+  );
+}
