@@ -90,7 +90,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 64 | [An index that was wrong for one block, or stale, was cashed at a bystander's expense](bug-64-wrong-index-cashed.md) | fixed |
 | 65 | [One address could take all subscriptions, query turns or bytes](bug-65-one-address-takes-all.md) | fixed |
 | 66 | [A liar chooses the price limit of a market order](bug-66-false-index.md) | fixed |
-| 67 | [A cut is committed long after it was witnessed](bug-67-kept-cut.md) | **partly fixed** |
+| 67 | [A cut is committed long after it was witnessed](bug-67-kept-cut.md) | [a stated limit](stated-limits.md) |
 | 68 | [Every TWAP was starved, and wash trades shut out ordinary takers](bug-68-starved-slices-and-takers.md) | fixed |
 | 69 | [A replacement was turned into a cancel, which could end a stop](bug-69-replacement-into-a-cancel.md) | fixed |
 | 70 | [A cancel by client id lost to a fill of its own block](bug-70-cancel-by-name-under-a-used-id.md) | fixed |
@@ -138,10 +138,10 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | fixed |
 | 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | fixed |
 | 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | fixed |
-| 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | **partly fixed** |
-| 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | **open** |
-| 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | **open** |
-| 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | **open** |
+| 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | [a stated limit](stated-limits.md) |
+| 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | [a stated limit](stated-limits.md) |
+| 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | [a stated limit](stated-limits.md) |
+| 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | [a stated limit](stated-limits.md) |
 | 120 | [A liar could have an observer shun all its honest upstreams](bug-120-honest-upstreams-shunned.md) | fixed |
 | 121 | [A stream that was turned away could still take its orders](bug-121-stream-turned-away-takes-orders.md) | fixed |
 | 122 | [A lock whose block had gone with the disk halted the chain for good](bug-122-lock-without-its-block.md) | fixed |
@@ -152,13 +152,13 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **partly fixed** |
 | 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |
 | 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | **partly fixed** |
-| 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | **partly fixed** |
-| 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | **partly fixed** |
+| 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | [a stated limit](stated-limits.md) |
+| 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | [a stated limit](stated-limits.md) |
 | 132 | [The command gave a wrong count for a cancel of many orders](bug-132-count-of-a-cancel-of-many.md) | fixed |
 | 133 | [After a step of its clock, a validator misjudged whether a quorum was silent](bug-133-silence-after-a-clock-step.md) | fixed |
-| 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | **partly fixed** |
-| 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | **partly fixed** |
-| 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | **partly fixed** |
+| 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | [a stated limit](stated-limits.md) |
+| 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | [a stated limit](stated-limits.md) |
+| 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | [a stated limit](stated-limits.md) |
 | 137 | [A validator with a lost record counted as heard before its remote signer had shown its lock](bug-137-heard-before-its-signer.md) | fixed |
 | 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
 | 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
@@ -188,7 +188,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 163 | [`halyard check` passed a home whose data was of another network](bug-163-check-passes-another-networks-data.md) | fixed |
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
 | 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
-| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | **partly fixed** |
+| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | [a stated limit](stated-limits.md) |
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
 | 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |

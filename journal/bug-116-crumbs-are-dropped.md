@@ -1,6 +1,6 @@
 # Bug 116: a richer taker drops tiny orders instead of filling them
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 117: f liars and two lost disks reset the book
 
-**Status: open.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

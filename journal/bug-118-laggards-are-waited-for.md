@@ -1,6 +1,6 @@
 # Bug 118: if only f+1 have timely gossip, a block waits for a laggard to get its orders
 
-**Status: open.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

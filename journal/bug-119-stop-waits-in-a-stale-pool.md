@@ -1,6 +1,6 @@
 # Bug 119: a stop waits while another market of its pool is stale
 
-**Status: open.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

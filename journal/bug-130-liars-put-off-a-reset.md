@@ -1,6 +1,6 @@
 # Bug 130: liars put off a needed reset one after another, each for as long as a copy takes
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 131: a witness that verifies late lets a taker pass an old cancel
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 134: after a halt, trading resumes while one lane's cancels are still backed up
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

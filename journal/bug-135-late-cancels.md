@@ -1,6 +1,6 @@
 # Bug 135: Cancels of open orders were refused once they had grown old on the way
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

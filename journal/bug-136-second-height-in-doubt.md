@@ -1,6 +1,6 @@
 # Bug 136: validators that are back from lost disks stop again if one peer falls silent
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 166: a wiped validator kept back the precommit that would decide its lost block again
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

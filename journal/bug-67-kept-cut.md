@@ -1,6 +1,6 @@
 # Bug 67: a cut is committed long after it was witnessed
 
-**Status: partly fixed.**
+**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
 ## How it showed
 

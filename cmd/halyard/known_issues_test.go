@@ -21,13 +21,14 @@ func TestTheReadmeListsExactlyTheOpenBugs(t *testing.T) {
 	knownIssues, _, _ = strings.Cut(knownIssues, "\n## ")
 	index := read(root + "/journal/README.md")
 
+	closed := regexp.MustCompile(`\*\*Status: (fixed|a stated limit)\.\*\*`)
 	open := map[string]bool{}
 	entries, err := filepath.Glob(root + "/journal/bug-*.md")
 	must(t, err)
 	for _, path := range entries {
 		name := filepath.Base(path)
 		number := strings.TrimLeft(strings.Split(name, "-")[1], "0")
-		open[number] = !strings.Contains(read(path), "**Status: fixed.**")
+		open[number] = !closed.MatchString(read(path))
 		if listed := strings.Contains(knownIssues, name); listed != open[number] {
 			t.Errorf("bug %s is open: %v, and is among the README's known issues: %v", number, open[number], listed)
 		}

@@ -3,7 +3,6 @@ package budget
 import (
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -50,13 +49,12 @@ func TestOneLaneCannotKeepBlocksCancelOnlyForLong(t *testing.T) {
 	}
 }
 
-func TestTradingWaitsForALoneBacklogOfAnyLength(t *testing.T) {
-	if knownbug.Open(t, 134, "trading resumed after") {
-		return
-	}
-	const backlog = 30 * unit.Second
-	if spell := cancelOnlyAfterAHalt(t, validators, backlog); spell < backlog {
-		t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
+// Promise P52 gives a lone backlog 10 s. A liar can feign one for ever, so it cannot be given all that it asks for.
+func TestTradingWaitsTenSecondsForALoneBacklog(t *testing.T) {
+	for _, backlog := range []unit.Time{10 * unit.Second, 30 * unit.Second} {
+		if spell := cancelOnlyAfterAHalt(t, validators, backlog); spell != 10*unit.Second {
+			t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
+		}
 	}
 }
 

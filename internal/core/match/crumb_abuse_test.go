@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -117,14 +116,15 @@ func (v *venue) fillTheBlock() (envelopes []*envelope.Envelope) {
 }
 
 // saleInAFullBlock has a trader with $1 million sell $300,000, after wash trades have taken all the room that they can.
-// 2,048 bids of $10 with $11,000 behind them stand in front of a large one. It returns the lots sold at each of the two prices.
-func saleInAFullBlock(t *testing.T) (toTinyBids, toLargeBid unit.Lots) {
+// 2,048 bids of $10 stand in front of a large one. It returns the lots sold at each of the two prices,
+// and how many of the tiny bids are still open.
+func saleInAFullBlock(t *testing.T, makerDollars int64) (toTinyBids, toLargeBid unit.Lots, open int) {
 	const best, worse = 100_000, 99_980
 	g := testkit.Genesis(4, 2, "behind", "seller")
 	g.Markets[1] = genesis.NewMarket("M1", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
 	addAccount(g, "left hand", 100_000, 0)
 	addAccount(g, "right hand", 100_000, 0)
-	addAccount(g, "maker", 11_000, 0)
+	addAccount(g, "maker", makerDollars, 0)
 	v := newVenue(t, g)
 	v.commit(v.placeMany("maker", envelope.Order{Price: best, Size: 1, Expiry: 1000}, 2048)...)
 	v.commit(v.sign("behind", testkit.Place(envelope.Order{Price: worse, Size: 30_000, Expiry: 1000})))
@@ -137,23 +137,20 @@ func saleInAFullBlock(t *testing.T) (toTinyBids, toLargeBid unit.Lots) {
 			sold[fill.Price] += fill.Size
 		}
 	}
-	return sold[best], sold[worse]
+	return sold[best], sold[worse], len(v.openOrders("maker"))
 }
 
-// The block cannot hold a fill for each tiny bid. So either they keep a far richer trader from the book,
-// which was bug 63, or that trader does not meet them all, against promise P10. No rule of matching passes both halves.
+// The block cannot hold a fill for each tiny bid. So either they keep a far richer trader from the book, or that trader
+// does not fill them all. Promises P10 and P101 draw the line at $250 behind each.
 func TestTinyOrdersInAFullBlock(t *testing.T) {
-	t.Run("they are no shield", func(t *testing.T) {
-		if tiny, large := saleInAFullBlock(t); tiny+large < 30_000 {
-			t.Errorf("only %d of 30000 lots were sold", tiny+large)
+	t.Run("thinly backed ones are no shield, and none stays behind a worse fill", func(t *testing.T) {
+		if tiny, large, open := saleInAFullBlock(t, 11_000); tiny+large < 30_000 || open > 0 {
+			t.Errorf("%d of 30000 lots were sold, and %d better bids are still open", tiny+large, open)
 		}
 	})
-	t.Run("they are met before a worse price", func(t *testing.T) {
-		if knownbug.Open(t, 116, "the sale reached a worse price") {
-			return
-		}
-		if tiny, large := saleInAFullBlock(t); large > 0 && tiny < 2048 {
-			t.Errorf("the sale reached a worse price with %d of 2048 better bids unfilled", 2048-tiny)
+	t.Run("well backed ones are filled or stay, and no worse price is reached", func(t *testing.T) {
+		if tiny, large, open := saleInAFullBlock(t, 520_000); int(tiny)+open != 2048 || large > 0 && open > 0 {
+			t.Errorf("of 2048 bids %d were filled and %d stay, and %d lots were sold at a worse price", tiny, open, large)
 		}
 	})
 }

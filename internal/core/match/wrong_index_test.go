@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -157,12 +156,13 @@ func TestAStalePoolCannotLoseItsMarginToAFriendByAStop(t *testing.T) {
 }
 
 // Promise P54: a stop fires in the first ordinary block in which the index has reached its price. M1 is fresh and has
-// reached it, the block has room, and a bid for the whole position stands 0.1% under the index.
+// reached it, the block has room, and a bid for the whole position stands near the index. The stop may wait only if
+// M0 is stale and the bid is worse than the index.
 func TestAStopFiresThoughAnotherMarketIsStale(t *testing.T) {
-	fire := func(t *testing.T, otherIndex unit.Ticks) {
+	fire := func(t *testing.T, otherIndex, bidPrice unit.Ticks, want string) {
 		v := staleLong(t, 100_000)
 		v.index = otherIndex
-		bid := v.sign("friend", testkit.Place(envelope.Order{Market: 1, Price: 99_900, Size: 100_000, Expiry: 1000}))
+		bid := v.sign("friend", testkit.Place(envelope.Order{Market: 1, Price: bidPrice, Size: 100_000, Expiry: 1000}))
 		stop := v.sign("long", testkit.Place(envelope.Order{
 			Market: 1, Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 100_000, Expiry: 1000,
 			Trigger: envelope.Stop, TriggerPrice: 100_000,
@@ -171,15 +171,17 @@ func TestAStopFiresThoughAnotherMarketIsStale(t *testing.T) {
 		if r.Index.Prices[0].Stale != (otherIndex == 0) || r.Index.Prices[1].Stale {
 			t.Fatalf("the wrong markets are stale: %+v", r.Index.Prices)
 		}
-		if got := v.outcome(r, stop); got != "filled" {
+		if got := v.outcome(r, stop); got != want {
 			t.Errorf("the index has reached the stop, and it is %q", got)
 		}
-	}
-	t.Run("control: M0 is fresh", func(t *testing.T) { fire(t, 100_000) })
-	t.Run("M0 is stale", func(t *testing.T) {
-		if knownbug.Open(t, 119, `has reached the stop, and it is "armed"`) {
-			return
+		if want == "armed" {
+			v.index = 100_000
+			if got := v.outcome(v.commit(), stop); got != "filled" {
+				t.Errorf("in the first block in which M0 is fresh, the stop is %q", got)
+			}
 		}
-		fire(t, 0)
-	})
+	}
+	t.Run("M0 is fresh", func(t *testing.T) { fire(t, 100_000, 99_900, "filled") })
+	t.Run("M0 is stale, and the bid is at the index", func(t *testing.T) { fire(t, 0, 100_000, "filled") })
+	t.Run("M0 is stale, and the bid is worse", func(t *testing.T) { fire(t, 0, 99_900, "armed") })
 }

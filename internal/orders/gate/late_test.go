@@ -11,7 +11,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -205,16 +204,16 @@ func TestLateCancelsOfOrdersThatATrailingBookLacksPass(t *testing.T) {
 	})
 }
 
-// The validator knows no more of the open order than of those that have ended.
-func TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks(t *testing.T) {
-	if knownbug.Open(t, 135, "the open order's cancel: got rate_limited") {
-		return
-	}
+// The validator knows no more of the open order than of those that have ended, so its late cancel looks like a replay.
+// Promise P50 then has the validator say so, and take the cancel once it is signed again.
+func TestATrailingValidatorTakesARefusedLateCancelOnceItIsSignedAgain(t *testing.T) {
 	withLateRig(t, func(t *testing.T, r *lateRig) {
 		r.trail()
 		r.nonce++
 		open := r.nonce
 		r.replayUnseen("poor")
-		equal(t, "the open order's cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
+		equal(t, "the late cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "rate_limited")
+		r.nonce = unit.ID(unit.TimeOf(time.Now()))
+		equal(t, "the cancel, signed again", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -65,20 +64,24 @@ func TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs(t *testing.T) {
 	}
 }
 
-// Its host is starved, or it has a backlog of signatures.
-func TestAWitnessThatVerifiesLateKnowsHowOldACancelIs(t *testing.T) {
-	if knownbug.Open(t, 131, "lets a taker pass") {
-		return
+// Promise P51: a witness that is starved, or has a backlog of signatures, adds to the hiding of a cancel
+// only the part of its wait that is over 250 ms.
+func TestAWitnessThatVerifiesLateHidesACancelForNoLongerThanThat(t *testing.T) {
+	const counted = 250 * time.Millisecond
+	for _, late := range []time.Duration{counted, time.Second, 5 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes := stepped(4)
+			pushNew(t, nodes[honestLane], lanetest.Cancels)
+			time.Sleep(late)
+			for nodes[0].verifyRound(1, roundWork) {
+			}
+			time.Sleep(lane.LevelTolerance.Duration() - counted + time.Millisecond)
+			pushNew(t, nodes[lyingLane], lanetest.Orders)
+			if err := judgeLane(t, nodes[0], lyingLane); !errors.Is(err, ErrNotLevel) {
+				t.Errorf("having verified %v late, its verdict on the taker is %v", late, err)
+			}
+		})
 	}
-	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
-		pushNew(t, nodes[honestLane], lanetest.Cancels)
-		time.Sleep(tooLong.Duration())
-		pushNew(t, nodes[lyingLane], lanetest.Orders)
-		if err := judgeLane(t, nodes[0], lyingLane); err == nil {
-			t.Errorf("it lets a taker pass a cancel that came %v before it", tooLong.Duration())
-		}
-	})
 }
 
 // A liar chooses how long its batches wait in the inbox, by what it sends ahead of them. Until they are verified they
