@@ -89,6 +89,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "a deadline cannot be negative; send 0 to disarm the switch"
 	case is(envelope.CancelAfter, refusal.Replaced):
 		return "a later setting of the dead-man switch overtook this one, and stands"
+	case a.Kind.IsAccount() && code == refusal.Replaced:
+		return "an action with a later nonce has set the same thing, and stands; to change it, check your clock and sign again"
 	case a.Kind.IsAccount() && code == refusal.RateLimited:
 		return fmt.Sprintf("an account may move money or change a setting once in %v, beyond what it has saved up; wait that long", genesis.AllowanceInterval.Duration())
 	}

@@ -76,6 +76,24 @@ func Revocation(id unit.ID, envelope unit.Fingerprint) Scope {
 	return s
 }
 
+// Leverage is the scope of the last setting of a market's leverage and isolation.
+func Leverage(m unit.Market) Scope { return Scope{kind: 22, market: m} }
+
+// KeyAt is the scope of the last grant or revocation of the key with that address.
+func KeyAt(address unit.Address) Scope { return hashedScope(23, address[:]) }
+
+// KeyNamed is the scope of the last approval or removal of the API wallet with that name.
+func KeyNamed(name string) Scope { return hashedScope(24, []byte(name)) }
+
+// SubaccountName is the scope of the last renaming of a subaccount.
+func SubaccountName(address unit.Address) Scope { return hashedScope(25, address[:]) }
+
+// hashedScope is for a subject that is too long for a scope's name.
+func hashedScope(kind uint8, subject []byte) Scope {
+	hash := unit.Sum(subject)
+	return Scope{kind: kind, name: unit.ClientID(hash[:])}
+}
+
 // Reused is the scope of an ID under which a second cancel by client ID has left a mark.
 func Reused(id unit.ID) Scope {
 	s := Scope{kind: 13}

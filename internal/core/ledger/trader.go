@@ -61,6 +61,9 @@ func (t *Trader) MayTrade(signer unit.Address) bool {
 	return t.account.mayTrade(t.address, signer, t.draft.time)
 }
 
+// IsOwnedBy reports whether signer has full control of the account, as no trading key does.
+func (t *Trader) IsOwnedBy(signer unit.Address) bool { return t.account.owns(t.address, signer) }
+
 // Heeds reports whether the actions under a seal may place and cancel the account's orders.
 func (t *Trader) Heeds(seal *envelope.Seal) bool {
 	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, t.account, t.draft.wallets))

@@ -97,8 +97,11 @@ func (r *run) actWithinShare(a accountAction) bool {
 	return true
 }
 
-// perform has the ledger carry out an action, if the block has room.
+// perform has the ledger carry out an action, if no later one has superseded it and the block has room.
 func (r *run) perform(t *trader, x *envelope.Excerpt) refusal.Code {
+	if r.isSuperseded(t, x) {
+		return refusal.Replaced
+	}
 	if r.room.actions == 0 {
 		return refusal.BlockFull
 	}
@@ -106,6 +109,7 @@ func (r *run) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 		return refusal.BlockFull // granting that key again would bring its orders back to life
 	}
 	code := r.draft.Act(x)
+	r.noteSetting(t, x, code)
 	if code != refusal.None {
 		return code
 	}

@@ -123,7 +123,7 @@ func TestARevocationBeyondTheRateIsNotRefusedAndThenCarriedOut(t *testing.T) {
 	}
 	v.commitPastTheGate(flood...)
 
-	revocation := v.sign("ana", envelope.Action{Kind: envelope.RevokeKey, Account: &envelope.AccountAction{Address: key}})
+	revocation := v.sign("ana", revokeKey(key))
 	first := v.outcome(v.commitPastTheGate(revocation), revocation)
 	v.time += 2 * unit.Second
 	grant := v.sign("ana", envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: key, Until: v.time + 3600*unit.Second}})
@@ -131,7 +131,7 @@ func TestARevocationBeyondTheRateIsNotRefusedAndThenCarriedOut(t *testing.T) {
 		t.Fatalf("the grant is %q", got)
 	}
 	second := v.outcome(v.commitPastTheGate(revocation), revocation)
-	if first != "none" || second != "done" {
-		t.Errorf("the revocation's outcome is %q at first, and %q once there is a key to remove", first, second)
+	if first != "none" || second != "none" || len(v.keysOf(testkit.Address("ana"))) != 1 {
+		t.Errorf("the revocation's outcome is %q at first and %q after a later grant, which must stand", first, second)
 	}
 }

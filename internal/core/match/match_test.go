@@ -67,7 +67,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 		"dropped cancel_only", "waits for quotes", "held near the index", "taken from a reserve", "filled in part, and waits for quotes",
 		"modified twice by name", "cancelled order_closed",
-		"crumb dropped", "crumb met without a step",
+		"crumb dropped", "crumb met without a step", "setting overtaken",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("the traffic never caused %q", what)

@@ -120,13 +120,41 @@ func (m *model) claimantOf(x *signed) (claimant, int64) {
 	return claimant{account: x.Account, revocations: revokes}, m.dollars(x.Account)
 }
 
+// setsTheSame reports whether two account actions set one thing.
+func setsTheSame(x, y *signed) bool {
+	a, b := x.Action.Account, y.Action.Account
+	isOfKey := func(x *signed) bool {
+		freesOwnKey := x.Request != nil && x.Action.Account.Address == x.Account
+		return x.Action.Kind == envelope.GrantKey && !freesOwnKey || x.Action.Kind == envelope.RevokeKey
+	}
+	sameAddress := a.Address == b.Address && a.Address != unit.Address{}
+	switch kind := x.Action.Kind; {
+	case isOfKey(x) && isOfKey(y):
+		return sameAddress || x.Request != nil && y.Request != nil && a.Name == b.Name
+	case kind != y.Action.Kind:
+		return false
+	case kind == envelope.SetLeverage:
+		return a.Market == b.Market
+	default:
+		return kind == envelope.NameSubaccount && sameAddress
+	}
+}
+
 func (m *model) perform(x *signed) refusal.Code {
+	p := m.person(x.Account)
+	if slices.ContainsFunc(p.settings, func(y signed) bool { return y.ID() > x.ID() && setsTheSame(x, &y) }) {
+		m.seen["setting overtaken"]++
+		return refusal.Replaced
+	}
 	if m.room.actions == 0 {
 		return refusal.BlockFull
 	}
 	code := m.draft.Act(&x.Excerpt)
 	if code == refusal.None {
 		m.room.actions--
+	}
+	if code == refusal.None || code == refusal.KeyNotAllowed && x.IsRevocation() && x.Signer == x.Account {
+		p.settings = append(p.settings, *x)
 	}
 	return code
 }

@@ -87,6 +87,7 @@ type revocation struct {
 type person struct {
 	revoked  []revocation
 	noops    []signed
+	settings []signed // the account actions that stand
 	used     []unit.ID
 	excess   []unit.ID // used in this block beyond the rate
 	reused   []unit.ID // by a cancel of another client ID
