@@ -17,6 +17,7 @@ type enrolFlags struct {
 	config.Claims
 	home, host, signer string
 	port               int
+	operatorKey        string
 	prices             priceFlags
 }
 
@@ -25,7 +26,7 @@ func enrolCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "enrol --chain-id ID --name NAME --host HOST", Aliases: []string{"enroll"},
 		Short: "Make your validator's keys, and the public card that names them",
-		Long: `Make a home folder with two new keys, a commented config, and card.json.
+		Long: `Make a home folder with new keys, a commented config, and card.json.
 
 The card holds no secret, but publish only its hash at first. Once every operator
 has published one, send the card to whoever runs "halyard genesis", and then run
@@ -46,6 +47,7 @@ The validator takes five ports from --port up: the traders' API, the admin API
 	flags.IntVar(&f.port, "port", 8080, "the first of its ports")
 	flags.StringVar(&f.API, "public-url", "", "where traders reach it (default: http://HOST:PORT)")
 	flags.StringVar(&f.signer, "signer", "", "listen for a remote signer at this `ADDRESS`, tcp://HOST:PORT or unix:///PATH")
+	flags.StringVar(&f.operatorKey, "operator-key", "", "the public `KEY` that halyard upgrade key printed on an offline machine (default: make one here)")
 	f.prices.define(cmd)
 	return cmd
 }
@@ -66,6 +68,11 @@ func (f *enrolFlags) run(out io.Writer) error {
 	if err := c.Signer.Validate(); err != nil {
 		return fmt.Errorf("%w: --signer: %w", usage.Err, err)
 	}
+	if f.operatorKey != "" {
+		if f.OperatorKey, err = parseOperatorKey(new(genesis.Genesis), f.operatorKey); err != nil {
+			return err
+		}
+	}
 	card, err := config.Enrol(f.home, f.Claims, c)
 	if err != nil {
 		return err
@@ -74,7 +81,10 @@ func (f *enrolFlags) run(out io.Writer) error {
 	cardPath := filepath.Join(f.home, config.CardFile)
 	fmt.Fprintf(out, "Publish the SHA-256 hash of %s now.\n", cardPath)
 	fmt.Fprintln(out, "Publish the card itself only when every operator has published a hash.")
-	fmt.Fprintln(out, "Back up the two .key files: they cannot be replaced.")
+	fmt.Fprintln(out, "Back up the .key files: they cannot be replaced.")
+	if f.operatorKey == "" {
+		fmt.Fprintf(out, "Move %s to an offline machine. It signs decrees, and the validator does not use it.\n", config.OperatorKeyFile)
+	}
 	return nil
 }
 

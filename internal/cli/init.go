@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -66,6 +67,7 @@ func (f *initFlags) run(out io.Writer) error {
 		fmt.Fprintf(out, "  %s:  halyard node --home %s\n", host, config.HomeOf(f.dir, i))
 	}
 	fmt.Fprintf(out, "\nTraders need %s and the genesis.json beside it.\n", directory)
+	fmt.Fprintf(out, "Keep %s offline: those keys sign decrees.\n", filepath.Join(f.dir, config.OperatorKeysFolder))
 	f.warn(out, g)
 	return nil
 }

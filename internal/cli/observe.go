@@ -34,11 +34,7 @@ func (f *observerFlags) load(dir string) (*config.Home, error) {
 	if f.genesis == "" || len(f.upstreams) == 0 {
 		return nil, fmt.Errorf("%w: an observer's flags need both --genesis and --upstream", usage.Err)
 	}
-	g, err := config.ReadGenesis(f.genesis)
-	if err != nil {
-		return nil, err
-	}
-	return config.EnsureObserver(dir, g, func(c *config.Config) {
+	return config.EnsureObserver(dir, f.genesis, func(c *config.Config) {
 		c.Follow.Upstreams = f.upstreams
 		c.Listen.API = cmp.Or(f.api, c.Listen.API)
 		c.Listen.Admin = cmp.Or(f.admin, c.Listen.Admin)

@@ -24,7 +24,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/signature"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 var errNotReady = errors.New("not_ready")
@@ -32,7 +31,7 @@ var errNotReady = errors.New("not_ready")
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), pricesCommand(),
-		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(),
+		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), upgradeCommand(),
 	}
 }
 
@@ -88,6 +87,7 @@ func checkGenesis(cmd *cobra.Command, path string) error {
 
 func describeHome(out io.Writer, h *config.Home) {
 	g := h.Genesis
+	defer describeUpgrade(out, g.Upgrade)
 	if h.Config.IsObserver() {
 		fmt.Fprintf(out, "%s is in order. It is an observer with the key %v, on %s (genesis %v).\n",
 			h.Dir, signature.KeyOf(h.Key), g.ChainID, g.Hash())
@@ -219,8 +219,7 @@ func (s ownStatus) isOfAnotherNode(r *health.Report) bool {
 	if errors.Is(err, fs.ErrNotExist) {
 		key, err = config.ReadKey(filepath.Join(s.home, config.KeyFile))
 	}
-	namesItsKey := r.NodeKey != unit.Key{} // An older release does not.
-	return err == nil && namesItsKey && r.NodeKey != signature.KeyOf(key)
+	return err == nil && r.NodeKey != signature.KeyOf(key)
 }
 
 func (s ownStatus) shortfall(r *health.Report) error {

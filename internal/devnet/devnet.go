@@ -83,6 +83,9 @@ func Run(ctx context.Context, o Options) error {
 	n, verb := cmp.Or(o.Validators, DefaultValidators), "Starting"
 	if g != nil {
 		n, verb = len(g.Validators), "Resuming"
+		if err := o.upgrade(g); err != nil {
+			return err
+		}
 	}
 	s, err := findSites(n, o.Observers, o.APIPort)
 	if err != nil {
@@ -94,7 +97,7 @@ func Run(ctx context.Context, o Options) error {
 			return err
 		}
 	}
-	if err := o.placeObservers(s, g); err != nil {
+	if err := o.placeObservers(s); err != nil {
 		return err
 	}
 	if err := o.move(s); err != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
@@ -18,10 +17,10 @@ func observerHome(dir string, observer int) string {
 }
 
 // placeObservers makes or moves the observers' home folders, and notes their keys for the validators to admit.
-func (o Options) placeObservers(s *sites, g *genesis.Genesis) error {
+func (o Options) placeObservers(s *sites) error {
 	for i := range s.observers {
 		edit := func(c *config.Config) { *c = s.placeObserver(*c, i) }
-		home, err := config.EnsureObserver(observerHome(o.Dir, i), g, edit)
+		home, err := config.EnsureObserver(observerHome(o.Dir, i), filepath.Join(o.Dir, config.GenesisFile), edit)
 		if err != nil {
 			return err
 		}

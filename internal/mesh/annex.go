@@ -3,6 +3,7 @@ package mesh
 import (
 	"crypto/tls"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -30,6 +31,9 @@ func (m *Mesh) accepting() *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, m.annex.identity.protocol) {
 			return annex, nil
+		}
+		if offered := hello.SupportedProtos; len(offered) == 1 && offered[0] != m.identity.protocol && strings.HasPrefix(offered[0], protocolFamily) {
+			return m.identity.identifying(offered[0]), nil
 		}
 		return nil, nil
 	}

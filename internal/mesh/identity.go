@@ -3,7 +3,6 @@ package mesh
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -14,7 +13,7 @@ import (
 // identity proves this validator's number to its peers and learns theirs.
 //
 // A certificate is only a wrapper for a key: TLS proves that the other end holds
-// that key, and the validator set says whose it is. The chain's id is the
+// that key, and the validator set says whose it is. The chain's id is in the
 // application protocol, which the signed handshake transcript covers.
 type identity struct {
 	self        int
@@ -31,7 +30,7 @@ func newIdentity(cfg Config) (*identity, error) {
 	}
 	id := &identity{
 		self:        cfg.Self,
-		protocol:    fmt.Sprintf("halyard-mesh/1/%x", sha256.Sum256([]byte(cfg.ChainID))),
+		protocol:    protocolOf(cfg),
 		certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: cfg.Key},
 		numbers:     make(map[string]int, len(cfg.Keys)),
 	}
@@ -49,6 +48,11 @@ func (id *identity) peerOf(state tls.ConnectionState) (int, error) {
 	if state.NegotiatedProtocol != id.protocol {
 		return 0, errors.New("peer is on another chain")
 	}
+	return id.holderOf(state)
+}
+
+// holderOf names the validator whose key the other end has shown.
+func (id *identity) holderOf(state tls.ConnectionState) (int, error) {
 	if len(state.PeerCertificates) == 0 {
 		return 0, errors.New("peer showed no key")
 	}

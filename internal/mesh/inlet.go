@@ -65,6 +65,8 @@ func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 	dialled, state := m, conn.ConnectionState()
 	if state.NegotiatedProtocol == m.annex.identity.protocol {
 		dialled = m.annex
+	} else if state.NegotiatedProtocol != m.identity.protocol {
+		return nil, m.refuseMismatch(state)
 	}
 	peer, err := dialled.identity.peerOf(state)
 	if err != nil {
@@ -101,10 +103,11 @@ func (l *lobby) leave(seat *list.Element) {
 
 // An inlet receives from one peer, on the newest connection that the peer has made.
 type inlet struct {
-	mesh  *Mesh
-	peer  int
-	heard instant
-	turn  chan struct{} // held by the one goroutine that may call handlers
+	mesh   *Mesh
+	peer   int
+	heard  instant
+	warned instant       // when the peer was last refused in the log
+	turn   chan struct{} // held by the one goroutine that may call handlers
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // ends the newest connection

@@ -34,6 +34,7 @@ type Config struct {
 	Key       ed25519.PrivateKey  // the private half of Keys[Self]
 	Keys      []ed25519.PublicKey // every validator's key, by number
 	ChainID   string              // peers that name another are refused
+	Upgrade   [32]byte            // the hash of upgrade.json; likewise
 	Listen    string              // the host:port to bind
 	Listener  net.Listener        // optional: a port already bound, used instead of Listen
 	Addresses []string            // where to dial each validator, by number; an empty one is not dialled

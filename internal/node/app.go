@@ -32,8 +32,13 @@ func (a *app) Last() (uint64, [32]byte) {
 }
 
 // Propose offers a reset if a quorum has asked for one, else a witnessed block,
-// else an empty one.
+// else an empty one. Below the upgrade it offers only empty ones, since this release makes no block of protocol 1.
+// A block on which validators were locked when they stopped is offered again by the engine, and gets their votes as usual.
 func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte {
+	if a.Genesis.IsProtocol1(unit.Height(height)) {
+		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration())
+		return nil
+	}
 	if b := a.recovery.ResetBlock(); b != nil {
 		return b.Txs()
 	}
@@ -131,6 +136,10 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 func (a *app) decision(d engine.Decided, parent voter.Head, result *ledger.Result) conduct.Decision {
 	decision := conduct.Decision{Height: unit.Height(d.Height), Maker: unit.Validator(d.Proposer), Empty: result == nil}
 	decision.IsFromEarlierRound = d.IsFromEarlierRound
+	if a.Genesis.IsProtocol1(decision.Height) {
+		decision.Empty = false // It had to be, so its proposer has wasted nothing.
+		return decision
+	}
 	if result == nil || result.Header.Reset {
 		return decision
 	}

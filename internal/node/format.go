@@ -1,89 +1,138 @@
 package node
 
+// A data folder says what it holds by the names of empty files, which cannot be garbled or torn, and which
+// can be read while the node runs.
+
 import (
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
-// formatMarker is an empty file that names the format of all that a data folder holds. Its number rises with any change
-// after which an older or a newer binary would misread that. It has no contents, so it cannot be garbled.
-// The archive's folder has a second, so that the loss of one file does not make the data look older than it is.
+// formatMarker names the format of all that a data folder holds. Its number rises with any change after which an older
+// binary would misread that. The archive's folder has a second, so that the loss of one file does not make the data
+// look older than it is, and so that a copy of the archive carries its format along.
 const (
 	formatPrefix = "format-"
-	formatMarker = formatPrefix + "4"
-	// priorMarker names a format that this binary reads as it is. A start marks such a folder anew.
-	priorMarker = formatPrefix + "3"
+	formatMarker = formatPrefix + "5"
+	// firstMarker is that of the first release. Agree replaces it, and each store then migrates itself as it opens.
+	firstMarker = formatPrefix + "4"
+)
+
+// These markers are in the archive's folder.
+const (
+	genesisPrefix = "genesis-" // and the hash of the genesis
+	upgradePrefix = "upgrade-" // and the height and hash of the upgrade
 )
 
 // ErrOtherFormat says that a data folder was written by a binary that stores things differently.
 var ErrOtherFormat = errors.New("other_format")
 
-// CheckFormat returns ErrOtherFormat unless this binary can use a data folder, which need not exist. It changes nothing.
+// ErrOtherUpgrade says that a data folder holds a chain which an upgrade file does not describe.
+var ErrOtherUpgrade = errors.New("wrong_upgrade")
+
+// CheckFormat returns an error unless this binary can use a data folder, which need not exist. It changes nothing.
 // Without it, such a folder would be taken for a damaged one.
 func CheckFormat(dir string) error {
-	markers, _ := fs.Glob(os.DirFS(dir), formatPrefix+"*") // fails only for a bad pattern
-	if len(markers) == 0 {
-		markers, _ = fs.Glob(os.DirFS(dataFolder(dir).path(archiveDir)), formatPrefix+"*")
+	d := dataFolder(dir)
+	own, archives := d.markers(formatPrefix), d.archive().markers(formatPrefix)
+	all := slices.Concat(own, archives)
+	if len(all) == 0 && d.has(archiveDir) {
+		all = []string{"a format that has no marker"}
 	}
-	if len(markers) == 0 && dataFolder(dir).has(archiveDir) {
-		markers = []string{formatPrefix + "1"} // That format had no marker.
+	for _, marker := range all {
+		if marker != formatMarker && marker != firstMarker {
+			return fmt.Errorf("%w: %s is of %s, and this binary needs %s; it has been left as it is, so run the binary that wrote it",
+				ErrOtherFormat, dir, marker, formatMarker)
+		}
 	}
-	markers = slices.DeleteFunc(markers, func(marker string) bool { return marker == formatMarker || marker == priorMarker })
-	if len(markers) == 0 {
-		return nil
+	if slices.Contains(all, firstMarker) {
+		return fmt.Errorf("%w: %s is of the first release, and has been left as it is: run halyard upgrade agree", config.ErrNotUpgraded, dir)
 	}
-	return fmt.Errorf("%w: %s is of %s, and this binary needs %s; it has been left as it is, so run the binary that wrote it",
-		ErrOtherFormat, dir, markers[0], formatMarker)
+	return nil
 }
 
-// genesisPrefix, and a hash, name an empty file in the archive's folder. It tells of which network the archive is
-// without opening it, which only one process can do.
-const genesisPrefix = "genesis-"
-
-// CheckGenesis returns archive.ErrOtherGenesis if a data folder is marked as another network's. It changes nothing.
+// CheckGenesis returns an error if a data folder is marked as that of another network, or of another upgrade. It changes nothing.
 func CheckGenesis(dir string, g *genesis.Genesis) error {
-	markers, _ := fs.Glob(os.DirFS(dataFolder(dir).path(archiveDir)), genesisPrefix+"*") // fails only for a bad pattern
-	if len(markers) == 0 || slices.Contains(markers, genesisPrefix+g.Hash().String()) {
-		return nil
+	d := dataFolder(dir).archive()
+	if markers := d.markers(genesisPrefix); len(markers) > 0 && !slices.Contains(markers, genesisMarker(g)) {
+		return fmt.Errorf("%w: %s is of %s, and genesis.json has the hash %v; restore that genesis, or start from an empty data folder",
+			archive.ErrOtherGenesis, dir, markers[0], g.Hash())
 	}
-	return fmt.Errorf("%w: %s is of %s, and genesis.json has the hash %v", archive.ErrOtherGenesis, dir, markers[0], g.Hash())
+	if markers := d.markers(upgradePrefix); len(markers) > 0 && !slices.Contains(markers, upgradeMarker(g.Upgrade)) {
+		return fmt.Errorf("%w: %s is of %s, and %s is %s; restore that file, or start from an empty data folder",
+			ErrOtherUpgrade, dir, markers[0], config.UpgradeFile, upgradeMarker(g.Upgrade))
+	}
+	return nil
 }
 
-// markGenesis follows the archive's own check of the genesis. A mark that a power cut loses is made again.
+func genesisMarker(g *genesis.Genesis) string { return genesisPrefix + g.Hash().String() }
+
+func upgradeMarker(u genesis.Upgrade) string {
+	return fmt.Sprintf("%s%d-%v", upgradePrefix, u.Height, u.Hash())
+}
+
+// markGenesis follows the archive's own check of the genesis.
 func (d dataFolder) markGenesis(g *genesis.Genesis) error {
-	marker := genesisPrefix + g.Hash().String()
-	if dataFolder(d.path(archiveDir)).has(marker) {
-		return nil
-	}
-	return os.WriteFile(d.path(archiveDir, marker), nil, 0o644)
+	return errors.Join(d.archive().mark(genesisPrefix, genesisMarker(g)), d.archive().mark(upgradePrefix, upgradeMarker(g.Upgrade)))
 }
 
 // create makes the folder and marks its format, before anything else is put in it.
 func (d dataFolder) create() error {
-	if err := d.mark(); err != nil {
+	if err := d.mark(formatPrefix, formatMarker); err != nil {
 		return err
 	}
-	return dataFolder(d.path(archiveDir)).mark()
+	return d.archive().mark(formatPrefix, formatMarker)
 }
 
-func (d dataFolder) mark() error {
-	if d.has(formatMarker) {
+func (d dataFolder) archive() dataFolder { return dataFolder(d.path(archiveDir)) }
+
+func (d dataFolder) markers(prefix string) []string {
+	names, _ := fs.Glob(os.DirFS(string(d)), prefix+"*") // fails only for a bad pattern
+	return names
+}
+
+// mark makes marker the only one with its prefix. The new one is durable before any other goes.
+func (d dataFolder) mark(prefix, marker string) error {
+	old := d.markers(prefix)
+	if slices.Equal(old, []string{marker}) {
 		return nil
 	}
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	// An empty file cannot be torn, and a draft of it would look like the marker of another format.
-	marker, err := os.Create(d.path(formatMarker))
+	// Not durable.WriteFile, whose draft would look like another marker.
+	file, err := os.Create(d.path(marker))
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Sync(), marker.Close(), os.RemoveAll(d.path(priorMarker)), durable.SyncDir(string(d)))
+	if err := errors.Join(file.Sync(), file.Close(), durable.SyncDir(string(d))); err != nil {
+		return err
+	}
+	for _, name := range old {
+		if name != marker {
+			err = errors.Join(err, os.Remove(d.path(name)), durable.SyncDir(string(d)))
+		}
+	}
+	return err
+}
+
+// checkOwner keeps a command from leaving files that the node's own user cannot use.
+func (d dataFolder) checkOwner() error {
+	info, err := os.Stat(d.path(archiveDir))
+	if err != nil {
+		return nil
+	}
+	if stat, known := info.Sys().(*syscall.Stat_t); known && int(stat.Uid) != os.Geteuid() {
+		return fmt.Errorf("%s belongs to user %d, who could not use the files that this would write: run it as that user", d, stat.Uid)
+	}
+	return nil
 }

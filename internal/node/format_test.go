@@ -95,24 +95,3 @@ func TestCommandsSeeThatDataIsNotTheirs(t *testing.T) {
 		}
 	}
 }
-
-func TestDataOfThePriorFormatIsUsedAndMarkedAnew(t *testing.T) {
-	d := dataFolder(t.TempDir())
-	archiveFolder := dataFolder(d.path(archiveDir))
-	if err := d.create(); err != nil {
-		t.Fatal(err)
-	}
-	for _, folder := range []dataFolder{d, archiveFolder} {
-		if err := os.Rename(folder.path(formatMarker), folder.path(priorMarker)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := errors.Join(CheckFormat(string(d)), d.create()); err != nil {
-		t.Fatal(err)
-	}
-	for _, folder := range []dataFolder{d, archiveFolder} {
-		if !folder.has(formatMarker) || folder.has(priorMarker) {
-			t.Errorf("an older binary would still use %s", folder)
-		}
-	}
-}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -40,12 +39,11 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 		return 0, err
 	}
 	data := dataFolder(cfg.Dir)
-	info, err := os.Stat(data.path(archiveDir))
-	if err != nil {
+	if _, err := os.Stat(data.path(archiveDir)); err != nil {
 		return 0, fmt.Errorf("there is no archive to index: %w", err)
 	}
-	if stat, known := info.Sys().(*syscall.Stat_t); known && int(stat.Uid) != os.Geteuid() {
-		return 0, fmt.Errorf("%s belongs to user %d, who could not use the files that this would write: run it as that user", cfg.Dir, stat.Uid)
+	if err := data.checkOwner(); err != nil {
+		return 0, err
 	}
 	a, err := archive.Open(data.path(archiveDir), archive.Options{
 		KeepOutcomes: cfg.Settings.KeepOutcomes.Duration, KeepBlocks: cfg.Settings.KeepBlocks, Logger: cfg.Logger,

@@ -115,7 +115,7 @@ type node struct {
 // Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
-	if err := CheckFormat(cfg.Dir); err != nil {
+	if err := cmp.Or(CheckFormat(cfg.Dir), CheckGenesis(cfg.Dir, cfg.Genesis)); err != nil {
 		return err
 	}
 	if cfg.Settings.IsObserver() {

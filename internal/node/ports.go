@@ -77,7 +77,7 @@ func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*
 		return nil, err
 	}
 	cfg := mesh.Config{
-		Self: int(n.self), Key: n.Key, ChainID: n.Genesis.ChainID + "/" + name,
+		Self: int(n.self), Key: n.Key, ChainID: n.Genesis.ChainID + "/" + name, Upgrade: n.Genesis.Upgrade.Hash(),
 		Listener: port, Logger: n.Logger.With("mesh", name),
 	}
 	for v, peer := range n.Settings.Peers {

@@ -62,6 +62,7 @@ type Peer struct {
 type Config struct {
 	Dir         string // holds the blocks and the write-ahead log
 	ChainID     string
+	Upgrade     [32]byte // the hash of upgrade.json; peers that name another are refused
 	GenesisTime time.Time
 	Validators  []Validator        // in genesis order, which numbers them
 	Key         ed25519.PrivateKey // authenticates connections

@@ -86,6 +86,14 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 	return nil
 }
 
+// messagesVersion is that of the engine's own messages. It rises only with a change that cannot be rolled out.
+const messagesVersion = 2
+
+// networkName is what CometBFT compares in its handshake, and quotes when it refuses a peer. Votes name only the chain's id.
+func (c *Config) networkName() string {
+	return fmt.Sprintf("%s/halyard-engine/%d/upgrade-%x", c.ChainID, messagesVersion, c.Upgrade)
+}
+
 func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strangers *lobby) (*p2p.MultiplexTransport, error) {
 	address, err := net.ResolveTCPAddr("tcp", e.cfg.Listen)
 	if err != nil {
@@ -98,7 +106,7 @@ func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strange
 		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, state.Version.Consensus.Block, state.Version.Consensus.App),
 		DefaultNodeID:   e.cfg.peerID(e.self),
 		ListenAddr:      address.String(),
-		Network:         e.cfg.ChainID,
+		Network:         e.cfg.networkName(),
 		Version:         version.TMCoreSemVer,
 		Moniker:         fmt.Sprint("validator-", e.self),
 	}

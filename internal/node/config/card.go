@@ -11,6 +11,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -25,6 +26,7 @@ var ErrCard = errors.New("bad_card")
 // it is secret. Both keys sign it, so nobody can enter a key that it does not
 // hold, change another's addresses, or use the card for another network.
 type Card struct {
+	Version int `json:"version"`
 	Claims
 	KeyProof     []byte `json:"key_proof"`
 	NodeKeyProof []byte `json:"node_key_proof"`
@@ -39,7 +41,11 @@ type Claims struct {
 	NodeKey unit.Key `json:"node_key"`
 	Peer    Peer     `json:"peer"`
 	API     string   `json:"api"`
+	upgrade.Entry
 }
+
+// cardVersion is 1 because the first release's cards, which had no operator key, had no version either.
+const cardVersion = 1
 
 func (c *Claims) message() []byte {
 	text, _ := json.Marshal(c) // strings and keys always marshal
@@ -49,7 +55,8 @@ func (c *Claims) message() []byte {
 // Sign enters the two keys in the claims, and proves that the caller holds them.
 func (c Claims) Sign(consensus, node ed25519.PrivateKey) Card {
 	c.Key, c.NodeKey = signature.KeyOf(consensus), signature.KeyOf(node)
-	return Card{c, ed25519.Sign(consensus, c.message()), ed25519.Sign(node, c.message())}
+	c.Entry = upgrade.Founder(c.ChainID, consensus, c.OperatorKey).Entry
+	return Card{cardVersion, c, ed25519.Sign(consensus, c.message()), ed25519.Sign(node, c.message())}
 }
 
 var labelSyntax = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)
@@ -86,6 +93,11 @@ func (c *Card) validator(power int64) genesis.Validator {
 
 // ReadCard reads a card, and does not verify it.
 func ReadCard(path string) (card Card, err error) {
+	if text, err := os.ReadFile(path); err == nil {
+		if err := checkVersion(text, cardVersion); err != nil {
+			return card, fmt.Errorf("%w: %s: %w", ErrCard, path, err)
+		}
+	}
 	err = readJSON(path, &card)
 	return card, err
 }

@@ -37,7 +37,7 @@ func TestFoundedHomesLoadAndAreNeverReplaced(t *testing.T) {
 	if err := Found(dir, other, configs); !errors.Is(err, ErrInvalid) {
 		t.Errorf("founding twice: %v", err)
 	}
-	if err := Write(HomeOf(dir, 1), configs[1], other, NewKey()); !errors.Is(err, os.ErrExist) {
+	if err := Write(HomeOf(dir, 1), configs[1], other, nil, NewKey()); !errors.Is(err, os.ErrExist) {
 		t.Errorf("writing over a home: %v", err)
 	}
 	home, err := Load(HomeOf(dir, 1))

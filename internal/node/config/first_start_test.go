@@ -8,7 +8,7 @@ import (
 
 func TestAnObserverThatWasKilledWhileItMadeItsHomeStartsAgain(t *testing.T) {
 	validator, card := enrol(t, "ana")
-	_, g, err := assemble(t, card)
+	assembled, _, err := assemble(t, card)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -22,7 +22,7 @@ func TestAnObserverThatWasKilledWhileItMadeItsHomeStartsAgain(t *testing.T) {
 		if err := leftBehind(filepath.Join(dir, NodeKeyFile)); err != nil {
 			t.Fatal(err)
 		}
-		h, err := EnsureObserver(dir, g, follow)
+		h, err := EnsureObserver(dir, filepath.Join(assembled, GenesisFile), follow)
 		if err != nil {
 			t.Fatalf("after it had written %s: %v", name, err)
 		}
@@ -34,7 +34,7 @@ func TestAnObserverThatWasKilledWhileItMadeItsHomeStartsAgain(t *testing.T) {
 	if err := os.Remove(filepath.Join(validator, ConfigFile)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := EnsureObserver(validator, g, follow); err == nil {
+	if _, err := EnsureObserver(validator, filepath.Join(assembled, GenesisFile), follow); err == nil {
 		t.Error("a validator's folder became an observer's")
 	}
 }

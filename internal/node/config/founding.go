@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +11,10 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Independent operators found a network in three steps, and no secret leaves the
@@ -23,8 +27,14 @@ const cardsFile = "cards.json"
 const joinedFile = "joined"
 
 // Enrol makes a home folder with new keys, their card, and a config with no peers yet.
+// Unless the claims name an operator key, it makes that too.
 func Enrol(dir string, claims Claims, c Config) (Card, error) {
 	consensus, node := NewKey(), NewKey()
+	var operator ed25519.PrivateKey
+	if claims.OperatorKey == (unit.Key{}) {
+		operator = NewKey()
+		claims.OperatorKey = signature.KeyOf(operator)
+	}
 	card := claims.Sign(consensus, node)
 	if err := card.Verify(claims.ChainID); err != nil {
 		return card, err
@@ -35,6 +45,11 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return card, err
 	}
+	if operator != nil {
+		if err := WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
+			return card, err
+		}
+	}
 	return card, errors.Join(
 		writeNewConsensusKey(dir, consensus), WriteKey(filepath.Join(dir, NodeKeyFile), node),
 		WriteConfig(dir, c), writeJSON(filepath.Join(dir, CardFile), card),
@@ -42,7 +57,7 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 }
 
 // Assemble lists the cards' validators in g, with equal power and by name, and
-// writes g and the cards into dir. It returns the cards in that order.
+// writes g, its upgrade file and the cards into dir. It returns the cards in that order.
 func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	cards = slices.SortedFunc(slices.Values(cards), func(a, b Card) int { return cmp.Compare(a.Name, b.Name) })
 	g.Validators = nil
@@ -52,10 +67,25 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	if err := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
 		return nil, err
 	}
+	founding, err := foundingOf(g, cards)
+	if err != nil {
+		return nil, err
+	}
 	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	return cards, errors.Join(writeJSON(filepath.Join(dir, cardsFile), cards), WriteGenesis(filepath.Join(dir, GenesisFile), g))
+	return cards, errors.Join(writeJSON(filepath.Join(dir, cardsFile), cards), writeNetwork(dir, g, founding))
+}
+
+// foundingOf makes the upgrade file that the cards amount to, and sets g.Upgrade by it.
+func foundingOf(g *genesis.Genesis, cards []Card) (founding *upgrade.File, err error) {
+	var founders []upgrade.Seat
+	for _, card := range cards {
+		founders = append(founders, upgrade.Seat{Key: card.Key, Entry: card.Entry})
+	}
+	founding = upgrade.Founding(g.ChainID, founders)
+	g.Upgrade, err = founding.Verify(g)
+	return founding, err
 }
 
 // checkCards requires that every validator of g has asked to be one, just so.
@@ -102,6 +132,10 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if err := checkCards(g, cards); err != nil {
 		return nil, err
 	}
+	founding, err := foundingOf(g, cards)
+	if err != nil {
+		return nil, err
+	}
 	h := &Home{Dir: dir, Genesis: g}
 	if h.Config, err = ReadConfig(dir); err != nil {
 		return nil, err
@@ -116,7 +150,7 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if err := durable.WriteFile(filepath.Join(dir, joinedFile), []byte(hash), 0o644); err != nil {
 		return nil, err
 	}
-	return h, errors.Join(WriteConfig(dir, h.Config), WriteGenesis(filepath.Join(dir, GenesisFile), g))
+	return h, errors.Join(WriteConfig(dir, h.Config), writeNetwork(dir, g, founding))
 }
 
 // refuseSecondGenesis keeps a home's keys to one network, even if its genesis has been removed. Votes name only the

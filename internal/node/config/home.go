@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -60,6 +61,9 @@ func Load(dir string) (h *Home, err error) {
 		return nil, err
 	}
 	if err := h.complete(); err != nil {
+		return nil, err
+	}
+	if _, err := LoadUpgrade(dir, h.Genesis); err != nil {
 		return nil, err
 	}
 	return h, nil
@@ -141,7 +145,7 @@ func (h *Home) complete() (err error) {
 }
 
 // Write makes a new home folder. The key must never have signed on that network. It never replaces a key.
-func Write(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) error {
+func Write(dir string, c Config, g *genesis.Genesis, f *upgrade.File, key ed25519.PrivateKey) error {
 	if err := g.Validate(); err != nil {
 		return err
 	}
@@ -154,7 +158,7 @@ func Write(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) err
 	if err := writeNewConsensusKey(dir, key); err != nil {
 		return err
 	}
-	return errors.Join(WriteGenesis(filepath.Join(dir, GenesisFile), g), WriteConfig(dir, c))
+	return errors.Join(writeNetwork(dir, g, f), WriteConfig(dir, c))
 }
 
 // writeNewConsensusKey also begins the key's record of signatures. This is the one moment at which it is certain that

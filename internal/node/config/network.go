@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -34,15 +36,17 @@ func Place(host string, first int) (Listen, Peer) {
 }
 
 // Found starts a new network of equal validators, one for each config. It makes
-// their keys, lists them in g, and writes into dir a home folder for each and,
-// last, the genesis. It writes nothing if any of that is invalid or exists.
+// their keys, lists them in g, and writes into dir a home folder and an operator key for each,
+// the upgrade file and, last, the genesis. It writes nothing if any of that is invalid or exists.
 func Found(dir string, g *genesis.Genesis, configs []Config) error {
 	keys, nodeKeys := make([]ed25519.PrivateKey, len(configs)), make([]ed25519.PrivateKey, len(configs))
+	operatorKeys, founders := make([]ed25519.PrivateKey, len(configs)), make([]upgrade.Seat, len(configs))
 	paths := []string{filepath.Join(dir, GenesisFile)}
 	g.Validators = nil
 	for i := range keys {
-		keys[i], nodeKeys[i] = NewKey(), NewKey()
-		paths = append(paths, HomeOf(dir, i))
+		keys[i], nodeKeys[i], operatorKeys[i] = NewKey(), NewKey(), NewKey()
+		founders[i] = upgrade.Founder(g.ChainID, keys[i], signature.KeyOf(operatorKeys[i]))
+		paths = append(paths, HomeOf(dir, i), OperatorKeyOf(dir, i))
 		g.Validators = append(g.Validators, genesis.Validator{
 			Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), NodeKey: signature.KeyOf(nodeKeys[i]), Power: 1,
 		})
@@ -58,15 +62,27 @@ func Found(dir string, g *genesis.Genesis, configs []Config) error {
 	if err := refuseExisting(paths...); err != nil {
 		return err
 	}
+	founding := upgrade.Founding(g.ChainID, founders)
+	terms, err := founding.Verify(g)
+	if err != nil {
+		return err
+	}
+	g.Upgrade = terms
+	if err := durable.MkdirAll(filepath.Join(dir, OperatorKeysFolder), 0o700); err != nil {
+		return err
+	}
 	for i, c := range configs {
-		if err := Write(HomeOf(dir, i), c, g, keys[i]); err != nil {
+		if err := WriteKey(OperatorKeyOf(dir, i), operatorKeys[i]); err != nil {
+			return err
+		}
+		if err := Write(HomeOf(dir, i), c, g, founding, keys[i]); err != nil {
 			return err
 		}
 		if err := WriteKey(filepath.Join(HomeOf(dir, i), NodeKeyFile), nodeKeys[i]); err != nil {
 			return err
 		}
 	}
-	return WriteGenesis(filepath.Join(dir, GenesisFile), g)
+	return writeNetwork(dir, g, founding)
 }
 
 // NewKey makes a random key.

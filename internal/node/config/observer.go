@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/serve/follow"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -83,7 +84,7 @@ func DefaultObserver(upstreams []string) Config {
 }
 
 // WriteObserver makes the home folder of an observer. It never replaces a key, and the config comes last.
-func WriteObserver(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) error {
+func WriteObserver(dir string, c Config, g *genesis.Genesis, f *upgrade.File, key ed25519.PrivateKey) error {
 	if err := c.Validate(g); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -93,18 +94,18 @@ func WriteObserver(dir string, c Config, g *genesis.Genesis, key ed25519.Private
 	if err := WriteKey(filepath.Join(dir, NodeKeyFile), key); err != nil {
 		return err
 	}
-	return finishObserver(dir, c, g)
+	return finishObserver(dir, c, g, f)
 }
 
-func finishObserver(dir string, c Config, g *genesis.Genesis) error {
-	if err := WriteGenesis(filepath.Join(dir, GenesisFile), g); err != nil {
+func finishObserver(dir string, c Config, g *genesis.Genesis, f *upgrade.File) error {
+	if err := writeNetwork(dir, g, f); err != nil {
 		return err
 	}
 	return WriteConfig(dir, c)
 }
 
 // makeObserver is WriteObserver with a new key. If an earlier attempt was killed, it goes on with that one's key.
-func makeObserver(dir string, c Config, g *genesis.Genesis) error {
+func makeObserver(dir string, c Config, g *genesis.Genesis, f *upgrade.File) error {
 	path := filepath.Join(dir, NodeKeyFile)
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
 		if err := os.Remove(path); err != nil {
@@ -113,7 +114,7 @@ func makeObserver(dir string, c Config, g *genesis.Genesis) error {
 	}
 	key, err := ReadKey(path)
 	if err != nil {
-		return WriteObserver(dir, c, g, NewKey())
+		return WriteObserver(dir, c, g, f, NewKey())
 	}
 	old, err := ReadGenesis(filepath.Join(dir, GenesisFile))
 	hasOtherGenesis := !errors.Is(err, fs.ErrNotExist) && (err != nil || old.Hash() != g.Hash())
@@ -124,16 +125,27 @@ func makeObserver(dir string, c Config, g *genesis.Genesis) error {
 	if err := c.Validate(g); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return finishObserver(dir, c, g)
+	return finishObserver(dir, c, g, f)
 }
 
 // EnsureObserver makes the home folder of an observer unless dir is one already, and then has edit change its
 // config. So the command that first starts an observer can also start it again.
-func EnsureObserver(dir string, g *genesis.Genesis, edit func(*Config)) (*Home, error) {
+// A new folder takes the upgrade file from beside genesisFile.
+func EnsureObserver(dir, genesisFile string, edit func(*Config)) (*Home, error) {
+	g, err := ReadGenesis(genesisFile)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := os.Lstat(filepath.Join(dir, ConfigFile)); errors.Is(err, fs.ErrNotExist) {
+		f, err := LoadUpgrade(filepath.Dir(genesisFile), g)
+		if errors.Is(err, ErrNotUpgraded) {
+			return nil, fmt.Errorf("%w: put the network's %s beside %s. Any node has it", ErrNotUpgraded, UpgradeFile, genesisFile)
+		} else if err != nil {
+			return nil, err
+		}
 		c := DefaultObserver(nil)
 		edit(&c)
-		if err := makeObserver(dir, c, g); err != nil {
+		if err := makeObserver(dir, c, g, f); err != nil {
 			return nil, err
 		}
 		return Load(dir)

@@ -104,7 +104,7 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 // ready waits until this validator can work on a block, checks that the
 // proposer is entitled to ask, and returns what the block would follow.
 func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool) {
-	if !d.awaitTurn(ctx, turns, s.Height) {
+	if d.Genesis.IsProtocol1(s.Height) || !d.awaitTurn(ctx, turns, s.Height) {
 		return voter.Head{}, false
 	}
 	var now turn

@@ -106,7 +106,7 @@ func (s *Service) Prepare(expected voter.Head) {
 	}
 	defer s.proposing.Unlock()
 	live, next := s.serving.Load(), slotAfter(expected)
-	if live == nil || (s.early != nil && s.early.slot == next) {
+	if live == nil || s.Genesis.IsProtocol1(next.Height) || (s.early != nil && s.early.slot == next) {
 		return
 	}
 	if self, height := int(s.Self), uint64(next.Height); !live.turns.OpensNext(self, height) && !live.turns.MayPropose(self, height) {

@@ -80,7 +80,8 @@ func TestADownstreamThatReadsSlowlyHoldsFewOldLedgers(t *testing.T) {
 		}
 		defer conn.Close()
 		_ = conn.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10)
-		fmt.Fprintf(conn, "POST /ledger HTTP/1.1\r\nHost: upstream\r\nContent-Length: 0\r\n%s: %v\r\n\r\n", genesisHeader, server.genesisHash)
+		fmt.Fprintf(conn, "POST /ledger HTTP/1.1\r\nHost: upstream\r\nContent-Length: 0\r\n%s: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
+			versionHeader, protocolVersion, genesisHeader, server.greeting.genesis, upgradeHeader, server.greeting.upgrade)
 		go func() {
 			for err := error(nil); err == nil; err = watch.Sleep(ctx, time.Second) {
 				if _, err := io.CopyN(io.Discard, conn, 64<<10); err != nil {

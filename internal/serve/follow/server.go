@@ -38,8 +38,6 @@ const (
 
 	maxConnections = 2048
 
-	// genesisHeader carries the hash of the observer's genesis, so that a mistake is named at once.
-	genesisHeader = "Halyard-Genesis"
 	// runHeader comes with an upstream's status. It changes when the node is restarted, and so has lost its orders.
 	runHeader = "Halyard-Run"
 )
@@ -77,7 +75,7 @@ type ServerConfig struct {
 // A Server is an upstream's end of the link.
 type Server struct {
 	ServerConfig
-	genesisHash string
+	greeting    greeting
 	run         string // see runHeader
 	downstreams downstreams
 }
@@ -86,7 +84,7 @@ type Server struct {
 func NewServer(cfg ServerConfig) *Server {
 	return &Server{
 		ServerConfig: cfg,
-		genesisHash:  cfg.Genesis.Hash().String(),
+		greeting:     greetingOf(cfg.Genesis),
 		run:          rand.Text(),
 		downstreams:  downstreams{admission: cfg.Admission, byKey: map[unit.Key]*downstream{}},
 	}
@@ -109,6 +107,7 @@ func (s *Server) Serve(ctx context.Context, port net.Listener) error {
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if calls.TryRLock() {
 				defer calls.RUnlock()
+				s.greeting.addTo(w.Header())
 				handler.ServeHTTP(w, r)
 			}
 		}),
@@ -216,8 +215,8 @@ func (s *Server) identify(r *http.Request) (*downstream, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Header.Get(genesisHeader) != s.genesisHash {
-		return nil, errors.New("this node has another genesis, with the hash " + s.genesisHash)
+	if err := s.greeting.check(r.Header); err != nil {
+		return nil, err
 	}
 	return s.downstreams.enter(key)
 }

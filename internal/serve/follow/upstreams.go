@@ -52,10 +52,10 @@ func lie(err error) error { return fmt.Errorf("%w: %w", errFalse, err) }
 // An upstream is one node that the observer may follow.
 type upstream struct {
 	Address
-	index       int
-	genesisHash string
-	client      *http.Client
-	received    *atomic.Uint64
+	index    int
+	greeting greeting
+	client   *http.Client
+	received *atomic.Uint64
 
 	mu           sync.Mutex
 	trouble      error     // why it is taken to be down; nil while it is up
@@ -79,7 +79,7 @@ func (u *upstream) open(ctx context.Context, path string, request []byte) (*http
 	if err != nil {
 		return nil, err
 	}
-	r.Header.Set(genesisHeader, u.genesisHash)
+	u.greeting.addTo(r.Header)
 	r.Header["Idempotency-Key"] = nil // lets net/http repeat a call that met a connection which had just been closed
 	response, err := u.client.Do(r)
 	if err != nil {
@@ -93,6 +93,9 @@ func (u *upstream) open(ctx context.Context, path string, request []byte) (*http
 	complaint, _ := io.ReadAll(io.LimitReader(response.Body, maxComplaintBytes)) // the status alone will do
 	if response.StatusCode == http.StatusGone {
 		return nil, errNotKept
+	}
+	if err := checkVersion(response.Header); err != nil {
+		return nil, err
 	}
 	return nil, fmt.Errorf("it answers %d: %q", response.StatusCode, strings.TrimSpace(string(complaint)))
 }
@@ -267,7 +270,7 @@ func NewUpstreams(
 	g *genesis.Genesis, key ed25519.PrivateKey, addresses []Address, logger *slog.Logger,
 ) (*Upstreams, error) {
 	ups := &Upstreams{logger: logger}
-	genesisHash := g.Hash().String()
+	greeting := greetingOf(g)
 	for i, address := range addresses {
 		config, err := tlsConfig(key, func(shown unit.Key) error {
 			if address.Key != (unit.Key{}) && address.Key != shown {
@@ -290,7 +293,7 @@ func NewUpstreams(
 		}
 		stayHere := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 		ups.all = append(ups.all, &upstream{
-			Address: address, index: i, genesisHash: genesisHash, received: &ups.received, trouble: errUntried,
+			Address: address, index: i, greeting: greeting, received: &ups.received, trouble: errUntried,
 			nearest: ups.nearest,
 			client:  &http.Client{Transport: transport, CheckRedirect: stayHere},
 		})

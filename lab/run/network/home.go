@@ -9,20 +9,32 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
-func (n *Network) writeHome(v *validator) error {
+func (n *Network) writeHomes() error {
+	var founders []upgrade.Seat
+	for i := range n.Genesis.Validators {
+		operator := signature.KeyOf(keyring.Operator(n.Workload.Seed, i))
+		founders = append(founders, upgrade.Founder(n.Genesis.ChainID, keyring.Validator(n.Workload.Seed, i), operator))
+	}
+	founding := upgrade.Founding(n.Genesis.ChainID, founders)
+	return n.each(func(v *validator) error { return n.writeHome(v, founding) })
+}
+
+func (n *Network) writeHome(v *validator, founding *upgrade.File) error {
 	c, err := n.configOf(v)
 	if err != nil {
 		return err
 	}
 	if c.IsObserver() {
-		return config.WriteObserver(v.home.Dir, c, n.Genesis, keyring.Observer(n.Workload.Seed, v.index))
+		return config.WriteObserver(v.home.Dir, c, n.Genesis, founding, keyring.Observer(n.Workload.Seed, v.index))
 	}
-	if err := config.Write(v.home.Dir, c, n.Genesis, keyring.Validator(n.Workload.Seed, v.index)); err != nil {
+	if err := config.Write(v.home.Dir, c, n.Genesis, founding, keyring.Validator(n.Workload.Seed, v.index)); err != nil {
 		return err
 	}
 	if n.Part != nil && slices.Contains(n.Part.Outside, workload.PowerLoss) {

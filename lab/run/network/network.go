@@ -154,7 +154,7 @@ func (n *Network) build() (err error) {
 	if n.resumes() {
 		return n.each(n.writeConfig) // the index has a new port
 	}
-	return n.each(n.writeHome)
+	return n.writeHomes()
 }
 
 // clear removes what an earlier run left.

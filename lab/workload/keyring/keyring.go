@@ -58,6 +58,9 @@ func Guest(seed int64, number int) unit.Address {
 // Validator is the key of the validator with that index in genesis.
 func Validator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "validator", index) }
 
+// Operator is the key with which a validator's operator signs decrees.
+func Operator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "operator", index) }
+
 // Observer is the node key of the observer with that number.
 func Observer(seed int64, node int) ed25519.PrivateKey { return derive(seed, "observer", node) }
 

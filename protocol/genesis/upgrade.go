@@ -1,0 +1,18 @@
+package genesis
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Hash identifies an upgrade, whoever has signed it. That of the zero Upgrade is zero.
+func (u *Upgrade) Hash() unit.Hash {
+	if u.Height == 0 && len(u.Operators) == 0 {
+		return unit.Hash{}
+	}
+	terms := wire.AppendUint(nil, u.Height)
+	for _, key := range u.Operators {
+		terms = append(terms, key[:]...)
+	}
+	return unit.Sum(terms)
+}
