@@ -146,7 +146,7 @@ func TestNoSignatureLeavesUnrecorded(t *testing.T) {
 	p.server.Record = filepath.Join(t.TempDir(), "last")
 	link, stop := p.listen(), p.serve()
 	p.await("the signer", link.Connected)
-	if err := os.Remove(filepath.Dir(p.server.Record)); err != nil {
+	if err := os.RemoveAll(filepath.Dir(p.server.Record)); err != nil {
 		t.Fatal(err)
 	}
 	if signed, ended := link.SignVote(prevote(1, 'a')), stop(); signed == nil || ended == nil {
