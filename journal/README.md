@@ -284,3 +284,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |
 | 332 | [Slips on the screen cost money](bug-332-slips-on-the-screen.md) | fixed |
+| 271 | [One flipped bit in a log silently dropped synced writes](bug-271-flipped-bit-in-a-log.md) | fixed |

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // WriteFile replaces a file's contents. After a crash the file has either all of its old contents or all of the new.
@@ -46,18 +48,7 @@ func fill(file *os.File, data []byte, mode fs.FileMode) error {
 }
 
 // Rename moves a file or a folder, and syncs the folders that it left and entered.
-func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	if err := SyncDir(filepath.Dir(to)); err != nil {
-		return err
-	}
-	if filepath.Dir(from) == filepath.Dir(to) {
-		return nil
-	}
-	return SyncDir(filepath.Dir(from))
-}
+func Rename(from, to string) error { return RenameOn(vfs.Default, from, to) }
 
 // MkdirAll makes a folder and any parents that it lacks, and syncs the parent of each that is new.
 func MkdirAll(path string, mode fs.FileMode) error {
@@ -78,10 +69,4 @@ func MkdirAll(path string, mode fs.FileMode) error {
 }
 
 // SyncDir makes the names in a folder durable: those that were made, renamed or removed.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func SyncDir(path string) error { return SyncDirOn(vfs.Default, path) }

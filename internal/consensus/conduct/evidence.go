@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -51,7 +52,7 @@ func OpenEvidence(dir string, validators int, logger *slog.Logger) (*Evidence, e
 }
 
 func openEvidence(disk vfs.FS, dir string, validators int, logger *slog.Logger) (*Evidence, error) {
-	if err := errors.Join(disk.MkdirAll(dir, 0o700), syncDir(disk, filepath.Dir(dir))); err != nil {
+	if err := errors.Join(disk.MkdirAll(dir, 0o700), durable.SyncDirOn(disk, filepath.Dir(dir))); err != nil {
 		return nil, err
 	}
 	e := &Evidence{disk: disk, dir: dir, logger: logger, unsaved: make(chan *Lie, validators*int(kinds)), charges: map[heading]*Charge{}}
@@ -106,18 +107,7 @@ func (e *Evidence) save(lie *Lie) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := e.disk.Rename(draft, e.path(lie.Validator, lie.Kind)); err != nil {
-		return err
-	}
-	return syncDir(e.disk, e.dir)
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.RenameOn(e.disk, draft, e.path(lie.Validator, lie.Kind))
 }
 
 // Charges lists all that is held, by validator and kind.

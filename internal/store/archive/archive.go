@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -114,11 +115,11 @@ func Open(dir string, options Options) (*Archive, error) {
 		closing:      make(chan struct{}),
 	}
 	var err error
-	a.ledgerStore, err = openStore(filepath.Join(dir, "ledger"), options.FS, a.logger, ForOverlappingWrites)
+	a.ledgerStore, err = openStore(filepath.Join(dir, "ledger"), kv.Options{FS: options.FS, Logger: a.logger, Tune: kv.ForOverlappingWrites})
 	if err != nil {
 		return nil, err
 	}
-	if a.bookStore, err = openStore(filepath.Join(dir, "outcomes"), options.FS, a.logger); err != nil {
+	if a.bookStore, err = openStore(filepath.Join(dir, "outcomes"), kv.Options{FS: options.FS, Logger: a.logger}); err != nil {
 		return nil, errors.Join(err, a.ledgerStore.close())
 	}
 	a.close = sync.OnceValue(func() error {

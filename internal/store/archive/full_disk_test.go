@@ -48,13 +48,6 @@ func TestAStartOnAFullDiskFailsAndLosesNothing(t *testing.T) {
 	}
 
 	disk.full.Store(false)
-	// The attempt that was given up holds the store's lock until it has found room.
-	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline) && !t.Failed(); time.Sleep(50 * time.Millisecond) {
-		if a, err := Open("data", Options{FS: disk}); err == nil {
-			_ = a.Close()
-			break
-		}
-	}
 	if !t.Failed() {
 		c.open(Options{FS: disk})
 		c.checkBlock(3)

@@ -102,7 +102,7 @@ func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 func (a *Archive) fault() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return errors.Join(a.failure, a.ledgerStore.damage(), a.bookStore.damage())
+	return errors.Join(a.failure, a.ledgerStore.fault(), a.bookStore.fault())
 }
 
 // unsavedThrough lists the records up to that height that are not yet on disk.

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -125,7 +126,7 @@ func (a *Archive) SettleWitnessed(upTo unit.Height) error {
 		settled, err := a.settle(c)
 		if err == nil && settled {
 			// This needs no sync. If a crash undoes it, the block is settled again.
-			err = a.bookStore.use(func(db *pebble.DB) error { return db.Delete(c.key(), pebble.NoSync) })
+			err = a.bookStore.use(func(db *kv.DB) error { return db.Delete(c.key(), pebble.NoSync) })
 			a.witnessed.remove(c)
 		}
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -43,15 +44,7 @@ func makeDir(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(disk, dir), syncDir(disk, disk.PathDir(dir)))
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(durable.SyncDirOn(disk, dir), durable.SyncDirOn(disk, disk.PathDir(dir)))
 }
 
 // newCutFile lays out a file for the batches, and returns it with its head.
@@ -96,7 +89,7 @@ func (l *Log) write(f *cutFile, head []byte, batches []*lane.Batch) error {
 	}
 	err = errors.Join(l.buffer.Flush(), out.Sync(), out.Close())
 	if err == nil && !f.listed {
-		err = syncDir(l.disk, l.dir)
+		err = durable.SyncDirOn(l.disk, l.dir)
 		f.listed = err == nil
 	}
 	f.size = max(f.size, f.bytes())

@@ -5,10 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -212,7 +211,7 @@ func candleOf(at unit.Time, d *Deal, m *genesis.Market) Candle {
 }
 
 // putCandle merges a segment's candle into the stored one of each grain.
-func (x *Index) putCandle(b *pebble.Batch, market unit.Market, part *Candle) error {
+func (x *Index) putCandle(b *kv.Batch, market unit.Market, part *Candle) error {
 	for _, g := range grains {
 		c := Candle{Start: truncate(part.Start, g.span)}
 		key := inMarket(g.kind, market).appendKey(nil, c.Start)

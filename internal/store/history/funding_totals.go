@@ -8,10 +8,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -86,7 +85,7 @@ func (s *sampler) storedFunding(account unit.Address) (FundingTotals, error) {
 }
 
 // putFunding adds to a sample's batch the totals that have changed since the last sample.
-func (s *sampler) putFunding(b *pebble.Batch, flows map[unit.Address]flow) error {
+func (s *sampler) putFunding(b *kv.Batch, flows map[unit.Address]flow) error {
 	for account, f := range flows {
 		if len(f.funding) == 0 {
 			continue

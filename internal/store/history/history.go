@@ -32,6 +32,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -76,7 +77,7 @@ type Index struct {
 	unconfirmed          atomic.Bool // It has read blocks that the archive has yet to get: see confirm.go.
 
 	mu sync.RWMutex // held for reading while db is in use by a query
-	db *pebble.DB   // nil once closed, and while it is replaced
+	db *kv.DB       // nil once closed, and while it is replaced
 }
 
 // errUnfit says that the index on disk must be replaced.
@@ -129,10 +130,8 @@ const formatVersion = 2
 
 func (x *Index) open() (err error) {
 	x.damage.Store(nil)
-	options := archive.PebbleOptions(x.options.FS, x.options.Logger, x.damage.Store)
-	archive.ForOverlappingWrites(options)
-	options.ReadOnly = x.readOnly
-	if x.db, err = archive.OpenPebble(x.dir, options); err != nil {
+	options := kv.Options{FS: x.options.FS, Logger: x.options.Logger, OnDamage: x.damage.Store, Salvage: x.readOnly, Tune: kv.ForOverlappingWrites}
+	if x.db, err = kv.Open(x.dir, options); err != nil {
 		return nameDamage(err)
 	}
 	hash := x.genesis.Hash()
@@ -161,7 +160,7 @@ func (x *Index) isUnavailable() bool {
 }
 
 func nameDamage(err error) error {
-	if archive.ShowsDamage(err) {
+	if kv.ShowsDamage(err) {
 		return fmt.Errorf("%w: %w", errUnfit, err)
 	}
 	return err
@@ -169,13 +168,8 @@ func nameDamage(err error) error {
 
 // get returns nil if the key is absent.
 func (x *Index) get(key []byte) ([]byte, error) {
-	value, closer, err := x.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, nameDamage(err)
-	}
-	return bytes.Clone(value), closer.Close()
+	value, err := x.db.Get(key)
+	return value, nameDamage(err)
 }
 
 func (x *Index) closeStore() error {
@@ -230,6 +224,13 @@ func (x *Index) follow(ctx context.Context) error {
 	if x.options.AwaitLedger != nil {
 		group.Go(func() error { return contain.Panics(func() error { return x.values.follow(following) }) })
 	}
+	group.Go(func() error {
+		select {
+		case <-x.db.Failed(): // Most writes are not waited for, so their failure shows only here.
+		case <-following.Done():
+		}
+		return x.db.Err()
+	})
 	group.Go(func() error {
 		if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {
 			return fmt.Errorf("%w: %w", errUnfit, damage)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -26,15 +27,14 @@ func outlivingItsArchive(t *testing.T) (v *validator, values []Valuation) {
 	values = must(v.Valuations(t.Context(), ana))
 	v.stopAll()
 
-	options := archive.PebbleOptions(v.disk, v.options.Logger, func(error) {})
-	options.TargetFileSizes[0], options.FlushSplitBytes = 4<<10, 4<<10
-	db := must(pebble.Open("history", options))
+	smallTables := func(o *pebble.Options) { o.TargetFileSizes[0], o.FlushSplitBytes = 4<<10, 4<<10 }
+	db := must(kv.Open("history", kv.Options{FS: v.disk, Tune: smallTables}))
 	rewritten := db.NewBatch()
 	keys := must(db.NewIter(nil))
 	for keys.First(); keys.Valid(); keys.Next() {
 		v.check(rewritten.Set(keys.Key(), keys.Value(), nil))
 	}
-	v.check(errors.Join(keys.Close(), rewritten.Commit(pebble.Sync), db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), db.Close()))
+	v.check(errors.Join(keys.Close(), rewritten.Commit(pebble.Sync), db.Reclaim(t.Context(), func() bool { return false }), db.Close()))
 
 	index := v.disk
 	v.archiveDisk, v.disk = vfs.NewMem(), vfs.NewCrashableMem()
@@ -68,7 +68,8 @@ func TestARebuildKeepsWhatTheArchiveCannotGiveAgain(t *testing.T) {
 	// The rebuild must really index the archive's blocks anew, so their newest trades are first removed.
 	v.boot(forever)
 	start, end := marketTrades.keysOf(truncate(c.state.Time(), lasting.epoch))
-	v.check(v.db.DeleteRange(start, end, pebble.Sync))
+	b := v.db.NewBatch()
+	v.check(errors.Join(b.DeleteRange(start, end, nil), b.Commit(pebble.Sync)))
 	if trades, _ := all(t, v.Trades, 1, Page{}); len(trades) == len(c.trades(1)) {
 		t.Fatal("no trade was removed")
 	}
@@ -84,7 +85,7 @@ func TestARebuildKeepsWhatTheArchiveCannotGiveAgain(t *testing.T) {
 
 // damageOldestTable spoils the table that has the oldest trades and fills.
 func (v *validator) damageOldestTable() {
-	db := must(pebble.Open("history", archive.PebbleOptions(v.disk, v.options.Logger, func(error) {})))
+	db := must(pebble.Open("history", &pebble.Options{FS: v.disk, ReadOnly: true}))
 	levels := must(db.SSTables())
 	v.check(db.Close())
 	v.scribble(levels[len(levels)-1][0].BackingSSTNum.String() + ".sst")

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -176,7 +177,7 @@ func (p progress) before(last *archive.Record, cut unit.Time) progress {
 }
 
 // deleteFrom deletes the entries of one kind from a whole minute on, and any candle that reaches into that time.
-func (s *stream) deleteFrom(b *pebble.Batch, k kind, cut unit.Time) error {
+func (s *stream) deleteFrom(b *kv.Batch, k kind, cut unit.Time) error {
 	if i := slices.IndexFunc(grains, func(g grain) bool { return g.kind == k }); i >= 0 {
 		cut = truncate(cut, grains[i].span)
 	}
@@ -196,7 +197,7 @@ func (s *stream) deleteFrom(b *pebble.Batch, k kind, cut unit.Time) error {
 }
 
 // deleteEndsOfSeries deletes from each series of one kind what it has in an epoch from the time cut on.
-func (x *Index) deleteEndsOfSeries(b *pebble.Batch, k kind, epoch, cut unit.Time) error {
+func (x *Index) deleteEndsOfSeries(b *kv.Batch, k kind, epoch, cut unit.Time) error {
 	start, end := k.keysOf(epoch)
 	keys, err := x.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
@@ -212,7 +213,7 @@ func (x *Index) deleteEndsOfSeries(b *pebble.Batch, k kind, epoch, cut unit.Time
 }
 
 // restartCandles makes each market's candles of the hour and of the day of cut from the shorter ones before it.
-func (x *Index) restartCandles(b *pebble.Batch, cut unit.Time) error {
+func (x *Index) restartCandles(b *kv.Batch, cut unit.Time) error {
 	for m := range x.genesis.Markets {
 		var sum Candle
 		for i := len(grains) - 1; i > 0; i-- {

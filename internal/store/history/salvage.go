@@ -13,7 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -113,14 +114,14 @@ func (x *Index) salvage(ctx context.Context) (lostSince map[string]unit.Time, er
 			return nil, err
 		}
 	}
-	if err := errors.Join(draft.db.LogData(nil, pebble.Sync), draft.closeStore()); err != nil {
+	if err := errors.Join(draft.db.Sync(), draft.closeStore()); err != nil {
 		return nil, err
 	}
 	return lostSince, x.rename(draft.dir, x.dir)
 }
 
 // copyTo copies a stream's entries and its progress. It returns the gaps that it has added to that, oldest first.
-func (s *stream) copyTo(ctx context.Context, to *pebble.DB) (lost []hole, err error) {
+func (s *stream) copyTo(ctx context.Context, to *kv.DB) (lost []hole, err error) {
 	for _, k := range s.kinds {
 		unread, err := s.copyKind(ctx, to, k)
 		if err != nil {
@@ -141,7 +142,7 @@ func (s *stream) copyTo(ctx context.Context, to *pebble.DB) (lost []hole, err er
 }
 
 // copyKind copies the entries of one kind, and returns a gap for each epoch that could not be read to its end.
-func (s *stream) copyKind(ctx context.Context, to *pebble.DB, k kind) (unread []hole, err error) {
+func (s *stream) copyKind(ctx context.Context, to *kv.DB, k kind) (unread []hole, err error) {
 	for epoch := range s.epochs(k, 0) {
 		start, end := k.keysOf(epoch)
 		err := copyKeys(ctx, s.index.db, to, start, end)
@@ -155,7 +156,7 @@ func (s *stream) copyKind(ctx context.Context, to *pebble.DB, k kind) (unread []
 }
 
 // copyKeys copies a range of keys as far as it can be read. If to is nil, it only reads them.
-func copyKeys(ctx context.Context, from, to *pebble.DB, start, end []byte) error {
+func copyKeys(ctx context.Context, from, to *kv.DB, start, end []byte) error {
 	keys, err := from.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return nameDamage(err)
@@ -188,8 +189,5 @@ func (x *Index) exists(dir string) bool {
 }
 
 func (x *Index) rename(from, to string) error {
-	if err := x.options.FS.Rename(from, to); err != nil {
-		return err
-	}
-	return archive.SyncDir(x.options.FS, x.options.FS.PathDir(to))
+	return durable.RenameOn(x.options.FS, from, to)
 }

@@ -3,8 +3,7 @@ package history
 import (
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -101,7 +100,7 @@ func appendEntries(entries []entry, chunk []byte) ([]entry, error) {
 }
 
 // put adds a segment to a batch. Its candles are merged with those stored.
-func (x *Index) put(b *pebble.Batch, g *segment) error {
+func (x *Index) put(b *kv.Batch, g *segment) error {
 	var key []byte
 	for s, c := range g.chunks {
 		key = s.appendKey(key[:0], g.start)

@@ -213,7 +213,7 @@ func (s *stream) store(p progress, g *segment) error {
 	if err != nil {
 		return err
 	}
-	return db.LogData(nil, pebble.Sync)
+	return db.Sync()
 }
 
 // mend indexes the top of one hole, if the archive has since fetched those blocks, which it does from the top down.

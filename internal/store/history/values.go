@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -261,7 +262,7 @@ func (s *sampler) store(
 	return nil
 }
 
-func putValuation(b *pebble.Batch, account unit.Address, v *Valuation) error {
+func putValuation(b *kv.Batch, account unit.Address, v *Valuation) error {
 	value := v.Append(nil)
 	err := b.Set(lastValuationKey(account), value, nil)
 	for _, g := range valueGrains {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -142,7 +143,7 @@ func (d *Draft) Commit() error {
 	if err := s.disk.Rename(d.name, s.path(checkpointName)); err != nil {
 		return err
 	}
-	if err := syncDir(s.disk, s.dir); err != nil {
+	if err := durable.SyncDirOn(s.disk, s.dir); err != nil {
 		return err
 	}
 	s.setCurrent(d.label)

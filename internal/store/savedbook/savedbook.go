@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -59,7 +60,7 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 	if s.Cuts, err = cutlog.Open(disk, s.path(cutsName)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.removeDrafts(), syncDir(disk, disk.PathDir(dir))); err != nil {
+	if err := errors.Join(s.removeDrafts(), durable.SyncDirOn(disk, disk.PathDir(dir))); err != nil {
 		return nil, fmt.Errorf("opening the saved book: %w", err)
 	}
 	label, err := s.readLabel()
@@ -81,14 +82,6 @@ func (s *Store) removeDrafts() error {
 		}
 	}
 	return err
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Label is that of the checkpoint, or nil if there is none.

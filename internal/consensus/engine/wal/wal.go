@@ -18,6 +18,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 )
@@ -144,7 +145,7 @@ func (l *Log) setAside(why error) error {
 func (l *Log) begin() error {
 	l.entries = 0
 	err := comet.MarkLog(l.Path, l.Height-1)
-	return errors.Join(err, syncDir(l.dir()), syncDir(filepath.Dir(l.dir())))
+	return errors.Join(err, durable.SyncDir(l.dir()), durable.SyncDir(filepath.Dir(l.dir())))
 }
 
 // loadSalvage returns an empty Past if none has been saved for the open height.
@@ -160,29 +161,9 @@ func (l *Log) loadSalvage() (Past, error) {
 }
 
 func (l *Log) saveSalvage() error {
-	path := l.beside(salvageFile)
-	draft, err := os.OpenFile(path+".draft", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(l.past.encode())
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
+	return durable.WriteFile(l.beside(salvageFile), l.past.encode(), 0o600)
 }
 
 func (l *Log) dir() string { return filepath.Dir(l.Path) }
 
 func (l *Log) beside(name string) string { return filepath.Join(filepath.Dir(l.dir()), name) }
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
