@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // Main runs the command line and exits. The first interrupt ends the command's
@@ -33,6 +34,9 @@ const (
 	statusDoneInPart = 4 // some of the command's work was done, and the message says which
 )
 
+// statusUpgradeNeeded tells a service manager that it is no use to start this binary again.
+const statusUpgradeNeeded = 5
+
 // Run runs one command and returns its exit status.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root := rootCommand()
@@ -46,6 +50,9 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		}
 		if errors.Is(err, trader.ErrDoneInPart) {
 			return statusDoneInPart
+		}
+		if errors.Is(err, genesis.ErrUpgradeNeeded) {
+			return statusUpgradeNeeded
 		}
 		return 1
 	}
@@ -68,7 +75,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "trade", "Trading:", trader.OrderCommands()...)
 	addGroup(root, "look", "Looking:", append(trader.QueryCommands(), withOwnStatus(trader.StatusCommand()))...)
 	addGroup(root, "money", "Keys and money:", trader.MoneyCommands()...)
-	addGroup(root, "operate", "Running validators:", operatorCommands()...)
+	addGroup(root, "operate", "Running validators:", append(operatorCommands(), trader.DecreeCommand())...)
 	return root
 }
 

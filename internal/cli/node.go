@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 func nodeCommand() *cobra.Command {
@@ -60,6 +62,9 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
 		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow,
 	})
+	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
+		err = missing // It does not matter which part found that out.
+	}
 	if err == nil {
 		logger.Info("stopped")
 	} else if home.Config.LogFormat == "json" {

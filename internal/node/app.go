@@ -175,10 +175,7 @@ func (n *node) note(d engine.Decided, result *ledger.Result) {
 	}
 }
 
-func (a *app) Commit() error {
-	head := a.voter.Head.Load()
-	return a.saver.Applied(head.Height, head.State)
-}
+func (a *app) Commit() error { return a.finishBlock() }
 
 // headerOf is the header that a block claims. For an empty or malformed one it
 // is zero, whose time is too long ago for any milestone to count.

@@ -204,7 +204,7 @@ func (o *observer) apply(d engine.Decided, result *ledger.Result) (err error) {
 	o.note(d, result)
 	o.lanes.Committed(height, parent.Cut(), state.Cut(), result.Witnessed())
 	o.replica.Committed(height, proposer, result, state)
-	return o.saver.Applied(height, state)
+	return o.finishBlock()
 }
 
 func (o *observer) CatchingUp() bool { return o.follower.Behind() }

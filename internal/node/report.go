@@ -74,6 +74,7 @@ func (n *node) report() health.Report {
 	}
 	view, state := n.census.View(time.Now()), n.voter.Head.Load().State
 	n.tally(&r.Network, view)
+	r.Protocols = n.describeProtocols(view)
 	r.Machine.ClockAhead = view.ClockAhead
 	r.Traffic.Outcomes, r.Traffic.APIConnections = n.census.Outcomes(), n.door.Open()
 	r.Traffic.Budget = int(state.Budget().Total)

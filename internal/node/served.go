@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -173,6 +174,6 @@ func (s served) bulletin() census.Bulletin {
 	return census.Bulletin{
 		Height: status.Height, BookHeight: status.BookHeight, Book: status.Book,
 		HasBook: status.HasBook, Voting: status.Voting, Witnessing: status.Witnessing,
-		Version: s.Version, API: s.Settings.API.PublicURL,
+		Version: s.Version, API: s.Settings.API.PublicURL, NewestProtocol: genesis.Newest,
 	}
 }

@@ -48,7 +48,8 @@ type Body struct {
 	Reports  []Report           // by validator, at most one each
 	Impacts  []Impact           // by market, at most one each
 	Closed   Bits               // which spans of the ledger's records hold no open order: see ledger.Draft.Fold
-	Actions  []envelope.Excerpt // the account actions that succeeded
+	Decree   *envelope.Excerpt  // the one that was enacted, or nil
+	Actions  []envelope.Excerpt // the other account actions that succeeded
 	Wallets  []unit.Address     // the API wallets that have signed for the first time: see ledger.Draft.UseWallet
 	Switches []Switch           // the dead-man switches that were set: see ledger.Draft.SetSwitch
 	Orders   []envelope.Excerpt // the orders behind Matches, each once, in order of first use
@@ -59,7 +60,7 @@ type Body struct {
 
 // Append encodes y.
 func (y *Body) Append(b []byte) []byte {
-	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Digests.joinTo(y.Closed))
+	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Digests.joinTo(y.closedAndDecree()))
 	b = wire.AppendUint(wire.AppendList(b, y.Actions), uint64(len(y.Wallets)))
 	for i := range y.Wallets {
 		b = append(b, y.Wallets[i][:]...)
@@ -74,7 +75,7 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Cut = wire.List[Tip](r, genesis.MaxValidators)
 	y.Reports = wire.List[Report](r, genesis.MaxValidators)
 	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
-	y.Closed = append(Bits(nil), y.Digests.cutFrom(r.Bytes(MaxSpans/8), r)...)
+	y.splitClosedAndDecree(y.Digests.cutFrom(r.Bytes(MaxSpans/8), r), r)
 	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
 	y.Wallets = nil
 	for range r.Count(MaxWallets) {

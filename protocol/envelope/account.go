@@ -3,6 +3,7 @@ package envelope
 import (
 	"math"
 
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -31,6 +32,7 @@ type AccountAction struct {
 	Market       unit.Market
 	Leverage     uint16
 	Isolated     bool
+	Decree       *charter.Decree
 }
 
 // Attestation is a custodian's signature of a DepositMessage.
@@ -95,6 +97,10 @@ func (a *AccountAction) append(b []byte, kind Kind) []byte {
 		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, a.Market), a.Leverage), a.Isolated)
 	case MoveMargin:
 		b = wire.AppendInt(wire.AppendUint(b, a.Market), a.Amount)
+	case Decree:
+		if a.Decree != nil { // or else it is not a valid action, which read will say
+			b = a.Decree.Append(b)
+		}
 	}
 	return b
 }
@@ -127,6 +133,9 @@ func (a *AccountAction) read(r *wire.Reader, kind Kind) {
 	case MoveMargin:
 		a.Market = wire.Uint[unit.Market](r)
 		a.Amount = wire.Int[unit.Micros](r)
+	case Decree:
+		a.Decree = new(charter.Decree)
+		a.Decree.Read(r)
 	default:
 		r.Fail("unknown action %d", kind)
 	}

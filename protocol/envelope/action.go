@@ -31,13 +31,17 @@ const (
 	SetLeverage                     // Market, Leverage, Isolated
 	MoveMargin                      // Market, Amount (into the isolated position; out if negative)
 	NameSubaccount                  // Name; Address and Number, unless it is a new one. Only a Request can say it.
+	Decree                          // Decree. It must be alone in its envelope.
 )
 
 // IsCancel reports whether k can only remove orders, or keep them from being placed.
 func (k Kind) IsCancel() bool { return k >= Cancel && k <= Noop }
 
 // IsAccount reports whether k is an account action.
-func (k Kind) IsAccount() bool { return k >= Deposit && k <= NameSubaccount }
+func (k Kind) IsAccount() bool { return k >= Deposit && k <= Decree }
+
+// AnyoneMaySend reports whether an action of kind k carries its own authority, so that its sender needs no account.
+func (k Kind) AnyoneMaySend() bool { return k == Deposit || k == Decree }
 
 // Action is one instruction. Only the fields that its Kind names are signed.
 // It is one flat struct because 120,000 are decoded every second.

@@ -73,6 +73,9 @@ func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
 	e.Tree = merkle.BuildIn(take(&d.nodes, merkle.Size(count)), count, func(i int) unit.Hash {
 		before := r.Rest()
 		e.Actions[i].Read(r)
+		if e.Actions[i].Kind == Decree && count > 1 {
+			r.Fail("a decree must be alone in its envelope")
+		}
 		return merkle.Leaf(before[:len(before)-len(r.Rest())])
 	})
 	if err := checkBrackets(e.Actions); err != nil {

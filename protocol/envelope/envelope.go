@@ -14,6 +14,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -142,10 +143,13 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 func (e *Envelope) ID(i int) unit.ID { return e.Nonce + unit.ID(i) }
 
 // Weight is what e counts for against a quota: one for each action, and more
-// for a Request or a deposit.
+// for a Request, a deposit or a decree.
 func (e *Envelope) Weight() int {
 	if e.Request != nil {
 		return len(e.Actions) + RequestWeight
+	}
+	if d := e.Decree(); d != nil {
+		return 1 + len(d.Signatures)
 	}
 	weight := len(e.Actions)
 	for i := range e.Actions {
@@ -169,6 +173,14 @@ func (e *Envelope) DepositsAttested(g *genesis.Genesis) bool {
 		}
 	}
 	return true
+}
+
+// Decree is the one that e carries, or nil.
+func (e *Envelope) Decree() *charter.Decree {
+	if len(e.Actions) != 1 || e.Actions[0].Kind != Decree {
+		return nil
+	}
+	return e.Actions[0].Account.Decree
 }
 
 // Enlist adds the envelope's one signature to a batch.

@@ -89,6 +89,14 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "a deadline cannot be negative; send 0 to disarm the switch"
 	case is(envelope.CancelAfter, refusal.Replaced):
 		return "a later setting of the dead-man switch overtook this one, and stands"
+	case is(envelope.Decree, refusal.Replayed):
+		return "the decree has been enacted already; list the charters"
+	case is(envelope.Decree, refusal.Replaced):
+		return "the decree does not amend the newest charter; draft it again"
+	case is(envelope.Decree, refusal.Expired):
+		return "the decree has expired; draft it again"
+	case is(envelope.Decree, refusal.BadRequest):
+		return "a decree must be for this network and set the next protocol, while no other is pending; list the charters"
 	case a.Kind.IsAccount() && code == refusal.Replaced:
 		return "an action with a later nonce has set the same thing, and stands; to change it, check your clock and sign again"
 	case a.Kind.IsAccount() && code == refusal.RateLimited:

@@ -2351,8 +2351,14 @@ type GetStatusResponse struct {
 	// must remember of filled orders, account actions and deposits.
 	LedgerRecords uint64        `protobuf:"varint,31,opt,name=ledger_records,json=ledgerRecords,proto3" json:"ledger_records,omitempty"`
 	Gossip        *GossipTotals `protobuf:"bytes,32,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The protocol of the next block, and the latest that this node's binary has.
+	Protocol       uint32 `protobuf:"varint,50,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	NewestProtocol uint32 `protobuf:"varint,51,opt,name=newest_protocol,json=newestProtocol,proto3" json:"newest_protocol,omitempty"`
+	// The protocol of a charter that is pending, and its first height. Both are 0 if none is.
+	PendingProtocol uint32 `protobuf:"varint,52,opt,name=pending_protocol,json=pendingProtocol,proto3" json:"pending_protocol,omitempty"`
+	PendingHeight   uint64 `protobuf:"varint,53,opt,name=pending_height,json=pendingHeight,proto3" json:"pending_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2544,6 +2550,34 @@ func (x *GetStatusResponse) GetGossip() *GossipTotals {
 		return x.Gossip
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNewestProtocol() uint32 {
+	if x != nil {
+		return x.NewestProtocol
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPendingProtocol() uint32 {
+	if x != nil {
+		return x.PendingProtocol
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPendingHeight() uint64 {
+	if x != nil {
+		return x.PendingHeight
+	}
+	return 0
 }
 
 // GossipTotals is what a validator has received on its orders connections since it
@@ -2872,10 +2906,12 @@ type NetworkValidator struct {
 	Voting     bool   `protobuf:"varint,12,opt,name=voting,proto3" json:"voting,omitempty"`
 	Witnessing bool   `protobuf:"varint,13,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
 	// Its public API as an http or https URL, or empty.
-	Api           string `protobuf:"bytes,14,opt,name=api,proto3" json:"api,omitempty"`
-	Version       string `protobuf:"bytes,15,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Api     string `protobuf:"bytes,14,opt,name=api,proto3" json:"api,omitempty"`
+	Version string `protobuf:"bytes,15,opt,name=version,proto3" json:"version,omitempty"`
+	// The latest protocol that its binary has. It has all the earlier ones too.
+	NewestProtocol uint32 `protobuf:"varint,20,opt,name=newest_protocol,json=newestProtocol,proto3" json:"newest_protocol,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NetworkValidator) Reset() {
@@ -3011,6 +3047,13 @@ func (x *NetworkValidator) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NetworkValidator) GetNewestProtocol() uint32 {
+	if x != nil {
+		return x.NewestProtocol
+	}
+	return 0
 }
 
 type GetMarketsRequest struct {
@@ -4816,6 +4859,185 @@ func (x *SignedOrder) GetExcerpt() []byte {
 	return nil
 }
 
+type GetChartersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChartersRequest) Reset() {
+	*x = GetChartersRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChartersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChartersRequest) ProtoMessage() {}
+
+func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
+func (*GetChartersRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+}
+
+type GetChartersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger's height.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// By number. The last is pending if its height is above height + 1.
+	Charters []*Charter `protobuf:"bytes,2,rep,name=charters,proto3" json:"charters,omitempty"`
+	// The same in the canonical encoding, with what gives the ledger's root; see docs/protocol.md.
+	Proof []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The newest block that is not empty, with its proof. Its header has that root.
+	Block         *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChartersResponse) Reset() {
+	*x = GetChartersResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChartersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChartersResponse) ProtoMessage() {}
+
+func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChartersResponse.ProtoReflect.Descriptor instead.
+func (*GetChartersResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *GetChartersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetChartersResponse) GetCharters() []*Charter {
+	if x != nil {
+		return x.Charters
+	}
+	return nil
+}
+
+func (x *GetChartersResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetChartersResponse) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+// Charter is one edition of what a network's operators can change; see docs/decrees.md.
+type Charter struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Of the first block under it.
+	Height   uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Protocol uint32 `protobuf:"varint,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The hash of the decree that made it. Empty for charters 0 and 1.
+	Decree        string `protobuf:"bytes,4,opt,name=decree,proto3" json:"decree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charter) Reset() {
+	*x = Charter{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charter) ProtoMessage() {}
+
+func (x *Charter) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charter.ProtoReflect.Descriptor instead.
+func (*Charter) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *Charter) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Charter) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Charter) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Charter) GetDecree() string {
+	if x != nil {
+		return x.Decree
+	}
+	return ""
+}
+
 type GetIndexRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -4825,7 +5047,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5059,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5072,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -4875,7 +5097,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +5109,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +5122,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -4936,7 +5158,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5170,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5183,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -4998,7 +5220,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5010,7 +5232,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5023,7 +5245,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -5059,7 +5281,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5293,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5306,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -5125,7 +5347,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5359,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5372,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -5204,7 +5426,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5438,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5451,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -5268,7 +5490,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5280,7 +5502,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5293,7 +5515,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -5327,7 +5549,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5561,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5574,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -5379,7 +5601,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5613,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +5626,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -5431,7 +5653,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5665,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5678,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -5506,7 +5728,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5740,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5753,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -5656,7 +5878,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5890,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +5903,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -5716,7 +5938,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +5950,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +5963,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -5817,7 +6039,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +6051,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +6064,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -5892,7 +6114,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5904,7 +6126,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5917,7 +6139,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Order) GetId() uint64 {
@@ -6065,7 +6287,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6077,7 +6299,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6090,7 +6312,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -6126,7 +6348,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6138,7 +6360,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6151,7 +6373,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -6180,7 +6402,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6192,7 +6414,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6205,7 +6427,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -6240,7 +6462,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6252,7 +6474,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6265,7 +6487,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -6301,7 +6523,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6313,7 +6535,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6326,7 +6548,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -6393,7 +6615,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6627,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6418,7 +6640,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 type GetDayResponse struct {
@@ -6432,7 +6654,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6444,7 +6666,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6457,7 +6679,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -6486,7 +6708,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6498,7 +6720,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6511,7 +6733,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -6545,7 +6767,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6557,7 +6779,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6570,7 +6792,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -6606,7 +6828,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6618,7 +6840,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6631,7 +6853,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -6700,7 +6922,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6712,7 +6934,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6725,7 +6947,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -6763,7 +6985,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +6997,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6788,7 +7010,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -6864,7 +7086,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6876,7 +7098,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6889,7 +7111,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -6910,7 +7132,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6922,7 +7144,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6935,7 +7157,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -7123,7 +7345,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
 	"\x13GetEvidenceResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\x80\x06\n" +
+	"\x10GetStatusRequest\"\x97\a\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -7158,7 +7380,11 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"milestones\x18\x1e \x03(\v2\x15.halyard.v1.MilestoneR\n" +
 	"milestones\x12%\n" +
 	"\x0eledger_records\x18\x1f \x01(\x04R\rledgerRecords\x120\n" +
-	"\x06gossip\x18  \x01(\v2\x18.halyard.v1.GossipTotalsR\x06gossip\"\x90\x01\n" +
+	"\x06gossip\x18  \x01(\v2\x18.halyard.v1.GossipTotalsR\x06gossip\x12\x1a\n" +
+	"\bprotocol\x182 \x01(\rR\bprotocol\x12'\n" +
+	"\x0fnewest_protocol\x183 \x01(\rR\x0enewestProtocol\x12)\n" +
+	"\x10pending_protocol\x184 \x01(\rR\x0fpendingProtocol\x12%\n" +
+	"\x0epending_height\x185 \x01(\x04R\rpendingHeight\"\x90\x01\n" +
 	"\fGossipTotals\x12\x18\n" +
 	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12)\n" +
@@ -7183,7 +7409,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x13outcomes_per_second\x18\t \x01(\x01R\x11outcomesPerSecond\x12!\n" +
 	"\fquorum_power\x18\n" +
 	" \x01(\x03R\vquorumPower\x12!\n" +
-	"\fvoting_power\x18\v \x01(\x03R\vvotingPower\"\x94\x03\n" +
+	"\fvoting_power\x18\v \x01(\x03R\vvotingPower\"\xbd\x03\n" +
 	"\x10NetworkValidator\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -7205,7 +7431,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"witnessing\x18\r \x01(\bR\n" +
 	"witnessing\x12\x10\n" +
 	"\x03api\x18\x0e \x01(\tR\x03api\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\tR\aversion\"\x13\n" +
+	"\aversion\x18\x0f \x01(\tR\aversion\x12'\n" +
+	"\x0fnewest_protocol\x18\x14 \x01(\rR\x0enewestProtocol\"\x13\n" +
 	"\x11GetMarketsRequest\"\xb6\x02\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
@@ -7367,7 +7594,18 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\vSignedOrder\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.halyard.v1.OpenOrderR\x05terms\x12\x16\n" +
 	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x18\n" +
-	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\")\n" +
+	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\"\x14\n" +
+	"\x12GetChartersRequest\"\x9d\x01\n" +
+	"\x13GetChartersResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
+	"\bcharters\x18\x02 \x03(\v2\x13.halyard.v1.CharterR\bcharters\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\x12'\n" +
+	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\"m\n" +
+	"\aCharter\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bprotocol\x18\x03 \x01(\rR\bprotocol\x12\x16\n" +
+	"\x06decree\x18\x04 \x01(\tR\x06decree\")\n" +
 	"\x0fGetIndexRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"\x81\x01\n" +
 	"\x10GetIndexResponse\x12.\n" +
@@ -7536,7 +7774,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\x8a\x12\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xdf\x12\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -7553,7 +7791,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\bGetIndex\x12\x1b.halyard.v1.GetIndexRequest\x1a\x1c.halyard.v1.GetIndexResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\bGetIndex\x12\x1b.halyard.v1.GetIndexRequest\x1a\x1c.halyard.v1.GetIndexResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vGetCharters\x12\x1e.halyard.v1.GetChartersRequest\x1a\x1f.halyard.v1.GetChartersResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -7589,7 +7828,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -7651,36 +7890,39 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetFillRequest)(nil),           // 57: halyard.v1.GetFillRequest
 	(*GetFillResponse)(nil),          // 58: halyard.v1.GetFillResponse
 	(*SignedOrder)(nil),              // 59: halyard.v1.SignedOrder
-	(*GetIndexRequest)(nil),          // 60: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 61: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 62: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 63: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 64: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 65: halyard.v1.Range
-	(*Coverage)(nil),                 // 66: halyard.v1.Coverage
-	(*Gap)(nil),                      // 67: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 68: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 69: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 70: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 71: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 72: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 73: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 74: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 75: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 76: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 77: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 78: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 79: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 80: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 81: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 82: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 83: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 84: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 85: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 86: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 87: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 88: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 89: halyard.v1.AuditBookResponse
+	(*GetChartersRequest)(nil),       // 60: halyard.v1.GetChartersRequest
+	(*GetChartersResponse)(nil),      // 61: halyard.v1.GetChartersResponse
+	(*Charter)(nil),                  // 62: halyard.v1.Charter
+	(*GetIndexRequest)(nil),          // 63: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 64: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 65: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 66: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 67: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 68: halyard.v1.Range
+	(*Coverage)(nil),                 // 69: halyard.v1.Coverage
+	(*Gap)(nil),                      // 70: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 71: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 72: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 73: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 74: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 75: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 76: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 77: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 78: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 79: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 80: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 81: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 82: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 83: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 84: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 85: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 86: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 87: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 88: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 89: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 90: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 91: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 92: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -7741,97 +7983,101 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	59,  // 55: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
 	59,  // 56: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
 	53,  // 57: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	62,  // 58: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 59: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 60: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 61: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 62: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	67,  // 63: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	65,  // 64: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	65,  // 65: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	71,  // 66: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	66,  // 67: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	73,  // 68: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	66,  // 69: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	75,  // 70: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	66,  // 71: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	54,  // 72: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	75,  // 73: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	65,  // 74: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	80,  // 75: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	66,  // 76: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	80,  // 77: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	66,  // 78: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	65,  // 79: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	85,  // 80: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	66,  // 81: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	87,  // 82: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	66,  // 83: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 84: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 85: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 86: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 87: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 88: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 89: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	44,  // 90: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	47,  // 91: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	51,  // 92: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	55,  // 93: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	57,  // 94: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	60,  // 95: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	63,  // 96: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 97: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 98: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 99: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 100: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 101: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 102: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 103: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 104: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	68,  // 105: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	69,  // 106: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	68,  // 107: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	76,  // 108: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	78,  // 109: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	81,  // 110: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	83,  // 111: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	68,  // 112: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	88,  // 113: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 114: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 115: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 116: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 117: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 118: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 119: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	45,  // 120: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	48,  // 121: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	52,  // 122: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	56,  // 123: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	58,  // 124: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	61,  // 125: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	64,  // 126: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 127: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 128: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 129: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 130: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 131: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 132: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 133: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 134: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	70,  // 135: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	72,  // 136: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	74,  // 137: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	77,  // 138: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	79,  // 139: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	82,  // 140: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	84,  // 141: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	86,  // 142: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	89,  // 143: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	114, // [114:144] is the sub-list for method output_type
-	84,  // [84:114] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	62,  // 58: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	9,   // 59: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
+	65,  // 60: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 61: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 62: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 63: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 64: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	70,  // 65: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	68,  // 66: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	68,  // 67: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	74,  // 68: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	69,  // 69: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	76,  // 70: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	69,  // 71: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	78,  // 72: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	69,  // 73: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	54,  // 74: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	78,  // 75: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	68,  // 76: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	83,  // 77: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	69,  // 78: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	83,  // 79: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	69,  // 80: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	68,  // 81: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	88,  // 82: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	69,  // 83: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	90,  // 84: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	69,  // 85: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 86: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 87: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 88: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 89: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 90: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 91: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	44,  // 92: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	47,  // 93: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	51,  // 94: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	55,  // 95: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	57,  // 96: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	63,  // 97: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	60,  // 98: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	66,  // 99: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 100: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 101: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 102: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 103: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 104: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 105: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 106: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 107: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	71,  // 108: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	72,  // 109: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	71,  // 110: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	79,  // 111: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	81,  // 112: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	84,  // 113: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	86,  // 114: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	71,  // 115: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	91,  // 116: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 117: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 118: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 119: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 120: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 121: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 122: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	45,  // 123: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	48,  // 124: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	52,  // 125: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	56,  // 126: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	58,  // 127: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	64,  // 128: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	61,  // 129: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	67,  // 130: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 131: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 132: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 133: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 134: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 135: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 136: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 137: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 138: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	73,  // 139: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	75,  // 140: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	77,  // 141: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	80,  // 142: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	82,  // 143: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	85,  // 144: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	87,  // 145: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	89,  // 146: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	92,  // 147: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	117, // [117:148] is the sub-list for method output_type
+	86,  // [86:117] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -7845,7 +8091,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   89,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -274,7 +274,7 @@ func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := ReadLedgerWithRoot(section, r.cfg.Genesis, root)
+	state, err := ReadLedgerWithRoot(section, r.cfg.Genesis, anchor.Height, root)
 	return anchor, state, err
 }
 

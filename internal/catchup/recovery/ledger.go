@@ -152,6 +152,9 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 		if f == nil {
 			f = l.search(ctx, chain, &need, &wants)
 		}
+		if err := l.lone.outdated.Load(); err != nil {
+			return Snapshot{}, *err
+		}
 		if f == nil {
 			continue
 		}
@@ -272,7 +275,7 @@ func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors [
 		return nil, err
 	}
 	err = l.finder.fetch(ctx, c, donors, func(r io.Reader) (err error) {
-		state, err = ReadLedgerWithRoot(r, l.Genesis, root)
+		state, err = l.lone.read(r, c.Height, root)
 		return err
 	})
 	return state, err
@@ -323,15 +326,19 @@ func rootAfter(ctx context.Context, chain Chain, height unit.Height) (root unit.
 	return header.Ledger, nil
 }
 
-// WriteLedger writes the same bytes on every validator: its records, in key order.
+// WriteLedger writes the same bytes on every validator: the proof of its charters, if it has one, and its records in key order.
 func WriteLedger(w io.Writer, state *ledger.State) (err error) {
 	var record []byte
-	state.Changes(nil, func(key, value []byte) {
+	put := func(key, value []byte) {
 		if err == nil {
 			record = wire.AppendBytes(wire.AppendBytes(record[:0], key), value)
 			_, err = w.Write(record)
 		}
-	})
+	}
+	if proof := state.ProveCharters(); proof != nil {
+		put(nil, proof.Append(nil))
+	}
+	state.Changes(nil, put)
 	return err
 }
 
@@ -349,9 +356,13 @@ var ErrFalseLedger = errors.New("a false ledger")
 
 // ReadLedgerWithRoot is ReadLedger for bytes that nobody vouches for. It checks their
 // root before it loads them, since a loaded ledger can take twenty times their size.
-func ReadLedgerWithRoot(from io.Reader, g *genesis.Genesis, root unit.Hash) (*ledger.State, error) {
+// Its error wraps genesis.ErrUpgradeNeeded only if the root proves that this binary cannot go on from that height.
+func ReadLedgerWithRoot(from io.Reader, g *genesis.Genesis, height unit.Height, root unit.Hash) (*ledger.State, error) {
 	encoded, err := io.ReadAll(from)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkCharters(encoded, root, height); err != nil {
 		return nil, err
 	}
 	r := wire.NewReader(encoded)
@@ -365,19 +376,34 @@ func ReadLedgerWithRoot(from io.Reader, g *genesis.Genesis, root unit.Hash) (*le
 	return loadLedger(encoded, g)
 }
 
+// checkCharters reads the proof that begins a ledger, under an empty key. Its layout is the same in every protocol
+// from 2 on, so it can be checked even if the records that follow cannot.
+func checkCharters(encoded []byte, root unit.Hash, height unit.Height) error {
+	const maxProofBytes = 16 << 20
+	r := wire.NewReader(encoded)
+	if key := r.Bytes(math.MaxInt32); len(key) > 0 {
+		return nil
+	}
+	proof, err := wire.Decode[block.CharterProof](r.Bytes(maxProofBytes))
+	if err != nil || proof.Root() != root {
+		return fmt.Errorf("%w: its charters are not those beneath the root %v", ErrFalseLedger, root)
+	}
+	return proof.Charters.CheckProtocol(height + 1)
+}
+
 func loadLedger(encoded []byte, g *genesis.Genesis) (*ledger.State, error) {
 	r := wire.NewReader(encoded)
 	state, err := ledger.Load(g, recordsIn(r))
 	return state, errors.Join(err, r.Err())
 }
 
-// recordsIn yields keys and values until r ends or fails.
+// recordsIn yields keys and values until r ends or fails. It leaves out the proof of the charters.
 func recordsIn(r *wire.Reader) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for len(r.Rest()) > 0 && r.Err() == nil {
 			key := r.Bytes(math.MaxInt32)
 			value := r.Bytes(math.MaxInt32)
-			if !yield(key, value) {
+			if len(key) > 0 && !yield(key, value) {
 				return
 			}
 		}

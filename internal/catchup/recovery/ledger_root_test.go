@@ -19,7 +19,7 @@ func TestAFalseLedgerIsRefusedBeforeItIsLoaded(t *testing.T) {
 	if err := WriteLedger(&sent, state); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := ReadLedgerWithRoot(bytes.NewReader(sent.Bytes()), g, state.Root()); err != nil || got.Root() != state.Root() {
+	if got, err := ReadLedgerWithRoot(bytes.NewReader(sent.Bytes()), g, 1, state.Root()); err != nil || got.Root() != state.Root() {
 		t.Fatalf("the true ledger: %v", err)
 	}
 
@@ -30,7 +30,7 @@ func TestAFalseLedgerIsRefusedBeforeItIsLoaded(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := ReadLedgerWithRoot(bytes.NewReader(sent.Bytes()), g, state.Root())
+	_, err := ReadLedgerWithRoot(bytes.NewReader(sent.Bytes()), g, 1, state.Root())
 	runtime.ReadMemStats(&after)
 	if err == nil {
 		t.Error("a false ledger was taken")

@@ -5,14 +5,17 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,6 +28,8 @@ type loneSeeker struct {
 	ended    chan *loneTry // It has room for a try of every donor.
 	checking chan struct{} // It is full while a ledger is in memory, so that only one is.
 	running  int
+	// outdated is set once any ledger that was read has proved that this binary lacks the chain's protocol.
+	outdated atomic.Pointer[error]
 
 	mu    sync.Mutex
 	tries map[unit.Validator]*loneTry // A donor serves one at a time. Only the seeker's goroutine changes it.
@@ -142,9 +147,18 @@ func (s *loneSeeker) fetch(ctx context.Context, d *download, rootAt rootSource) 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	state, err := ReadLedgerWithRoot(stoppable{ctx, kept.reader(extent{size: size})}, s.Genesis, root)
+	state, err := s.read(stoppable{ctx, kept.reader(extent{size: size})}, d.checkpoint.Height, root)
 	if err != nil {
 		<-s.checking
+	}
+	return state, err
+}
+
+// read is ReadLedgerWithRoot, and notes whether the ledger shows this binary to be outdated.
+func (s *loneSeeker) read(from io.Reader, height unit.Height, root unit.Hash) (*ledger.State, error) {
+	state, err := ReadLedgerWithRoot(from, s.Genesis, height, root)
+	if errors.Is(err, genesis.ErrUpgradeNeeded) {
+		s.outdated.Store(&err)
 	}
 	return state, err
 }

@@ -161,18 +161,17 @@ type statusView struct {
 	Status   json.RawMessage `json:"status,omitempty"`
 	Error    string          `json:"error,omitempty"`
 
-	status *halyardv1.GetStatusResponse
+	status  *halyardv1.GetStatusResponse
+	network *halyardv1.GetNetworkResponse
 }
 
 const cancelOnlyNotice = `Blocks are cancel-only for a moment, while makers' cancels catch up. Cancels work, and nothing trades.
 An order that would trade is dropped (cancel_only). One sent with a cancel is left out, and the cancel goes on (placements_shed).`
 
 func showStatus(ctx context.Context, s *session, _ []string) error {
-	views := make([]statusView, len(s.directory.Endpoints))
+	var views []statusView
 	var asking sync.WaitGroup
-	for i, endpoint := range s.directory.Endpoints {
-		asking.Go(func() { views[i] = s.statusOf(ctx, endpoint) })
-	}
+	asking.Go(func() { views = s.statusOfAll(ctx) })
 	head, err := s.client.LastBlock(ctx)
 	asking.Wait()
 	if !slices.ContainsFunc(views, func(v statusView) bool { return v.status != nil }) && err != nil {
@@ -185,18 +184,31 @@ func showStatus(ctx context.Context, s *session, _ []string) error {
 	if err != nil {
 		summary = fmt.Sprint("no proved block: ", err)
 	}
-	t := newTable("VALIDATOR", "ENDPOINT", "STATE", "HEIGHT", "LEDGER", "BOOK HEIGHT", "ORDERS", "BOOK", "PEERS")
+	t := newTable("VALIDATOR", "ENDPOINT", "STATE", "HEIGHT", "LEDGER", "BOOK HEIGHT", "ORDERS", "BOOK", "PEERS", "PROTOCOLS")
 	for _, view := range views {
 		if v := view.status; v != nil {
-			t.add(v.Validator, view.Endpoint, s.condition(v), v.Height, fmt.Sprintf("%.8s", v.LedgerRoot), v.BookHeight, v.BookOrders, fmt.Sprintf("%08x", v.BookDigest>>32), v.Peers)
+			t.add(v.Validator, view.Endpoint, s.condition(v), v.Height, fmt.Sprintf("%.8s", v.LedgerRoot), v.BookHeight, v.BookOrders, fmt.Sprintf("%08x", v.BookDigest>>32), v.Peers,
+				fmt.Sprint("1-", v.NewestProtocol))
 		} else {
-			t.add("-", view.Endpoint, "unreachable", "", "", "", "", "", "")
+			t.add("-", view.Endpoint, "unreachable", "", "", "", "", "", "", "")
 		}
 	}
+	protocols := protocolStatusOf(s.genesis, views)
 	view := map[string]any{
 		"chainId": s.genesis.ChainID, "height": fmt.Sprint(head.Height), "cancelOnly": head.Header.CancelOnly, "validators": views,
+		"protocol": protocols.current, "pendingProtocol": protocols.pending, "pendingHeight": fmt.Sprint(protocols.pendingHeight), "readiness": protocols.next,
 	}
-	return s.report(view, "Network %s: %s\n\n%s", s.genesis.ChainID, summary, t.or(""))
+	return s.report(view, "Network %s: %s\n%v\n\n%s", s.genesis.ChainID, summary, protocols, t.or(""))
+}
+
+func (s *session) statusOfAll(ctx context.Context) []statusView {
+	views := make([]statusView, len(s.directory.Endpoints))
+	var asking sync.WaitGroup
+	for i, endpoint := range s.directory.Endpoints {
+		asking.Go(func() { views[i] = s.statusOf(ctx, endpoint) })
+	}
+	asking.Wait()
+	return views
 }
 
 func (s *session) statusOf(ctx context.Context, endpoint string) statusView {
@@ -210,6 +222,7 @@ func (s *session) statusOf(ctx context.Context, endpoint string) statusView {
 		view.Error = err.Error()
 	} else {
 		view.Status = asJSON(view.status)
+		view.network, _ = c.Network(ctx) // without it, nobody is shown as ready or not
 	}
 	return view
 }

@@ -12,9 +12,11 @@ package lane
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -90,6 +92,9 @@ type Batch struct {
 
 // Contents is what a batch carries. It is immutable.
 type Contents struct {
+	// Charter is the one by which the batch is judged, so that no change of charter alters its verdict.
+	// In a block before that charter begins, the batch is void; see Span.Under.
+	Charter   charter.Number
 	Report    *block.Report // may be nil
 	Envelopes []*envelope.Envelope
 }
@@ -188,8 +193,29 @@ func (c *Contents) measure() (actions, bytes int) {
 	return actions, bytes
 }
 
+// Contents begin with one number: twice the charter's, plus 1 if a report follows. Protocol 1 had only that flag,
+// so its batches are those of charter 0, and it found void any that began otherwise.
+func (c *Contents) appendOpening(b []byte) []byte {
+	opening := 2 * uint64(c.Charter)
+	if c.Report != nil {
+		opening++
+	}
+	return wire.AppendUint(b, opening)
+}
+
+func readOpening(r *wire.Reader) (n charter.Number, hasReport bool) {
+	opening := wire.UpTo[uint64](r, 2*math.MaxUint32+1)
+	return charter.Number(opening / 2), opening%2 == 1
+}
+
+// Charter is the one that b names, even if the rest of b is malformed.
+func (b *Batch) Charter() charter.Number {
+	n, _ := readOpening(wire.NewReader(b.contents))
+	return n
+}
+
 func (c *Contents) append(b []byte) []byte {
-	if b = wire.AppendBool(b, c.Report != nil); c.Report != nil {
+	if b = c.appendOpening(b); c.Report != nil {
 		b = c.Report.Append(b)
 	}
 	for _, e := range c.Envelopes {
@@ -210,7 +236,8 @@ func (b *Batch) Unverified() ([]*envelope.Envelope, bool) {
 // decode reads b's contents, or returns nil if they are malformed. It checks no signature.
 func (b *Batch) decode() *Contents {
 	c, r := new(Contents), wire.NewReader(b.contents)
-	if r.Bool() {
+	var hasReport bool
+	if c.Charter, hasReport = readOpening(r); hasReport {
 		c.Report = new(block.Report)
 		if c.Report.Read(r); c.Report.Validator != b.Origin {
 			return nil

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -18,9 +19,26 @@ type Span struct {
 	Origins   []unit.Validator     // of each envelope
 	Work      []Work               // of each lane's batches, the void ones included
 	Sound     []bool               // of each lane: none of its batches was void
+	Charter   charter.Number       // the newest that any batch names, unless it is void
+
+	batches []Checked // as Merge was given them
 }
 
-// Merge makes a span of the batches that a Walk found. It touches no Store, so
+// Under is the span of a block that charter n governs. The batches that name a later one are void in it.
+func (s Span) Under(n charter.Number) Span {
+	if s.Charter <= n {
+		return s
+	}
+	batches := slices.Clone(s.batches)
+	for i := range batches {
+		if batches[i].Charter() > n {
+			batches[i].Verdict = Void
+		}
+	}
+	return Merge(batches, len(s.Work))
+}
+
+// Merge makes a span of the batches that a Walk found, and keeps them. It touches no Store, so
 // it needs no lock.
 func Merge(batches []Checked, lanes int) Span {
 	span := Span{Work: make([]Work, lanes), Sound: slices.Repeat([]bool{true}, lanes)}
@@ -32,10 +50,12 @@ func Merge(batches []Checked, lanes int) Span {
 			span.Sound[c.Origin] = false
 		}
 	}
-	batches = slices.DeleteFunc(batches, isVoid)
+	span.batches = batches
+	batches = slices.DeleteFunc(slices.Clone(batches), isVoid)
 	count := 0
 	for i := range batches {
 		c := &batches[i]
+		span.Charter = max(span.Charter, c.Contents.Charter)
 		count += len(c.Contents.Envelopes)
 		if report := c.Contents.Report; report != nil {
 			if last := len(span.Reports) - 1; last >= 0 && span.Reports[last].Validator == c.Origin {

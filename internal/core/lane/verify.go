@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -50,7 +51,7 @@ func Verify(g *genesis.Genesis, known *signature.Memory, batches []*Checked) {
 		switch own := good[start:ends[i]]; {
 		case len(own) == 0 || !own[0]:
 			c.Verdict, c.Contents = Forged, nil
-		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(g):
+		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(g) || c.hasForgedDecree(g):
 			c.Verdict, c.Contents = Void, nil
 		default:
 			c.Verdict = Sound
@@ -61,6 +62,15 @@ func Verify(g *genesis.Genesis, known *signature.Memory, batches []*Checked) {
 
 func (c *Checked) hasForgedDeposit(g *genesis.Genesis) bool {
 	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool { return !e.DepositsAttested(g) })
+}
+
+// hasForgedDecree goes by the operators of the batch's own charter. The genesis has none,
+// and every later charter has those of the upgrade, since no decree can change them.
+func (c *Checked) hasForgedDecree(g *genesis.Genesis) bool {
+	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool {
+		d := e.Decree()
+		return d != nil && (c.Contents.Charter == charter.OfGenesis || d.CheckSignatures(g, g.Upgrade.Operators) != nil)
+	})
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first.

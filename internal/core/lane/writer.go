@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -37,6 +38,8 @@ const maxLeap = 1 << 24
 // A Writer makes this validator's lane, and keeps what has not committed within the lane's credit.
 type Writer struct {
 	Sealer Sealer // optional
+	// Charter is that of the next block, which is the first that could read a new batch.
+	Charter charter.Number
 
 	genesis *genesis.Genesis
 	self    unit.Validator
@@ -81,6 +84,9 @@ func (w *Writer) Room() Work { return w.credit - reportReserve - w.Backlog() }
 
 // Add puts a verified envelope into the next batch. The caller has seen that there is Room for it.
 func (w *Writer) Add(e *envelope.Envelope) {
+	if d := e.Decree(); d != nil {
+		w.Charter = max(w.Charter, d.Amends) // The gate may have seen that charter begin before the Writer is told.
+	}
 	w.waiting = append(w.waiting, e)
 	w.waitingWork += envelopeWork(e)
 }
@@ -127,7 +133,7 @@ func (w *Writer) Waiting() (some, full bool) {
 
 // Seal makes the next batch from as much as fits of what is waiting.
 func (w *Writer) Seal(now unit.Time) Checked {
-	contents := &Contents{Report: w.report}
+	contents := &Contents{Charter: w.Charter, Report: w.report}
 	room, count := MaxBatchWork-workOf(contents.measure())-1, 0
 	for ; count < len(w.waiting) && envelopeWork(w.waiting[count]) <= room; count++ {
 		room -= envelopeWork(w.waiting[count])

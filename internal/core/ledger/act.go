@@ -25,6 +25,9 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if x.Lapsed(d.time) {
 		return refusal.Expired
 	}
+	if x.Action.Kind == envelope.Decree {
+		return d.enact(x)
+	}
 	key := actedKey(x)
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed
@@ -54,7 +57,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 func authorize(a *Account, wallets bindings, seal *envelope.Seal, kind envelope.Kind, now unit.Time) refusal.Code {
 	var allowed bool
 	switch {
-	case kind == envelope.Deposit && seal.Signer == seal.Account:
+	case kind.AnyoneMaySend() && seal.Signer == seal.Account:
 		allowed = true
 	case a == nil:
 		return refusal.UnknownAccount

@@ -62,6 +62,8 @@ func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Tim
 				"send more, or make it shorter"
 			return refusal.Errorf(refusal.BelowMinimum, text, a.Order.Schedule().Slices, s.genesis.Rules.MinOrderValue)
 		}
+	case envelope.Decree:
+		return s.admitDecree(a.Account.Decree, height, now)
 	case envelope.Deposit:
 		if s.DepositCredited(a.Account.Number) {
 			return refusal.Errorf(refusal.Replayed, "deposit %d has been credited already", a.Account.Number)

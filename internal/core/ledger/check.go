@@ -36,6 +36,9 @@ func (s *State) CheckContents(height unit.Height, b *block.Block, known *signatu
 	if b.Header.Height != height || b.Header.Parent != s.root {
 		return nil, fmt.Errorf("block %d on ledger %v is not block %d on %v", b.Header.Height, b.Header.Parent, height, s.root)
 	}
+	if err := s.charters.CheckProtocol(height); err != nil {
+		return nil, err
+	}
 	if b.Header.Reset {
 		r := s.Reset(height)
 		if r.Header != b.Header {
@@ -87,6 +90,9 @@ func (s *State) checkSignatures(body *block.Body, known *signature.Memory) error
 		return verify(&batch, "a price report")
 	})
 	signed := body.Signed()
+	if body.Decree != nil {
+		signed = append(signed, body.Decree)
+	}
 	for i := range body.Actions {
 		signed = append(signed, &body.Actions[i])
 	}
@@ -116,6 +122,11 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 	d := s.Begin(b.Header.Height, b.Header.Time, b.Body.Cut)
 	d.Open(b.Body.Reports, b.Body.Impacts)
 	d.Fold(b.Body.Closed)
+	if b.Body.Decree != nil {
+		if code := d.Act(b.Body.Decree); code != refusal.None {
+			return nil, refusal.Errorf(code, "the decree")
+		}
+	}
 	for i := range b.Body.Actions {
 		if code := d.Act(&b.Body.Actions[i]); code != refusal.None {
 			return nil, refusal.Errorf(code, "account action %d", i)

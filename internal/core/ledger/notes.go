@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -115,10 +114,6 @@ func (r *Result) Notes(parent *State) *Notes {
 // The proof is the hash that, with the notes' own, gives the Rest of the ledger's index.
 const notesProofBytes = len(unit.Hash{})
 
-func restOf(others, notesHash unit.Hash) unit.Hash {
-	return unit.Sum(slices.Concat([]byte("halyard/notes"), others[:], notesHash[:]))
-}
-
 // encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
 func (r *Result) encodeNotes(parent *State, digests func() block.BookDigests) unit.Hash {
 	r.ProvenNotes = r.Notes(parent).Append(make([]byte, notesProofBytes))
@@ -134,7 +129,7 @@ func ProvesNotes(index *block.Index, proven []byte) bool {
 	if len(proven) < notesProofBytes {
 		return false
 	}
-	return restOf(unit.Hash(proven[:notesProofBytes]), unit.Sum(proven[notesProofBytes:])) == index.Rest
+	return block.RestOf(unit.Hash(proven[:notesProofBytes]), unit.Sum(proven[notesProofBytes:])) == index.Rest
 }
 
 // DecodeNotes reads the notes in a ProvenNotes.

@@ -14,15 +14,11 @@ func (h *head) Protocol() genesis.Protocol { return h.protocol }
 
 // ProtocolAt is the protocol of the block at a height. It may be later than Protocol for the next block,
 // and also for past ones, because empty blocks leave the state as it is.
-func (h *head) ProtocolAt(height unit.Height) genesis.Protocol {
-	if h.genesis.IsProtocol1(height) {
-		return genesis.Protocol1
-	}
-	return genesis.Protocol2
-}
+func (h *head) ProtocolAt(height unit.Height) genesis.Protocol { return h.charters.ProtocolAt(height) }
 
 // enterProtocol puts the head under the protocol of the block at a height. Every block that is not empty begins with it.
-func (h *head) enterProtocol(height unit.Height) { h.protocol = h.ProtocolAt(height) }
+// A protocol never goes back, so a trial that has no height stays under the state's own.
+func (h *head) enterProtocol(height unit.Height) { h.protocol = max(h.protocol, h.ProtocolAt(height)) }
 
 // protocolTag and a number begin the head's record, except in protocol 1, where the genesis's hash comes first.
 const protocolTag = "halyard/protocol"
@@ -40,8 +36,17 @@ func readProtocol(r *wire.Reader) genesis.Protocol {
 	}
 	r.Fill(make([]byte, len(protocolTag)))
 	p := wire.Uint[genesis.Protocol](r)
-	if p != genesis.Protocol2 {
-		r.Fail("the ledger is of protocol %d, which this binary does not have", p)
+	if p < genesis.Protocol2 {
+		r.Fail("protocol %d has no tag", p)
 	}
 	return p
+}
+
+// checkProtocol refuses the head's record of a protocol that this binary lacks, whose layout it cannot know.
+// The head comes first in the order of keys, so such a ledger is never taken for a malformed one.
+func checkProtocol(headRecord []byte) error {
+	if p := readProtocol(wire.NewReader(headRecord)); p > genesis.Newest {
+		return &genesis.MissingProtocolError{Protocol: p}
+	}
+	return nil
 }

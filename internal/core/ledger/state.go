@@ -19,6 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -53,6 +54,7 @@ type head struct {
 	genesis     *genesis.Genesis
 	genesisHash unit.Hash
 	protocol    genesis.Protocol
+	charters    charter.History
 
 	time     unit.Time
 	cut      block.Cut
@@ -99,7 +101,7 @@ type funds struct {
 // New is the state at a valid genesis.
 func New(g *genesis.Genesis) *State {
 	s := &State{head: head{
-		genesis: g, genesisHash: g.Hash(),
+		genesis: g, genesisHash: g.Hash(), charters: charter.Founding(g),
 		time:    unit.TimeOf(g.Time),
 		cut:     make(block.Cut, len(g.Validators)),
 		budget:  budget.New(len(g.Validators)),
@@ -129,23 +131,35 @@ func New(g *genesis.Genesis) *State {
 
 // seal gives a finished state its root.
 func (s *State) seal() *State {
-	s.index, s.others = s.indexWith([][32]byte{
-		s.accounts.Root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
-		s.deposits.Root(), s.wallets.Root(), s.retired.Root(), s.waiting.Root(), s.switches.Root(),
-		s.advances.Root(),
-	})
+	s.index, s.others = s.indexWith(s.tableRoots())
 	s.root = s.index.Root()
 	return s
 }
 
-// indexWith is the index of a state with this head, given the roots of its other tables in order.
-func (h *head) indexWith(roots [][32]byte) (index block.Index, others unit.Hash) {
+func (s *State) tableRoots() [][32]byte {
+	return [][32]byte{
+		s.accounts.Root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
+		s.deposits.Root(), s.wallets.Root(), s.retired.Root(), s.waiting.Root(), s.switches.Root(),
+		s.advances.Root(),
+	}
+}
+
+// hashRecords commits to all but the charters of a state with this head, given the roots of its other tables in order.
+func (h *head) hashRecords(roots [][32]byte) unit.Hash {
 	b := h.append([]byte("halyard/ledger"))
 	for _, root := range roots {
 		b = append(b, root[:]...)
 	}
-	others = unit.Sum(b)
-	index = block.Index{Prices: make([]block.IndexPrice, len(h.markets)), Rest: restOf(others, h.notesHash)}
+	return unit.Sum(b)
+}
+
+// indexWith is the index of a state with this head and those roots.
+func (h *head) indexWith(roots [][32]byte) (index block.Index, others unit.Hash) {
+	others = h.hashRecords(roots)
+	if h.recordsCharters() {
+		others = block.WithCharters(others, h.charters)
+	}
+	index = block.Index{Prices: make([]block.IndexPrice, len(h.markets)), Rest: block.RestOf(others, h.notesHash)}
 	for i := range h.markets {
 		index.Prices[i] = block.IndexPrice{Price: h.markets[i].index, Stale: h.markets[i].stale}
 	}

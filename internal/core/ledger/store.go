@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -58,6 +59,7 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 		return
 	}
 	put([]byte{headTable}, s.head.append(nil))
+	s.putCharters(since, put)
 	putChanges(accountsTable, s.accounts, since.accounts, put)
 	putChanges(reportsTable, s.reports, since.reports, put)
 	putChanges(filledTable, s.filled.pages, since.filled.pages, put)
@@ -91,13 +93,21 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 		switchesTable: s.switches.Edit(),
 	}
+	var charters []byte
 	for key, value := range records {
+		if bytes.Equal(key, chartersKey) {
+			charters = bytes.Clone(value)
+			continue
+		}
 		if err := checkKey(key); err != nil {
 			return nil, err
 		}
 		r := wire.NewReader(value)
 		switch table, rest := key[0], key[1:]; table {
 		case headTable:
+			if err := checkProtocol(value); err != nil {
+				return nil, err
+			}
 			s.head.read(r, g)
 		case accountsTable:
 			accounts.Set(rest, readAccount(r, g))
@@ -123,6 +133,9 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	if s.genesis == nil {
 		return nil, errNoHead
 	}
+	if err := s.loadCharters(charters); err != nil {
+		return nil, err
+	}
 	s.setAccounts(accounts)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
@@ -136,7 +149,12 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, error) {
 	var h head
 	var tables [len(keyLengths)]trie.Hasher
+	var charters []byte
 	for key, value := range records {
+		if bytes.Equal(key, chartersKey) {
+			charters = bytes.Clone(value)
+			continue
+		}
 		if err := checkKey(key); err != nil {
 			return unit.Hash{}, err
 		}
@@ -155,6 +173,9 @@ func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, e
 	}
 	if h.genesis == nil {
 		return unit.Hash{}, errNoHead
+	}
+	if err := h.loadCharters(charters); err != nil {
+		return unit.Hash{}, err
 	}
 	var roots [][32]byte
 	for table := headTable + 1; table < len(tables); table++ {

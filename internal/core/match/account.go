@@ -25,6 +25,10 @@ func (r *run) actOnAccounts(envelopes []*envelope.Envelope) {
 		if e.Signer != e.Account {
 			delegated = append(delegated, e)
 		}
+		if e.Decree() != nil && !e.CancelsOnly {
+			r.act(e, 0) // At most one can succeed, so it waits for no share of the room.
+			continue
+		}
 		for i := range e.Actions {
 			if e.Actions[i].Kind.IsAccount() && !e.CancelsOnly {
 				queue = append(queue, accountAction{Envelope: e, index: i})
@@ -126,11 +130,13 @@ func (r *run) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 	return refusal.None
 }
 
-// depositor returns the trader for a sender that has no account, or nil if it is not
-// heard. Anyone may bring the custodians' word. But senders without accounts cost
-// nothing, so the block remembers only so many whose deposits it does not credit.
-func (r *run) depositor(e *envelope.Envelope, deposit *envelope.AccountAction) *trader {
-	if r.room.actions == 0 || !r.draft.Creditable(deposit) {
+// messenger returns the trader for a sender that has no account, or nil if it is not heard.
+// Anyone may bring the custodians' or the operators' word. But senders without accounts cost
+// nothing, so the block remembers only so many whose deposits and decrees it refuses.
+func (r *run) messenger(e *envelope.Envelope, a *envelope.Action) *trader {
+	succeeds := a.Kind == envelope.Deposit && r.draft.Creditable(a.Account) ||
+		a.Kind == envelope.Decree && r.draft.Enactable(a.Account.Decree)
+	if r.room.actions == 0 || !succeeds {
 		if r.room.strangers == 0 {
 			return nil
 		}
@@ -141,8 +147,8 @@ func (r *run) depositor(e *envelope.Envelope, deposit *envelope.AccountAction) *
 
 func (r *run) act(e *envelope.Envelope, i int) {
 	kind, t := e.Actions[i].Kind, r.sender(e)
-	if t == nil && kind == envelope.Deposit && e.Signer == e.Account {
-		t = r.depositor(e, e.Actions[i].Account)
+	if t == nil && kind.AnyoneMaySend() && e.Signer == e.Account {
+		t = r.messenger(e, &e.Actions[i])
 	}
 	if t == nil && kind == envelope.GrantKey && r.draft.LeavesHolder(new(e.Excerpt(i))) {
 		t = r.trader(e.Account) // It has no account, but its holder's approval has paid for it to be heard.

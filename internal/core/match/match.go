@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,6 +35,19 @@ type Input struct {
 	Origins []unit.Validator // of each envelope
 	Work    []unit.Work      // of each lane's batches
 	Sound   []bool           // of each lane: none of its batches was void
+
+	// Charter is the newest that any of the batches names. Unless it is 0, Under must give
+	// the input in which the batches that name a later charter than its argument are void.
+	Charter charter.Number
+	Under   func(charter.Number) Input
+}
+
+// After is the input that counts in a block which follows state. A batch is void in a block before its charter begins.
+func (in Input) After(state *ledger.State) Input {
+	if inForce := state.Charters().At(in.Height); in.Charter > inForce {
+		return in.Under(inForce)
+	}
+	return in
 }
 
 // Result is a block, complete but for its certificate, and all that it did.
@@ -103,6 +117,7 @@ func (m *Matcher) Stack(state *ledger.State, in Input) *Result {
 }
 
 func (m *Matcher) match(state *ledger.State, in Input) *Result {
+	in = in.After(state)
 	r := m.begin(state, in)
 	r.play(in)
 	return r.finish()

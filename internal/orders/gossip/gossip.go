@@ -26,6 +26,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -112,6 +113,8 @@ type Stats struct {
 
 // Gossip is one validator's end of all lanes. Any goroutine may call its methods.
 type Gossip struct {
+	knownCharter atomic.Uint32 // see followCharter
+
 	cfg       Config
 	started   time.Time
 	sealWake  signal
@@ -315,6 +318,7 @@ type Ledger interface {
 	Time() unit.Time
 	Budget() budget.Budget
 	CancelOnly() bool
+	Charters() charter.History
 }
 
 // Committed gives the newest state of the ledger: first at start-up, then after each block.
@@ -327,6 +331,7 @@ func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage
 		work += used.Work
 	}
 	g.write(func(now unit.Time) {
+		g.followCharter(state.Charters(), height+1)
 		g.writer.Committed(cut[g.cfg.Self], share.Credit)
 		g.reviewRestarts(cut[g.cfg.Self])
 		g.capacity.Committed(state.Budget(), state.Time(), work, state.CancelOnly())

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -44,6 +45,8 @@ func (l fakeLedger) at(cut block.Cut) fakeLedger { return fakeLedger{cut: cut, b
 func (l fakeLedger) Cut() block.Cut              { return l.cut }
 func (l fakeLedger) Budget() budget.Budget       { return l.budget }
 func (l fakeLedger) CancelOnly() bool            { return false }
+
+func (fakeLedger) Charters() charter.History { return charter.Founding(new(genesis.Genesis)) }
 
 // Time is that of a ledger with no cut yet. The tests commit only when they choose to, and
 // admission would take a long wait since a real time for a halt.

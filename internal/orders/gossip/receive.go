@@ -338,7 +338,9 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 	case lane.Void:
 		g.stats.Void++
 		g.peers[d.checked.Origin].suspectUntil = now + penalty
-		g.accuse(conduct.VoidBatch, &d.checked.Header, d.checked.Raw)
+		if g.knowsRulesOf(d.checked.Batch) {
+			g.accuse(conduct.VoidBatch, &d.checked.Header, d.checked.Raw)
+		}
 	}
 	if d.route == lane.Direct {
 		milestone.Verified.Passed(d.checked.Stamp)

@@ -117,10 +117,16 @@ func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 		if r.isTrying(0, in) {
 			return r.trials[0].Result, nil
 		}
+		if err := r.state.Charters().CheckProtocol(in.Height); err != nil {
+			return nil, err
+		}
 		r.trials = []trial{r.try(r.matcher.Run, r.state, in)}
 	case at.Expects(in.Height-1, parent):
 		if r.isTrying(1, in) {
 			return r.trials[1].Result, nil
+		}
+		if err := at.Next.Charters().CheckProtocol(in.Height); err != nil {
+			return nil, err // or this witness would sign a match by the old rules
 		}
 		r.trials = []trial{r.trials[0], r.try(r.matcher.Stack, at.Next, in)}
 	default:

@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -32,6 +33,8 @@ func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.S
 		Height: height, Time: cutTime, Cut: cut,
 		Reports: span.Reports, Envelopes: span.Envelopes,
 		Origins: span.Origins, Work: span.Work, Sound: span.Sound,
+		Charter: span.Charter,
+		Under:   func(n charter.Number) match.Input { return InputOf(height, cutTime, cut, span.Under(n)) },
 	}
 }
 
@@ -44,6 +47,7 @@ type trial struct {
 // try matches a block with the matcher's Run or Stack, and tells the Watcher how long that took.
 func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
 	began := time.Now()
+	in = in.After(parent) // so that the Watcher is not told of envelopes that were void
 	result := run(parent, in)
 	var work unit.Work
 	for _, ofLane := range in.Work {

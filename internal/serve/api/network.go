@@ -33,6 +33,7 @@ func describeNetwork(g *genesis.Genesis, status Status, view census.View) *pb.Ge
 			Index: uint32(i), Name: g.Validators[i].Name, Region: g.Validators[i].Region, Power: g.Validators[i].Power,
 			State: string(m.State), CaughtLying: m.Lied, PassedOver: m.PassedOver, Book: string(m.Agreement),
 			Height: uint64(m.Height), Voting: m.Voting, Witnessing: m.Witnessing, Api: m.API, Version: m.Version,
+			NewestProtocol: uint32(m.NewestProtocol),
 		}
 		if m.HasBook {
 			v.BookHeight = uint64(m.BookHeight)

@@ -45,6 +45,7 @@ func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatu
 	s := x.node.Status()
 	state, _ := x.node.Ledger()
 	outcomesServedFor := x.archive.OutcomesServedFor(x.genesis.Rules.BlockInterval.Duration())
+	pending, pendingHeight := state.Charters().Pending(s.Height + 1)
 	return connect.NewResponse(&pb.GetStatusResponse{
 		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator), Observer: s.Observer,
 		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
@@ -54,6 +55,8 @@ func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatu
 		Peers:       uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, SentBytes: s.SentBytes, IdFloor: uint64(state.Floor()),
 		KeepOutcomesSeconds: uint64(outcomesServedFor / time.Second), Milestones: milestones(),
 		LedgerRecords: uint64(state.Records()), Gossip: s.Gossip,
+		Protocol: uint32(state.ProtocolAt(s.Height + 1)), NewestProtocol: uint32(genesis.Newest),
+		PendingProtocol: uint32(pending), PendingHeight: uint64(pendingHeight),
 	}), nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"regexp"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -18,8 +19,9 @@ type Bulletin struct {
 	Height, BookHeight          unit.Height
 	Book                        block.BookSummary
 	HasBook, Voting, Witnessing bool
-	Version                     string // of its binary
-	API                         string // its public URL, or empty
+	Version                     string           // of its binary
+	API                         string           // its public URL, or empty
+	NewestProtocol              genesis.Protocol // the latest that its binary has
 }
 
 // Append encodes b.
@@ -27,7 +29,8 @@ func (b *Bulletin) Append(out []byte) []byte {
 	out = wire.AppendUint(wire.AppendUint(wire.AppendInt(out, b.Clock), b.Height), b.BookHeight)
 	out = wire.AppendUint(wire.AppendUint(out, b.Book.Orders), b.Book.Digest)
 	out = wire.AppendBool(wire.AppendBool(wire.AppendBool(out, b.HasBook), b.Voting), b.Witnessing)
-	return wire.AppendBytes(wire.AppendBytes(out, b.Version), b.API)
+	out = wire.AppendBytes(wire.AppendBytes(out, b.Version), b.API)
+	return wire.AppendUint(out, b.NewestProtocol)
 }
 
 // Read decodes b. Its strings go on to terminals and browsers, so one that is
@@ -42,6 +45,7 @@ func (b *Bulletin) Read(r *wire.Reader) {
 	if api := string(r.Bytes(maxText)); ValidAPI(api) {
 		b.API = api
 	}
+	b.NewestProtocol = wire.Uint[genesis.Protocol](r)
 }
 
 var printable = regexp.MustCompile(`^[!-~]*$`)

@@ -24,7 +24,7 @@ func (m *Relayed) Append(b []byte) []byte {
 	b = wire.AppendUint(b, m.Validator)
 	b = wire.AppendInt(b, m.Age)
 	b = wire.AppendUint(b, m.HeardAt)
-	return m.Bulletin.Append(b)
+	return wire.AppendBytes(b, m.Bulletin.Append(nil))
 }
 
 // Read decodes m.
@@ -32,7 +32,10 @@ func (m *Relayed) Read(r *wire.Reader) {
 	m.Validator = wire.Uint[unit.Validator](r)
 	m.Age = wire.Int[unit.Time](r)
 	m.HeardAt = wire.Uint[unit.Height](r)
-	m.Bulletin.Read(r)
+	bulletin := wire.NewReader(r.Bytes(len(r.Rest()))) // what is left over in it is from a later version
+	if m.Bulletin.Read(bulletin); bulletin.Err() != nil {
+		r.Fail("the bulletin is %v", bulletin.Err())
+	}
 }
 
 // Relay is the last bulletin of every validator that has been heard.

@@ -173,3 +173,14 @@ func (v View) VotingPower(validators genesis.Validators) (power int64) {
 	}
 	return power
 }
+
+// PowerByProtocol is VotingPower, split by the newest protocol that each validator says it has.
+func (v View) PowerByProtocol(validators genesis.Validators) map[genesis.Protocol]int64 {
+	power := map[genesis.Protocol]int64{}
+	for i, m := range v.Members {
+		if m.State == Up || m.State == Lagging {
+			power[m.NewestProtocol] += validators[i].Power
+		}
+	}
+	return power
+}

@@ -179,8 +179,8 @@ func (f *Follower) Run(ctx context.Context) (recovery.Snapshot, error) {
 				worthwhile += unit.Height(f.cfg.JumpAfter / 2)
 			}
 			var snapshot recovery.Snapshot
-			if snapshot, err = f.fetchLedger(ctx, u, worthwhile); err == nil {
-				return snapshot, nil
+			if snapshot, err = f.fetchLedger(ctx, u, worthwhile); err == nil || errors.Is(err, genesis.ErrUpgradeNeeded) {
+				return snapshot, err
 			}
 			f.cfg.Logger.Warn("could not fetch the ledger", "upstream", u.HostPort, "err", err)
 		}
@@ -384,6 +384,7 @@ func (f *Follower) match(ctx context.Context, g *guess) effort {
 	began := time.Now()
 	span := f.cfg.Lanes.merge(g.batches, g.unsound)
 	e := effort{took: time.Since(began), ended: time.Now()}
+	span = span.Under(f.cfg.Head.Load().State.Charters().At(g.height))
 	if !fullyJudged(span.Sound, g.unsound) {
 		return e
 	}
@@ -471,7 +472,7 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 		}
 		root = header.Ledger
 	}
-	snapshot.State, err = recovery.ReadLedgerWithRoot(io.LimitReader(body, maxLedgerBytes), f.cfg.Genesis, root)
+	snapshot.State, err = recovery.ReadLedgerWithRoot(io.LimitReader(body, maxLedgerBytes), f.cfg.Genesis, snapshot.Height, root)
 	if errors.Is(err, recovery.ErrFalseLedger) {
 		return snapshot, lie(err)
 	}

@@ -57,6 +57,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if r.Started {
 		out.chain(r.Ledger, r.Book)
 		out.network(r.Network)
+		out.protocols(&r)
 		out.traffic(r.Traffic)
 	}
 }

@@ -27,6 +27,8 @@ type Report struct {
 	Observer    *Observer `json:"observer,omitempty"`
 	Downstreams int       `json:"downstreams"`
 
+	Protocols
+
 	Ledger   Ledger   `json:"ledger"`
 	Book     Book     `json:"book"`
 	Backfill Backfill `json:"backfill"`
@@ -241,6 +243,7 @@ func (r *Report) String() string {
 	}
 	n := r.Network
 	line("Chain:", "block %d, applied %v ago", r.Ledger.Height, r.Ledger.Age.Round(100*time.Millisecond))
+	line("Protocol:", "%s", r.describeProtocol())
 	line("Whole past:", "%s", yesOr(r.WhyNotWhole()))
 	line("Network:", "of %d validators, %d up, %d lagging, %d catching up, %d down",
 		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
@@ -278,6 +281,7 @@ func (r *Report) warnings() (all []string) {
 		}
 	}
 	n := r.Network
+	warn(r.whyUpgrade() != "", "%s", r.whyUpgrade())
 	warn(n.VotingPower < n.QuorumPower && r.Ledger.Age > haltAfter, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
 	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
 	warn(r.Traffic.CancelOnly, "blocks are cancel-only: nothing trades until makers' cancels have caught up")

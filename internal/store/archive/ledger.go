@@ -23,6 +23,7 @@ var (
 
 // LoadLedger returns the ledger as last saved, and its height. On an empty disk
 // it saves and returns the ledger at genesis. Call it before any PublishBlock.
+// It refuses a ledger whose next block is of a protocol that this binary lacks.
 func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, error) {
 	hash := g.Hash()
 	saved, err := a.ledgerStore.get(genesisKey)
@@ -36,8 +37,16 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 		return nil, 0, fmt.Errorf("%w: the data on disk is of genesis %x, not %v; restore that genesis, or start from an empty data folder", ErrOtherGenesis, saved, hash)
 	}
 	state, err := a.readLedger(g)
-	if err != nil {
+	if errors.Is(err, genesis.ErrUpgradeNeeded) {
+		return nil, 0, err
+	} else if err != nil {
 		return nil, 0, fmt.Errorf("archive: load the ledger: %w", err)
+	}
+	if err := state.CheckUpgrade(); err != nil {
+		return nil, 0, fmt.Errorf("%w: %w", ErrOtherGenesis, err)
+	}
+	if err := state.Charters().CheckProtocol(a.Height() + 1); err != nil {
+		return nil, 0, err
 	}
 	return state, a.Height(), a.reviewRetention()
 }
@@ -53,6 +62,8 @@ func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error
 	saved, getErr := a.ledgerStore.get(rootKey)
 	if readErr := errors.Join(scanErr, getErr); readErr != nil {
 		return nil, readErr
+	} else if errors.Is(err, genesis.ErrUpgradeNeeded) {
+		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

@@ -69,6 +69,8 @@ const (
 	ExchangeGetFillProcedure = "/halyard.v1.Exchange/GetFill"
 	// ExchangeGetIndexProcedure is the fully-qualified name of the Exchange's GetIndex RPC.
 	ExchangeGetIndexProcedure = "/halyard.v1.Exchange/GetIndex"
+	// ExchangeGetChartersProcedure is the fully-qualified name of the Exchange's GetCharters RPC.
+	ExchangeGetChartersProcedure = "/halyard.v1.Exchange/GetCharters"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
 	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
@@ -129,6 +131,8 @@ type ExchangeClient interface {
 	GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error)
 	// GetIndex gives every market's index price at a height, with its proof.
 	GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error)
+	// GetCharters gives every charter of the network, with any that is pending, and their proof.
+	GetCharters(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -256,6 +260,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+ExchangeGetIndexProcedure,
 			connect.WithSchema(exchangeMethods.ByName("GetIndex")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getCharters: connect.NewClient[halyardv1.GetChartersRequest, halyardv1.GetChartersResponse](
+			httpClient,
+			baseURL+ExchangeGetChartersProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetCharters")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -391,6 +402,7 @@ type exchangeClient struct {
 	getBlock         *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
 	getFill          *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
 	getIndex         *connect.Client[halyardv1.GetIndexRequest, halyardv1.GetIndexResponse]
+	getCharters      *connect.Client[halyardv1.GetChartersRequest, halyardv1.GetChartersResponse]
 	getWithdrawal    *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
 	listLies         *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
 	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
@@ -468,6 +480,11 @@ func (c *exchangeClient) GetFill(ctx context.Context, req *connect.Request[halya
 // GetIndex calls halyard.v1.Exchange.GetIndex.
 func (c *exchangeClient) GetIndex(ctx context.Context, req *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error) {
 	return c.getIndex.CallUnary(ctx, req)
+}
+
+// GetCharters calls halyard.v1.Exchange.GetCharters.
+func (c *exchangeClient) GetCharters(ctx context.Context, req *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error) {
+	return c.getCharters.CallUnary(ctx, req)
 }
 
 // GetWithdrawal calls halyard.v1.Exchange.GetWithdrawal.
@@ -576,6 +593,8 @@ type ExchangeHandler interface {
 	GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error)
 	// GetIndex gives every market's index price at a height, with its proof.
 	GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error)
+	// GetCharters gives every charter of the network, with any that is pending, and their proof.
+	GetCharters(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -699,6 +718,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeGetIndexProcedure,
 		svc.GetIndex,
 		connect.WithSchema(exchangeMethods.ByName("GetIndex")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetChartersHandler := connect.NewUnaryHandler(
+		ExchangeGetChartersProcedure,
+		svc.GetCharters,
+		connect.WithSchema(exchangeMethods.ByName("GetCharters")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -843,6 +869,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetFillHandler.ServeHTTP(w, r)
 		case ExchangeGetIndexProcedure:
 			exchangeGetIndexHandler.ServeHTTP(w, r)
+		case ExchangeGetChartersProcedure:
+			exchangeGetChartersHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
 		case ExchangeListLiesProcedure:
@@ -932,6 +960,10 @@ func (UnimplementedExchangeHandler) GetFill(context.Context, *connect.Request[ha
 
 func (UnimplementedExchangeHandler) GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetIndex is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetCharters(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetCharters is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {

@@ -1,0 +1,247 @@
+package trader
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+var errNotReady = errors.New("not_ready")
+
+// DecreeCommand is the operators' way to change a running network. It is here because it reaches validators as a trader does.
+func DecreeCommand() *cobra.Command {
+	return usage.Family("decree", "Change a running network, with a quorum of its operators",
+		`A decree is a file that orders a change, such as a new protocol. One operator drafts it, operators
+with over two thirds of the power sign it offline, and anyone sends it. It takes effect 256 blocks
+after it commits, and cannot be taken back.`,
+		draftDecreeCommand(),
+		define(&cobra.Command{
+			Use: "show FILE...", Short: "Say what a decree changes, who has signed it, and whether it can be sent",
+			Long: "Check a decree against the network. Several files must be copies of one decree, whose signatures are then added up.",
+			Args: usage.Arguments(1, genesis.MaxValidators),
+		}, needsNetwork, showDecree),
+		signDecreeCommand(), sendDecreeCommand(),
+		define(&cobra.Command{
+			Use: "list", Short: "List the network's charters, past and pending", Args: usage.Arguments(0, 0),
+		}, needsNetwork, listCharters))
+}
+
+func draftDecreeCommand() *cobra.Command {
+	var protocol uint32
+	var life time.Duration
+	cmd := define(&cobra.Command{
+		Use: "draft FILE --protocol NUMBER", Short: "Write a decree for the operators to sign",
+		Example: "  halyard decree draft protocol-3.json --protocol 3", Args: usage.Arguments(1, 1),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		if protocol == 0 || life <= 0 {
+			return fmt.Errorf("%w: a decree needs --protocol, and a positive --expires-in", usage.Err)
+		}
+		if exists(args[0]) {
+			return fmt.Errorf("%w: %s exists already, and may hold signatures: name another file", usage.Err, args[0])
+		}
+		charters, asOf, err := s.client.Charters(ctx)
+		if err != nil {
+			return err
+		}
+		d := &charter.Decree{
+			Genesis: s.genesis.Hash(), Amends: charters.Last(), Expires: unit.TimeOf(time.Now().Add(life).Round(time.Second)),
+			Changes: charter.Terms{charter.ProtocolTerm(genesis.Protocol(protocol))},
+		}
+		earliest := max(asOf.Height+1, charters[d.Amends].Height) // It may be drafted while that charter is pending.
+		if err := charters.Admit(d, d.Genesis, earliest, asOf.Time); err != nil {
+			return err
+		}
+		if err := writeDecree(args[0], d); err != nil {
+			return err
+		}
+		view := s.viewDecree(d)
+		return s.report(view, "%v\nWrote %s. Each operator signs it with `halyard decree sign %[2]s --key operator.key`.", view, args[0])
+	})
+	cmd.Flags().Uint32Var(&protocol, "protocol", 0, "the `NUMBER` of the protocol to begin, which must be the next")
+	cmd.Flags().DurationVar(&life, "expires-in", 7*24*time.Hour, "how long it may be sent for")
+	return cmd
+}
+
+func signDecreeCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "sign FILE --key KEY", Short: "Add an operator's signature to a decree, with no network",
+		Long: `Sign a decree with an operator key, and write the signature into its file. This needs only genesis.json,
+with upgrade.json beside it. Anyone who holds a quorum's signatures can send the decree, so sign
+a new protocol only once your own validator has it.`,
+		Example: "  halyard decree sign protocol-3.json --key operator.key --genesis genesis.json", Args: usage.Arguments(1, 1),
+	}, needsGenesis, signDecree)
+}
+
+func signDecree(_ context.Context, s *session, args []string) error {
+	d, err := s.readDecree(args)
+	if err != nil {
+		return err
+	}
+	if d.Expires <= unit.TimeOf(time.Now()) {
+		return refusal.Errorf(refusal.Expired, "the decree expired at %s: draft it again", d.Expires.Clock().Format(time.RFC3339))
+	}
+	key, err := loadKey(s.keyFlag)
+	if err != nil {
+		return err
+	}
+	operators := s.genesis.Upgrade.Operators
+	if !slices.Contains(operators, signature.KeyOf(key)) {
+		return fmt.Errorf("%w: %v is not an operator's key on %s", errKey, signature.KeyOf(key), s.genesis.ChainID)
+	}
+	for seat, operator := range operators {
+		if operator == signature.KeyOf(key) {
+			d.Sign(s.genesis.ChainID, unit.Validator(seat), key)
+		}
+	}
+	if _, err := d.SignedPower(s.genesis, operators); err != nil {
+		return err
+	}
+	if err := writeDecree(args[0], d); err != nil {
+		return err
+	}
+	view := s.viewDecree(d)
+	return s.report(view, "%v\nAdded your signature to %s.", view, args[0])
+}
+
+func showDecree(ctx context.Context, s *session, args []string) error {
+	d, err := s.readDecree(args)
+	if err != nil {
+		return err
+	}
+	view, err := s.reviewDecree(ctx, d)
+	if err != nil {
+		return err
+	}
+	return s.report(view, "%v", view)
+}
+
+func sendDecreeCommand() *cobra.Command {
+	var withoutMargin bool
+	cmd := define(&cobra.Command{
+		Use: "send FILE...", Short: "Enact a decree that a quorum has signed",
+		Long: `Send a decree, and say at which height it takes effect. This needs no key and no account. Several files
+must be copies of one decree, whose signatures are then added up. A new protocol is sent only
+if validators with five sixths of the power are voting and have it.`,
+		Example: "  halyard decree send protocol-3.json", Args: usage.Arguments(1, genesis.MaxValidators),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		d, err := s.readDecree(args)
+		if err != nil {
+			return err
+		}
+		view, err := s.reviewDecree(ctx, d)
+		if err != nil {
+			return err
+		}
+		if view.refusal != nil {
+			return view.refusal
+		}
+		if ready := view.Readiness; ready.Power < ready.Safe && !withoutMargin {
+			return fmt.Errorf("%w: %v Those would stop, and few more faults would halt the chain. Wait for them, or use --without-margin", errNotReady, ready)
+		}
+		height, err := s.enact(ctx, d)
+		if err != nil {
+			return err
+		}
+		view.Begins = height + charter.Notice
+		return doneInPart(s.report(view, "%v\nEnacted at height %d.", view, height))
+	})
+	// This lets an upgrade go ahead while over a sixth of the validators are away or lying; there is no gain to measure. It is
+	// off because the network then has little room for faults. Turn it on when those will not be ready soon. See journal/decrees.md.
+	cmd.Flags().BoolVar(&withoutMargin, "without-margin", false, "send a new protocol as soon as a bare quorum has it")
+	return cmd
+}
+
+// enact sends a decree through the nodes that have its protocol, and returns the height of the block that commits it.
+// The sender's key proves nothing, so it is a new one.
+func (s *session) enact(ctx context.Context, d *charter.Decree) (unit.Height, error) {
+	var able []string
+	for _, view := range s.statusOfAll(ctx) {
+		if genesis.Protocol(view.status.GetNewestProtocol()) >= protocolOf(d) {
+			able = append(able, view.Endpoint)
+		}
+	}
+	if len(able) == 0 {
+		return 0, fmt.Errorf("%w: only a node that has protocol %d takes the decree: name one with --via", errNotReady, protocolOf(d))
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return 0, err
+	}
+	sender := *s
+	if sender.client, err = client.New(client.Config{Genesis: s.genesis, Endpoints: able, Key: key}); err != nil {
+		return 0, err
+	}
+	defer sender.client.Close()
+	result, err := sender.perform(ctx, client.Decree(d))
+	return result.Height, err
+}
+
+// readDecree reads copies of one decree for this network, and gives it all their signatures.
+func (s *session) readDecree(paths []string) (merged *charter.Decree, err error) {
+	for _, path := range paths {
+		d, err := readDecreeFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = d
+		}
+		if d.Hash() != merged.Hash() {
+			return nil, fmt.Errorf("%w: %s and %s are different decrees", usage.Err, paths[0], path)
+		}
+		for _, signed := range d.Signatures {
+			merged.Add(signed)
+		}
+	}
+	if hash := s.genesis.Hash(); merged.Genesis != hash {
+		return nil, refusal.Errorf(refusal.BadRequest, "the decree is for the genesis %v, and that of %s is %v", merged.Genesis, s.genesis.ChainID, hash)
+	}
+	return merged, nil
+}
+
+func readDecreeFile(path string) (*charter.Decree, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", usage.Err, err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, charter.MaxFileBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", usage.Err, err)
+	}
+	d, err := charter.ParseDecree(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w (in %s)", err, path)
+	}
+	return d, nil
+}
+
+func writeDecree(path string, d *charter.Decree) error {
+	if len(d.Signatures) > charter.MaxSignatures {
+		return refusal.Errorf(refusal.TooLarge, "a decree holds at most %d signatures", charter.MaxSignatures)
+	}
+	text, err := d.Marshal()
+	if err == nil {
+		err = durable.WriteFile(path, text, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", usage.Err, err)
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package trader
+
+// This file says what a decree changes, and how it stands.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// decreeView is a decree as --json prints it.
+type decreeView struct {
+	Hash     string           `json:"hash"`
+	ChainID  string           `json:"chainId"`
+	Amends   charter.Number   `json:"amendsCharter"`
+	Protocol genesis.Protocol `json:"protocol"`
+	Expires  time.Time        `json:"expires"`
+
+	Signers     []string `json:"signers"`
+	SignedPower int64    `json:"signedPower"`
+	QuorumPower int64    `json:"quorumPower"`
+
+	// Only a command that has asked the network sets the rest.
+	Begins    unit.Height `json:"beginsAt,string,omitempty"` // if it has been enacted
+	Readiness *readiness  `json:"readiness,omitempty"`
+	Obstacle  string      `json:"obstacle,omitempty"` // the text of refusal
+
+	refusal error         // why it cannot be sent now
+	notice  time.Duration // the least time that charter.Notice blocks take
+}
+
+func protocolOf(d *charter.Decree) genesis.Protocol {
+	t, _ := d.Changes.Find(charter.KindProtocol)
+	return t.Protocol()
+}
+
+func (s *session) viewDecree(d *charter.Decree) *decreeView {
+	validators := s.genesis.Validators
+	v := &decreeView{
+		Hash: d.Hash().String(), ChainID: s.genesis.ChainID, Amends: d.Amends, Protocol: protocolOf(d), Expires: d.Expires.Clock(),
+		Signers: []string{}, QuorumPower: validators.Quorum(),
+		notice: time.Duration(charter.Notice) * s.genesis.Rules.BlockInterval.Duration(),
+	}
+	for _, signed := range d.Signatures {
+		if int(signed.Seat) < len(validators) {
+			v.Signers = append(v.Signers, validators[signed.Seat].Name)
+			v.SignedPower += validators[signed.Seat].Power
+		}
+	}
+	return v
+}
+
+// reviewDecree holds a decree against the proved charters, by the rules that a block would apply, and against who is ready for it.
+func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeView, error) {
+	charters, asOf, err := s.client.Charters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	operators := charters.Operators(charters.Last())
+	if _, err := d.SignedPower(s.genesis, operators); err != nil {
+		return nil, err // so that nobody is shown as having signed who has not
+	}
+	network, err := s.client.Network(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v := s.viewDecree(d)
+	v.Readiness = new(readinessFor(v.Protocol, s.genesis.Validators, network))
+	if n, enacted := charters.MadeBy(d); enacted {
+		v.Begins = charters[n].Height
+	}
+	v.refusal = cmp.Or(charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time), d.CheckSignatures(s.genesis, operators))
+	if v.refusal == nil && v.Readiness.Power < v.Readiness.Quorum {
+		v.refusal = fmt.Errorf("%w: the chain would halt. %v", errNotReady, v.Readiness)
+	}
+	if v.refusal != nil {
+		v.Obstacle = v.refusal.Error()
+	}
+	return v, nil
+}
+
+func (v *decreeView) String() string {
+	lines := []string{fmt.Sprintf("Decree %s, for %s", v.Hash, v.ChainID)}
+	line := func(label, format string, args ...any) {
+		lines = append(lines, fmt.Sprintf("  %-10s%s", label, fmt.Sprintf(format, args...)))
+	}
+	line("Changes:", "charter %d, so that protocol %d begins. A node that lacks it stops until it is upgraded.", v.Amends, v.Protocol)
+	if v.Begins != 0 {
+		line("When:", "at height %d.", v.Begins)
+	} else {
+		line("When:", "%d blocks (%v or more) after it is sent. It cannot be taken back.", charter.Notice, v.notice.Truncate(time.Second))
+		line("Expires:", "%s, unless it has been sent.", v.Expires.Format(time.RFC3339))
+	}
+	line("Signed:", "by %s: a power of %d, and it needs %d.", cmp.Or(strings.Join(v.Signers, ", "), "nobody"), v.SignedPower, v.QuorumPower)
+	if v.Readiness != nil {
+		line("Ready:", "%v", v.Readiness)
+	}
+	if v.Readiness != nil && v.Begins == 0 {
+		line("Sendable:", "%s", v.sendable())
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (v *decreeView) sendable() string {
+	switch {
+	case v.refusal != nil:
+		return "no: " + v.Obstacle
+	case v.Readiness.Power < v.Readiness.Safe:
+		return "only with --without-margin."
+	}
+	return "yes."
+}
+
+type charterView struct {
+	Number   charter.Number   `json:"number"`
+	Height   unit.Height      `json:"height,string"`
+	Protocol genesis.Protocol `json:"protocol"`
+	State    string           `json:"state"`
+	Decree   string           `json:"decree,omitempty"`
+}
+
+func listCharters(ctx context.Context, s *session, _ []string) error {
+	charters, asOf, err := s.client.Charters(ctx)
+	if err != nil {
+		return err
+	}
+	inForce := charters.At(asOf.Height + 1)
+	var views []charterView
+	t := newTable("CHARTER", "FROM HEIGHT", "PROTOCOL", "STATE", "DECREE")
+	for i, c := range charters {
+		n := charter.Number(i)
+		view := charterView{Number: n, Height: c.Height, Protocol: charters.Protocol(n), Decree: when(c.Decree != unit.Hash{}, c.Decree.String())}
+		switch {
+		case n < inForce:
+			view.State = "past"
+		case n == inForce:
+			view.State = "current"
+		default:
+			view.State = "pending"
+		}
+		views = append(views, view)
+		t.add(n, view.Height, view.Protocol, view.State, view.Decree)
+	}
+	return s.report(views, "%s", t.or(""))
+}

@@ -1,0 +1,118 @@
+package ledger
+
+// This file keeps the charters, and enacts decrees. Package charter has their rules.
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Charters is every charter so far, with any that is pending.
+func (h *head) Charters() charter.History { return h.charters }
+
+// recordsCharters reports whether the charters are among the state's records, and so beneath its root.
+// Under protocol 1 they are not: they come from the genesis and its upgrade, until the first block of protocol 2 records them.
+func (h *head) recordsCharters() bool { return h.protocol >= genesis.Protocol2 }
+
+// ProveCharters ties the charters to the root. It returns nil for a state of protocol 1.
+func (s *State) ProveCharters() *block.CharterProof {
+	if !s.recordsCharters() {
+		return nil
+	}
+	return &block.CharterProof{Charters: s.charters, Prices: s.index.Prices, Records: s.hashRecords(s.tableRoots()), Notes: s.notesHash}
+}
+
+// CheckUpgrade returns an error if the chain has recorded another upgrade than the one that came with the genesis.
+func (s *State) CheckUpgrade() error {
+	given := charter.Founding(s.genesis)
+	if recorded := s.charters[:len(given)]; recorded.Hash() != given.Hash() {
+		const text = "the chain began protocol 2 at height %d, and this node's upgrade has another height or other operators: copy upgrade.json from a validator"
+		return fmt.Errorf(text, recorded[charter.OfUpgrade].Height)
+	}
+	return nil
+}
+
+// chartersKey is that of the charters' record. It is apart from the head's, so that only a decree rewrites it.
+var chartersKey = []byte{headTable, 'c'}
+
+func (s *State) putCharters(since *State, put func(key, value []byte)) {
+	isStored := since.recordsCharters() && since.charters.Hash() == s.charters.Hash()
+	if s.recordsCharters() && !isStored {
+		put(append([]byte(nil), chartersKey...), s.charters.Append(nil))
+	}
+}
+
+// loadCharters completes a head that has been read. The record is nil if there was none.
+func (h *head) loadCharters(record []byte) error {
+	if !h.recordsCharters() {
+		h.charters = charter.Founding(h.genesis)
+		return nil
+	}
+	charters, err := wire.Decode[charter.History](record)
+	if err != nil {
+		return fmt.Errorf("the ledger's record of charters: %w", err)
+	}
+	h.charters = *charters
+	return nil
+}
+
+// admitDecree is Admit for a decree. It also turns away one whose protocol this binary lacks, since such a node
+// cannot tell a coming release from one that does not exist. A block may still enact it, through another's lane.
+func (s *State) admitDecree(decree *charter.Decree, height unit.Height, now unit.Time) error {
+	if err := s.charters.Admit(decree, s.genesisHash, height, now); err != nil {
+		return err
+	}
+	if err := s.checkDecreeSignatures(decree); err != nil {
+		return err
+	}
+	if t, _ := decree.Changes.Find(charter.KindProtocol); t.Protocol() > genesis.Newest {
+		return refusal.Errorf(refusal.BadRequest, "this node does not have %v: send the decree through one that does", t)
+	}
+	return nil
+}
+
+// checkDecreeSignatures is for a decree that the charters have admitted.
+func (h *head) checkDecreeSignatures(decree *charter.Decree) error {
+	return decree.CheckSignatures(h.genesis, h.charters.Operators(decree.Amends))
+}
+
+// Enactable reports whether Act would enact a decree now, if its signatures are good.
+func (d *Draft) Enactable(decree *charter.Decree) bool { return d.checkDecree(decree) == refusal.None }
+
+func (d *Draft) checkDecree(decree *charter.Decree) refusal.Code {
+	if err := d.charters.Admit(decree, d.genesisHash, d.height, d.time); err != nil {
+		return refusal.CodeOf(err)
+	}
+	if !d.body.HasRoomForDecree() {
+		return refusal.BlockFull
+	}
+	return refusal.None
+}
+
+// enact is the rest of Act for a decree. It needs no allowance, and no record against a replay:
+// a quorum has signed it, and it can amend its charter only once.
+func (d *Draft) enact(x *envelope.Excerpt) refusal.Code {
+	decree := x.Action.Account.Decree
+	if x.Count != 1 {
+		return refusal.Malformed
+	}
+	if x.Signer != x.Account {
+		return refusal.KeyNotAllowed
+	}
+	if code := d.checkDecree(decree); code != refusal.None {
+		return code
+	}
+	if err := d.checkDecreeSignatures(decree); err != nil {
+		return refusal.CodeOf(err)
+	}
+	d.charters = d.charters.Enact(decree, d.height)
+	d.body.Decree = new(cloneExcerpt(x))
+	return refusal.None
+}

@@ -1,0 +1,46 @@
+package testkit
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// OperatorKey is that of the operator of validator i.
+func OperatorKey(i int) ed25519.PrivateKey { return Key(fmt.Sprint("operator ", i)) }
+
+// WithOperators gives each of g's validators its OperatorKey, and returns g.
+func WithOperators(g *genesis.Genesis) *genesis.Genesis {
+	g.Upgrade.Operators = nil
+	for i := range g.Validators {
+		g.Upgrade.Operators = append(g.Upgrade.Operators, signature.KeyOf(OperatorKey(i)))
+	}
+	return g
+}
+
+// Decree is a network's first, for protocol 3, after any edits. It expires a day
+// after the genesis, and is signed by just enough of the first operators.
+func Decree(g *genesis.Genesis, edits ...func(*charter.Decree)) *charter.Decree {
+	d := &charter.Decree{
+		Genesis: g.Hash(), Amends: charter.OfUpgrade, Expires: unit.TimeOf(g.Time.AddDate(0, 0, 1)),
+		Changes: charter.Terms{charter.ProtocolTerm(genesis.Protocol2 + 1)},
+	}
+	for _, edit := range edits {
+		edit(d)
+	}
+	for i, need := 0, g.Validators.Quorum(); need > 0; i++ {
+		d.Sign(g.ChainID, unit.Validator(i), OperatorKey(i))
+		need -= g.Validators[i].Power
+	}
+	return d
+}
+
+// Enact is the action that carries a decree.
+func Enact(d *charter.Decree) envelope.Action {
+	return envelope.Action{Kind: envelope.Decree, Account: &envelope.AccountAction{Decree: d}}
+}

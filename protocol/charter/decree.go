@@ -1,0 +1,171 @@
+package charter
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// Notice is how many blocks after the one that commits a decree its charter begins.
+	Notice unit.Height = 256
+	// MaxSignatures is as many as fit in an envelope.
+	MaxSignatures = 240
+)
+
+// A Decree is the operators' order to amend the charter. They sign it offline, and anyone may send it.
+type Decree struct {
+	Genesis    unit.Hash // of the network that it is for
+	Amends     Number    // it is good only while this is the newest charter, and so only once
+	Expires    unit.Time // it must commit before this time
+	Changes    Terms
+	Signatures []Signature // in the order of their seats
+}
+
+// A Signature is one operator's assent to a Decree.
+type Signature struct {
+	Seat      unit.Validator
+	Signature signature.Signature
+}
+
+// Hash identifies what d orders, whoever has signed it.
+func (d *Decree) Hash() unit.Hash { return unit.Sum(d.appendContent(nil)) }
+
+// Message is what an operator signs.
+func (d *Decree) Message(chainID string) []byte {
+	hash := d.Hash()
+	return signature.Message("halyard/decree", chainID, hash[:])
+}
+
+// Sign adds a seat's signature.
+func (d *Decree) Sign(chainID string, seat unit.Validator, key ed25519.PrivateKey) {
+	d.Add(Signature{seat, signature.Sign(key, d.Message(chainID))})
+}
+
+// Add puts a signature in its place, and drops any earlier one of that seat.
+func (d *Decree) Add(s Signature) {
+	bySeat := func(a, b Signature) int { return cmp.Compare(a.Seat, b.Seat) }
+	if at, found := slices.BinarySearchFunc(d.Signatures, s, bySeat); found {
+		d.Signatures[at] = s
+	} else {
+		d.Signatures = slices.Insert(d.Signatures, at, s)
+	}
+}
+
+// SignedPower is the voting power of the seats that have signed d, given their operators' keys.
+// It returns a refusal if any signature is bad.
+func (d *Decree) SignedPower(g *genesis.Genesis, operators []unit.Key) (power int64, err error) {
+	var batch signature.Batch
+	message := d.Message(g.ChainID)
+	for _, s := range d.Signatures {
+		hasKey := int(s.Seat) < min(len(operators), len(g.Validators)) && signature.IsSound(operators[s.Seat])
+		if !hasKey {
+			return 0, refusal.Errorf(refusal.BadSignature, "seat %d has no operator key, and cannot sign a decree", s.Seat)
+		}
+		batch.Add(operators[s.Seat], message, s.Signature)
+		power += g.Validators[s.Seat].Power
+	}
+	if allGood, good := batch.Verify(); !allGood {
+		seat := d.Signatures[slices.Index(good, false)].Seat
+		return 0, refusal.Errorf(refusal.BadSignature, "the signature of seat %d is not its operator's, or is of another decree", seat)
+	}
+	return power, nil
+}
+
+// CheckSignatures returns a refusal unless a quorum of those operators have signed d, and nobody else.
+func (d *Decree) CheckSignatures(g *genesis.Genesis, operators []unit.Key) error {
+	power, err := d.SignedPower(g, operators)
+	if quorum := g.Validators.Quorum(); err == nil && power < quorum {
+		return refusal.Errorf(refusal.BadSignature, "operators with a power of %d have signed the decree, and it needs %d", power, quorum)
+	}
+	return err
+}
+
+// MadeBy finds the charter that d has made, if it has been enacted.
+func (h History) MadeBy(d *Decree) (Number, bool) {
+	if d.Amends >= h.Last() || h[d.Amends+1].Decree != d.Hash() {
+		return 0, false
+	}
+	return d.Amends + 1, true
+}
+
+// Admit returns a refusal unless a block with that height and time may enact d, on the network with that genesis.
+// It does not look at the signatures. Its verdict is the same in every release, whatever protocols that has.
+func (h History) Admit(d *Decree, network unit.Hash, height unit.Height, now unit.Time) error {
+	last := h.Last()
+	n, enacted := h.MadeBy(d)
+	switch {
+	case d.Genesis != network:
+		return refusal.Errorf(refusal.BadRequest, "the decree is for the genesis %v, and this network's is %v", d.Genesis, network)
+	case enacted:
+		return refusal.Errorf(refusal.Replayed, "the decree has been enacted already: it made charter %d, which begins at height %d", n, h[n].Height)
+	case d.Amends != last:
+		return refusal.Errorf(refusal.Replaced, "the decree amends charter %d, but the newest is %d: draft it again", d.Amends, last)
+	case h.At(height) != last:
+		return refusal.Errorf(refusal.BadRequest, "charter %d is pending, and only one may be: send the decree from height %d", last, h[last].Height)
+	case now >= d.Expires:
+		return refusal.Errorf(refusal.Expired, "the decree expired at %v: draft it again", d.Expires.Clock())
+	}
+	return h.admitChanges(d.Changes)
+}
+
+// admitChanges allows only a step to the next protocol. A decree cannot be taken back, and
+// a mistyped number would stop every node until a release with that protocol came out.
+func (h History) admitChanges(changes Terms) error {
+	if len(changes) == 0 {
+		return refusal.Errorf(refusal.BadRequest, "the decree changes nothing")
+	}
+	next := h.Protocol(h.Last()) + 1
+	for _, t := range changes {
+		if t.Protocol() != next {
+			return refusal.Errorf(refusal.BadRequest, "the decree sets %v, but all that one can set now is protocol %d", t, next)
+		}
+	}
+	return nil
+}
+
+// Enact is the History after the block at a height has committed d, which Admit and CheckSignatures have passed.
+func (h History) Enact(d *Decree, height unit.Height) History {
+	return append(slices.Clip(h), Charter{Height: height + Notice, Decree: d.Hash(), Changes: d.Changes})
+}
+
+func (d *Decree) appendContent(b []byte) []byte {
+	b = append(b, d.Genesis[:]...)
+	b = wire.AppendUint(b, d.Amends)
+	b = wire.AppendInt(b, d.Expires)
+	return wire.AppendList(b, d.Changes)
+}
+
+// Append encodes d.
+func (d *Decree) Append(b []byte) []byte { return wire.AppendList(d.appendContent(b), d.Signatures) }
+
+// Read decodes d.
+func (d *Decree) Read(r *wire.Reader) {
+	r.Fill(d.Genesis[:])
+	d.Amends = wire.Uint[Number](r)
+	d.Expires = wire.Int[unit.Time](r)
+	d.Changes = readTerms(r)
+	d.Signatures = wire.List[Signature](r, MaxSignatures)
+	for i := 1; i < len(d.Signatures); i++ {
+		if d.Signatures[i].Seat <= d.Signatures[i-1].Seat {
+			r.Fail("a decree's signatures are repeated or out of order")
+		}
+	}
+}
+
+// Append encodes s.
+func (s *Signature) Append(b []byte) []byte {
+	return append(wire.AppendUint(b, s.Seat), s.Signature[:]...)
+}
+
+// Read decodes s.
+func (s *Signature) Read(r *wire.Reader) {
+	s.Seat = wire.Uint[unit.Validator](r)
+	r.Fill(s.Signature[:])
+}

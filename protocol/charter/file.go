@@ -1,0 +1,107 @@
+package charter
+
+// This file is a Decree as operators pass it around: JSON that a person can read before signing it.
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// MaxFileBytes bounds a decree's file.
+	MaxFileBytes = 1 << 20
+	fileVersion  = 1
+)
+
+type decreeFile struct {
+	Version int       `json:"decree"`
+	Genesis string    `json:"genesis"`
+	Amends  Number    `json:"amends_charter"`
+	Expires time.Time `json:"expires"`
+	Changes struct {
+		Protocol genesis.Protocol `json:"protocol,omitempty"`
+	} `json:"changes"`
+	Signatures []fileSignature `json:"signatures"`
+}
+
+type fileSignature struct {
+	Seat      unit.Validator `json:"seat"`
+	Signature string         `json:"signature"`
+}
+
+// Marshal writes the file of a decree.
+func (d *Decree) Marshal() ([]byte, error) {
+	f := decreeFile{Version: fileVersion, Genesis: d.Genesis.String(), Amends: d.Amends, Expires: d.Expires.Clock(), Signatures: []fileSignature{}}
+	for _, t := range d.Changes {
+		if f.Changes.Protocol = t.Protocol(); f.Changes.Protocol == 0 {
+			return nil, fmt.Errorf("a decree's file cannot hold %v", t)
+		}
+	}
+	for _, s := range d.Signatures {
+		f.Signatures = append(f.Signatures, fileSignature{s.Seat, hex.EncodeToString(s.Signature[:])})
+	}
+	text, err := json.MarshalIndent(f, "", "  ")
+	return append(text, '\n'), err
+}
+
+// ParseDecree reads the file of a decree. It refuses a field that it does not know, so that
+// nobody signs a change that their release cannot show them. It checks no signature.
+func ParseDecree(text []byte) (*Decree, error) {
+	d, err := parseDecree(text)
+	if err != nil {
+		return nil, refusal.Errorf(refusal.Malformed, "this is no decree that this release can read: %v", err)
+	}
+	return d, nil
+}
+
+func parseDecree(text []byte) (*Decree, error) {
+	if len(text) > MaxFileBytes {
+		return nil, fmt.Errorf("it has over %d bytes", MaxFileBytes)
+	}
+	var f decreeFile
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&f); err != nil {
+		return nil, err
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, errors.New("text follows the closing brace")
+	}
+	if f.Version != fileVersion {
+		return nil, fmt.Errorf("its version is %d, not %d", f.Version, fileVersion)
+	}
+	if f.Changes.Protocol == 0 || f.Expires.IsZero() {
+		return nil, errors.New("it needs a change and an expiry")
+	}
+	d := &Decree{Amends: f.Amends, Expires: unit.TimeOf(f.Expires), Changes: Terms{ProtocolTerm(f.Changes.Protocol)}}
+	if err := unhex(d.Genesis[:], f.Genesis, "the genesis"); err != nil {
+		return nil, err
+	}
+	d.Signatures = make([]Signature, len(f.Signatures))
+	for i, s := range f.Signatures {
+		d.Signatures[i].Seat = s.Seat
+		if err := unhex(d.Signatures[i].Signature[:], s.Signature, "a signature"); err != nil {
+			return nil, err
+		}
+	}
+	return wire.Decode[Decree](d.Append(nil)) // which holds it to the bounds of one that is sent
+}
+
+func unhex(dst []byte, digits, what string) error {
+	decoded, err := hex.DecodeString(digits)
+	if err != nil || len(decoded) != len(dst) {
+		return fmt.Errorf("%s is not %d hex digits", what, 2*len(dst))
+	}
+	copy(dst, decoded)
+	return nil
+}
