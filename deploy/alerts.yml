@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: Over 1% of envelopes are refused as overloaded, or lose their placements.
 
+      - alert: HalyardUpgradeNeeded
+        expr: halyard_upgrade_needed == 1
+        labels: {severity: page}
+        annotations:
+          summary: This binary lacks a protocol that has been decreed, or that a quorum is ready for.
+
       - alert: HalyardCertificateExpiring
         expr: halyard_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}

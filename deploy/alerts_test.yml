@@ -228,6 +228,19 @@ tests:
           - exp_labels: {severity: ticket, job: halyard, instance: makers}
             exp_annotations: {summary: "Over 1% of envelopes are refused as overloaded, or lose their placements."}
 
+  - name: HalyardUpgradeNeeded
+    interval: 30s
+    input_series:
+      - {series: 'halyard_upgrade_needed{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_upgrade_needed{job="halyard", instance="ill"}', values: '0 1x59'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardUpgradeNeeded, exp_alerts: []}
+      - eval_time: 1m
+        alertname: HalyardUpgradeNeeded
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "This binary lacks a protocol that has been decreed, or that a quorum is ready for."}
+
   - name: HalyardCertificateExpiring
     interval: 30s
     input_series:

@@ -3,16 +3,15 @@ package charter
 // This file is a Decree as operators pass it around: JSON that a person can read before signing it.
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -69,19 +68,14 @@ func parseDecree(text []byte) (*Decree, error) {
 		return nil, fmt.Errorf("it has over %d bytes", MaxFileBytes)
 	}
 	var f decreeFile
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&f); err != nil {
+	if err := textfile.UnmarshalJSON(text, &f, textfile.Complete); err != nil {
 		return nil, err
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return nil, errors.New("text follows the closing brace")
 	}
 	if f.Version != fileVersion {
 		return nil, fmt.Errorf("its version is %d, not %d", f.Version, fileVersion)
 	}
-	if f.Changes.Protocol == 0 || f.Expires.IsZero() {
-		return nil, errors.New("it needs a change and an expiry")
+	if f.Changes.Protocol == 0 {
+		return nil, errors.New("it changes nothing")
 	}
 	d := &Decree{Amends: f.Amends, Expires: unit.TimeOf(f.Expires), Changes: Terms{ProtocolTerm(f.Changes.Protocol)}}
 	if err := unhex(d.Genesis[:], f.Genesis, "the genesis"); err != nil {

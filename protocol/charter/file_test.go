@@ -28,6 +28,7 @@ func TestADecreesFile(t *testing.T) {
 		"too long":          string(text) + strings.Repeat(" ", charter.MaxFileBytes),
 		"a later version":   edited(`"decree": 1`, `"decree": 2`),
 		"an unknown change": edited(`"protocol": 3`, `"protocol": 3, "markets": []`),
+		"a change twice":    edited(`"protocol": 3`, `"protocol": 3, "protocol": 4`),
 		"no change":         edited(`"protocol": 3`, ""),
 		"a long hash":       edited(`"genesis": "`, `"genesis": "00`),
 		"one seat twice":    edited(`"seat": 1`, `"seat": 0`),

@@ -118,6 +118,9 @@ func TestGamesWithWalls(t *testing.T) {
 
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
+		if envelope.Kind(number) == envelope.Decree {
+			continue // No lane carries one that the operators have not signed. The tests of lane and ledger try forged and replayed ones.
+		}
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
 		inProtocol := onlyInRequests(envelope.Kind(number)) || err == nil || !strings.Contains(err.Error(), "unknown action")
 		if played := slices.Contains(kinds, envelope.Kind(number)); played != inProtocol {
