@@ -3,12 +3,12 @@ package archive
 import (
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -19,7 +19,7 @@ func SavedHeight(dir string) (unit.Height, error) {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	s, err := openStore(dir, nil, slog.New(slog.DiscardHandler), func(o *pebble.Options) { o.ReadOnly = true })
+	s, err := openStore(dir, kv.Options{ReadOnly: true})
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return 0, nil
 	} else if err != nil {

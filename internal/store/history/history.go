@@ -130,7 +130,10 @@ const formatVersion = 2
 
 func (x *Index) open() (err error) {
 	x.damage.Store(nil)
-	options := kv.Options{FS: x.options.FS, Logger: x.options.Logger, OnDamage: x.damage.Store, Salvage: x.readOnly, Tune: kv.ForOverlappingWrites}
+	options := kv.Options{
+		FS: x.options.FS, Logger: x.options.Logger, OnDamage: x.damage.Store,
+		ReadOnly: x.readOnly, Salvage: x.readOnly, Tune: kv.ForOverlappingWrites,
+	}
 	if x.db, err = kv.Open(x.dir, options); err != nil {
 		return nameDamage(err)
 	}

@@ -32,7 +32,9 @@ type Options struct {
 	Logger *slog.Logger
 	// OnDamage is told of damage that a read or a compaction finds.
 	OnDamage func(error)
-	// Salvage opens a damaged database for reading only, without the writes that follow any damage to its logs.
+	// ReadOnly changes no file, and does not look at the notes of what was synced.
+	ReadOnly bool
+	// Salvage, with ReadOnly, opens a damaged database without the writes that follow any damage to its logs.
 	Salvage bool
 	// Tune adjusts Pebble's options.
 	Tune func(*pebble.Options)
@@ -47,10 +49,14 @@ type DB struct {
 // Open opens or creates the database in dir. ShowsDamage tells whether its error is due to damage.
 func Open(dir string, o Options) (*DB, error) {
 	files := cmp.Or(o.FS, vfs.Default)
-	check := func() error { return cmp.Or(checkMarkers(files, dir), checkSynced(files, dir)) }
+	check := func() error {
+		if err := checkMarkers(files, dir); err != nil || o.ReadOnly {
+			return err
+		}
+		return checkSynced(files, dir)
+	}
 	var err error
 	if o.Salvage {
-		check = func() error { return checkMarkers(files, dir) }
 		if files, err = upToDamage(files, dir); err != nil {
 			return nil, err
 		}
@@ -77,7 +83,7 @@ func (o Options) forPebble(d *disk) *pebble.Options {
 	options := &pebble.Options{
 		FS:           d,
 		Logger:       log,
-		ReadOnly:     o.Salvage,
+		ReadOnly:     o.ReadOnly,
 		MemTableSize: memTableBytes,
 		// From this format on, a log's records say how much of it had been synced when they were written.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
