@@ -8,6 +8,9 @@ STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 # The lab reads the commit from the linker's flags in a binary, since Go records none in a linked git worktree.
 COMMIT ?= $(shell git describe --always --abbrev=40 --exclude '*' --dirty=+modified 2>/dev/null)
 
+# A validator marks its record of signatures in the memory of its machine. Those that make starts use their homes, and leave nothing behind.
+export HALYARD_RUNTIME_DIR := runtime
+
 JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 SEEDS ?= 1000
 FUZZTIME ?= 10s

@@ -1,5 +1,6 @@
 // Holds every answer to a question, and all that streams and sockets sent, against the replay in verdict.mjs.
-import { lotValue } from "./judge.mjs";
+import { lotValue } from "./checks/arithmetic.mjs";
+import { losesData } from "./checks/spells.mjs";
 import { decodeFill, decodeStatement, micros } from "./wire.mjs";
 
 // An answer takes in every block that was seen before its question was sent. A socket's push answers no question.
@@ -40,7 +41,7 @@ function mayLackFunding(j, q, height) {
   if (j.payments.some((b) => b.seenAt > q.sentAt - readsInTimeMs && b.seenAt < q.doneAt + 1000)) return true;
   // It has missed payments only if it has lost its disk, or has been far enough behind to jump.
   if (!j.payments.some((b) => b.height <= height)) return false;
-  const lostItsDisk = j.spells.some((s) => s.node === q.node && ["wipe", "old"].includes(s.what) && s.from < q.doneAt),
+  const lostItsDisk = j.spells.some((s) => s.node === q.node && losesData(s) && s.from < q.doneAt),
     farBehind = Number(j.record.flags["sync-after"]) / 2;
   return lostItsDisk || statuses.some((s, i) => s.at < q.doneAt && s.height - (statuses[i - 1]?.height ?? 0) > farBehind);
 }
@@ -96,7 +97,7 @@ export function answers(j) {
     const oldest = j.heightAt(q.sentAt - 1),
       newest = Math.min(top, j.heightAt(q.doneAt + 1000) + 1);
     const spell = j.spells.findLast((s) => s.node === q.node && s.from <= q.doneAt),
-      recovering = spell && ["wipe", "old"].includes(spell.what) && q.sentAt < spell.to + 5000;
+      recovering = spell && losesData(spell) && q.sentAt < spell.to + 5000;
     const fresh = (promise, height) => {
       const age = q.sentAt - (blocks[height]?.seenAt ?? Infinity);
       j.most("oldest answer about the present, ms", age);

@@ -190,6 +190,14 @@ export class Crowd {
       this.deliver(r);
   }
 
+  // tempt hands a liar a copy of the newest envelope, to drop, spoil or pass on. What it answers means nothing.
+  tempt(liar) {
+    const r = this.record.requests.findLast((x) => x.bytes);
+    if (!r) return;
+    r.attempts.push({ node: liar.index, sentAt: Date.now(), doneAt: Date.now(), via: "call" });
+    liar.call("Submit", { envelopes: [r.bytes.toString("base64")] }).catch(() => {});
+  }
+
   later(ms, act) {
     setTimeout(() => this.running && act(), ms);
   }
@@ -632,6 +640,33 @@ export class Crowd {
     });
   }
 
+  // askForWholePast ends the run. Every node is asked the same questions.
+  async askForWholePast(nodes) {
+    const { record } = this;
+    const whole = { limit: 5000, oldestFirst: true };
+    this.listening = false;
+    record.finalAt = Date.now();
+    await Promise.all(
+      nodes.map(async (node) => {
+        const ask = async (method, query) => Object.assign(await this.ask(node, method, query), { final: true });
+        for (const a of this.accounts.all) {
+          const account = `0x${a.vault ?? a.address}`;
+          for (const method of ["GetAccount", "GetOpenOrders"]) await ask(method, { account });
+          for (const method of ["ListAccountFills", "ListOrders", "ListTransfers", "ListFunding"])
+            await ask(method, { account, range: whole });
+          if (a.wallet)
+            for (const type of ["userFillsByTime", "userNonFundingLedgerUpdates"])
+              for (const startTime of [0, record.began]) await ask("/info", { type, user: account, startTime });
+        }
+        for (const { name: market } of this.markets)
+          for (const intervalSeconds of [1, 60, 3600]) await ask("ListCandles", { market, intervalSeconds, range: whole });
+        for (const method of ["GetDay", "GetMarkets"]) await ask(method, {});
+        for (const r of record.requests)
+          if (r.actions[0].kind === "withdrawal") await ask("GetWithdrawal", { account: `0x${r.account}`, id: r.id });
+      }),
+    );
+  }
+
   async start() {
     const a = this.accounts,
       last = a.wallets.at(-1),
@@ -659,6 +694,7 @@ export class Crowd {
     every(350, () => this.payByWallet(pick(a.walletPayers)));
     every(160, () => this.tradeByWallet(pick(a.wallets)));
     every(200, () => this.deliver(pick(this.record.requests.slice(-3000))));
+    for (const v of this.network.validators) if (v.liar) every(200, () => this.tempt(v));
     every(15, () => this.question());
     const wild = this.markets[WILD];
     every(1500, () => {

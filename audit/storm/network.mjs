@@ -5,24 +5,26 @@ import http from "node:http";
 import path from "node:path";
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const PORTS = ["api", "admin", "consensus", "control", "orders"]; // each validator's five, in order
 const agent = new http.Agent({ keepAlive: true, timeout: 20_000 });
 
-export class Validator {
-  constructor(binary, folder, index, port) {
-    Object.assign(this, {
-      binary,
-      index,
-      port,
-      home: path.join(folder, `validator-${index}`),
-      log: path.join(folder, `validator-${index}.log`),
-    });
-    Object.assign(this, { surprises: [], flags: [], data: path.join(this.home, "data") });
+// A validator marks its record of signatures in its machine's memory. With this, a folder in each home stands for that memory.
+process.env.HALYARD_RUNTIME_DIR = "runtime";
+
+// A Process is a program with a home and a log. Its `words` method gives its arguments.
+export class Process {
+  surprises = []; // the times that it ended by itself
+  excusedLog = []; // the ranges of its log's bytes in which it was allowed to panic
+
+  constructor(binary, home) {
+    Object.assign(this, { binary, home, log: `${home}.log`, memory: path.resolve(home, "runtime") });
   }
 
   start() {
     const log = fs.openSync(this.log, "a");
-    const child = spawn(this.binary, ["node", "--home", this.home, "--until-stdin-closes", ...this.flags], {
+    const child = spawn(this.binary, this.words(), {
       stdio: ["pipe", log, log],
+      env: { ...process.env, HALYARD_RUNTIME_DIR: this.memory },
     });
     fs.closeSync(log);
     this.child = child;
@@ -34,7 +36,7 @@ export class Validator {
             `it ended by itself (${code ?? signal}): ${fs.readFileSync(this.log, "utf8").trim().split("\n").pop()}`,
           );
         }
-        resolve();
+        resolve(code ?? signal);
       }),
     );
   }
@@ -42,16 +44,52 @@ export class Validator {
   async kill() {
     const child = this.child;
     this.child = null;
+    this.paused = false;
     child?.kill("SIGKILL");
     await this.exited;
   }
 
+  // terminate sends SIGTERM, and SIGKILL once the limit has passed. It gives the exit status, or the signal that ended it.
+  async terminate(limitMs) {
+    const child = this.child;
+    const timer = setTimeout(() => child.kill("SIGKILL"), limitMs);
+    this.child = null;
+    child.kill("SIGTERM");
+    return this.exited.finally(() => clearTimeout(timer));
+  }
+
   pause() {
+    this.paused = true;
     this.child?.kill("SIGSTOP");
   }
+
   resume() {
+    this.paused = false;
     this.child?.kill("SIGCONT");
   }
+
+  // loseMemory does what a reboot would.
+  loseMemory() {
+    fs.rmSync(this.memory, { recursive: true, force: true });
+  }
+}
+
+export class Validator extends Process {
+  constructor(binary, folder, index, port) {
+    super(binary, path.join(folder, `validator-${index}`));
+    Object.assign(this, { index, port, flags: [] });
+    this.data = path.join(this.home, "data");
+    this.record = path.join(this.home, "last-signature.json");
+  }
+
+  words() {
+    return ["node", "--home", this.home, "--until-stdin-closes", ...this.flags];
+  }
+
+  loseRecord() {
+    fs.rmSync(this.record, { force: true });
+  }
+
   wipe() {
     fs.rmSync(this.data, { recursive: true, force: true });
   }
@@ -60,7 +98,7 @@ export class Validator {
     fs.rmSync(path.join(this.data, "book"), { recursive: true, force: true });
   }
 
-  // backUp copies the data folder as a power cut would leave it. The node must be paused or down.
+  // backUp copies the data folder as a kill would leave it. The node must be paused or down.
   async backUp() {
     const copy = `${this.home}-old`;
     if (!fs.existsSync(this.data)) return;
@@ -146,7 +184,8 @@ export class Validator {
 
   async ready() {
     const status = await this.call("GetStatus").catch(() => null);
-    return Boolean(status?.voting && status.witnessing && !status.catchingUp);
+    if (!status || status.catchingUp) return false;
+    return Boolean(this.observer ? status.hasBook : status.voting && status.witnessing);
   }
 }
 
@@ -199,7 +238,7 @@ export async function makeNetwork({
     genesis = JSON.parse(fs.readFileSync(genesisFile));
   const validators = Array.from({ length: count }, (_, i) => new Validator(binary, folder, i, port + 5 + 5 * i));
   if (editGenesis) {
-    editGenesis(genesis);
+    editGenesis(genesis, validators);
     for (const home of [folder, ...validators.map((v) => v.home)])
       fs.writeFileSync(path.join(home, "genesis.json"), JSON.stringify(genesis, null, 1));
   }
@@ -208,8 +247,8 @@ export async function makeNetwork({
 
   const routes = [],
     followPort = (i) => port + 200 + i;
-  const route = (from, to, target) =>
-    `127.0.0.1:${routes[routes.push({ from, to, target, port: port + 300 + routes.length }) - 1].port}`;
+  const route = (from, to, target, name) =>
+    `127.0.0.1:${routes[routes.push({ from, to, target, name, port: port + 300 + routes.length }) - 1].port}`;
   for (const v of validators) {
     const file = path.join(v.home, "config.toml"),
       text = fs.readFileSync(file, "utf8"),
@@ -222,7 +261,7 @@ export async function makeNetwork({
       head +
         text.slice(at).replace(/127\.0\.0\.1:(\d+)/g, (whole, target) => {
           const to = Math.floor((target - port - 5) / 5);
-          return to === v.index ? whole : route(v.index, to, Number(target));
+          return to === v.index ? whole : route(v.index, to, Number(target), PORTS[(target - port) % 5]);
         }),
     );
   }
@@ -235,7 +274,7 @@ export async function makeNetwork({
       `127.0.0.1:${o.port}`,
       "--admin",
       `127.0.0.1:${o.port + 1}`,
-      ...followed.flatMap((i) => ["--upstream", route(o.index, i, followPort(i))]),
+      ...followed.flatMap((i) => ["--upstream", route(o.index, i, followPort(i), "follow")]),
     ];
     return o;
   });

@@ -1,12 +1,16 @@
 // The storm's verdict, as a pure function of its record. The numbers are those of the list of promises.
-import { floor, lotValue, share } from "./judge.mjs";
 import { answers } from "./answers.mjs";
-import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, REASONS, STOP, micros, settledSince } from "./wire.mjs";
+import { floor, lotValue, share } from "./checks/arithmetic.mjs";
+import { contents } from "./checks/contents.mjs";
+import { lies } from "./checks/lies.mjs";
+import { CANCEL_LEAD_MS, LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
+import { progress } from "./checks/progress.mjs";
+import { spells } from "./checks/spells.mjs";
+import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, REASONS, STOP, isCancel, micros, settledSince } from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"],
   MONEY = ["transfer", "open_subaccount", "withdrawal", "deposit"];
-const abs = (n) => (n < 0n ? -n : n),
-  isCancel = (a) => a.kind.startsWith("cancel") && a.kind !== "cancel_after";
+const abs = (n) => (n < 0n ? -n : n);
 
 // cancelsHaveFlowed says whether a block's body has a quorum's fresh reports that they are settled, so that a long gap was no halt.
 function cancelsHaveFlowed({ validators, rules }, body, time) {
@@ -40,7 +44,7 @@ export function verdict(record) {
     },
   };
   for (const { promise, rule, detail } of record.notes) fail(promise, rule, detail);
-  for (const step of [chain, replay, effects, receipts, progress, answers]) step(j);
+  for (const step of [spells, chain, replay, contents, effects, receipts, lies, progress, answers]) step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 
@@ -106,29 +110,6 @@ function chain(j) {
   j.isOwedBlock = (height) => !keepBlocks || height > record.top - keepBlocks;
   j.isOwedOutcomes = (block) =>
     !keepBlocks || block.seenAt > record.outcomesReadAt.get(block.height) - record.outcomesKeptMs + 1000;
-
-  // faulty(node, from, to) says whether the node was down, paused or cut off at any time in the span.
-  j.spells = [];
-  const validators = record.nodes.flatMap((x, v) => (x.observer ? [] : [v]));
-  for (const { at, what, nodes } of record.faults) {
-    // If those cut off together are a quorum, it is the others that are cut off.
-    const quorum =
-      ["cut", "join"].includes(what) && 3 * nodes.filter((v) => validators.includes(v)).length > 2 * validators.length;
-    for (const node of quorum ? [...record.nodes.keys()].filter((v) => !nodes.includes(v)) : nodes) {
-      const ends = { start: ["down", "pause"], resume: ["pause"], join: ["cut"] }[what],
-        kind = ["pause", "cut"].includes(what) ? what : "down";
-      if (ends)
-        j.spells.forEach((s) => {
-          if (s.node === node && s.to === Infinity && ends.includes(s.kind)) s.to = at;
-        });
-      else j.spells.push({ node, kind, what, from: at, to: Infinity });
-    }
-  }
-  j.faulty = (node, from, to = from) => j.spells.some((s) => s.node === node && s.from <= to && s.to > from);
-  j.about = (node, ms) => {
-    const s = j.spells.findLast((x) => x.node === node && x.from <= ms);
-    return `${record.nodes[node].observer ? "observer" : "validator"} ${node} at ${j.when(ms)}${s ? ` (${s.what} ${j.when(s.from)} to ${j.when(s.to)})` : ""}`;
-  };
 }
 
 // replay goes through the blocks, and leaves on each action what became of it, and on each account its states.
@@ -226,7 +207,7 @@ function replay(j) {
       cancelOnlySince ||= time;
       check(
         53,
-        fills.every((f) => f.kind === 2) && time - cancelOnlySince < 25e6,
+        fills.every((f) => f.kind === 2) && time - cancelOnlySince < LONGEST_CANCEL_ONLY_US,
         "cancel-only block",
         () => `${at}: ${fills.length} fills, ${(time - cancelOnlySince) / 1e6} s into the stretch`,
       );
@@ -666,10 +647,10 @@ function effects(j) {
       const early = j
         .cancelsOf(maker)
         .flatMap((c) => record.requests[c.request].attempts)
-        .filter((t) => t.sentAt < takerAt - 1500);
-      const taken = early.filter((t) => t.code === "received" && t.doneAt < takerAt - 1500),
+        .filter((t) => t.sentAt < takerAt - CANCEL_LEAD_MS);
+      const taken = early.filter((t) => t.code === "received" && t.doneAt < takerAt - CANCEL_LEAD_MS),
         kept = taken.find((t) => !record.nodes[t.node].observer && !j.faulty(t.node, t.sentAt - 4000, block.seenAt));
-      if (early.length) j.figure("fills of a quote whose cancel was sent 1.5 s before the taker");
+      if (early.length) j.figure("fills of a quote whose cancel was sent 1.25 s before the taker");
       if (taken.length) j.figure("of those, with a cancel that was received");
       if (j.cancelsOf(maker).length)
         check(
@@ -804,86 +785,6 @@ function receipts(j) {
       unknown ? ids.size <= 1 : ids.size === Number(c.ok),
       "the command was wrong",
       () => `from ${j.when(c.sentAt)} to ${j.when(c.doneAt)} it paid ${ids.size} times, and said ${c.said}`,
-    );
-  }
-  for (const q of final.filter((x) => x.method === "ListLies"))
-    check(5, !q.answer?.lies?.length, "an honest validator was caught", () => `node ${q.node}: ${JSON.stringify(q.answer.lies)}`);
-  for (const s of j.spells)
-    if (s.kind === "down") {
-      check(record.nodes[s.node].observer ? 82 : 43, true);
-      check(45, true);
-      if (["wipe", "old"].includes(s.what)) check(44, true);
-    }
-}
-
-function progress(j) {
-  const { record, check } = j,
-    validators = record.nodes.flatMap((x, v) => (x.observer ? [] : [v])),
-    f = Math.floor((validators.length - 1) / 3);
-  const times = [
-      ...new Set([
-        record.loadFrom,
-        ...record.faults.map((x) => x.at).filter((t) => t > record.loadFrom && t < record.loadTo),
-        record.loadTo,
-      ]),
-    ],
-    spans = [];
-  for (const [i, from] of times.slice(0, -1).entries()) {
-    const count = validators.filter((v) => j.faulty(v, from)).length,
-      well = count <= f,
-      last = spans.at(-1);
-    const halted = 3 * (validators.length - count) <= 2 * validators.length;
-    if (last?.well === well && last.halted === halted) last.to = times[i + 1];
-    else spans.push({ well, halted, from, to: times[i + 1] });
-  }
-  const longest = (from, to, list) => {
-    const t = [from, ...list.map((b) => b.seenAt).filter((x) => x > from && x < to), to];
-    return t
-      .slice(1)
-      .map((x, i) => [x - t[i], t[i]])
-      .sort((a, b) => b[0] - a[0])[0];
-  };
-  for (const [i, { well, halted, from, to }] of spans.entries()) {
-    if (halted && to - from > 2000)
-      check(
-        41,
-        j.blocks.filter((b) => b.seenAt > from + 1500 && b.seenAt < to).length <= 1,
-        "blocks without a quorum",
-        () => `${j.when(from)} to ${j.when(to)}`,
-      );
-    if (!well) continue;
-    const [gap, gapAt] = longest(from, to, j.blocks),
-      [idle, idleAt] = longest(
-        from,
-        to,
-        j.blocks.filter((b) => b.fills.length),
-      );
-    j.most("longest wait for a block with at most f faulty, ms", gap);
-    j.most("longest wait for a fill with at most f faulty, ms", idle);
-    check(39, gap <= (gapAt === from && i ? 20_000 : 10_000), "no block", () => `for ${gap} ms from ${j.when(gapAt)}`);
-    check(40, idle <= 30_000, "no trading with at most f faulty", () => `for ${idle} ms from ${j.when(idleAt)}`);
-    if (i) check(42, idle <= 60_000, "trading did not resume", () => `for ${idle} ms from ${j.when(idleAt)}`);
-  }
-  for (const block of j.blocks.filter((b) => b.header?.reset)) {
-    const lastCut = j.blocks.findLast((b) => b.height < block.height && b.header),
-      lostBooks = j.spells.filter((s) => ["wipe", "old", "bookless"].includes(s.what) && s.from < block.seenAt),
-      since = j.blocks.findLast((b) => b.height < block.height && b.fills.length)?.seenAt ?? 0,
-      spared = validators.filter((v) => !lostBooks.some((s) => s.node === v && s.to > since - 30_000)),
-      holders = validators.filter((v) => {
-        const s = record.statuses.findLast((x) => x.node === v && x.at < (lastCut?.seenAt ?? 0) + 500);
-        return s?.book && !j.spells.some((x) => x.node === v && x.kind === "down" && x.from > s.at && x.from < block.seenAt);
-      });
-    check(
-      30,
-      3 * holders.length < validators.length,
-      "a reset while a third had books",
-      () => `block ${block.height} (${j.when(block.seenAt)}): validators ${holders}`,
-    );
-    check(
-      92,
-      spared.length === 0,
-      "a reset while a validator had its saved book",
-      () => `block ${block.height} (${j.when(block.seenAt)}): validators ${spared}`,
     );
   }
 }

@@ -109,6 +109,8 @@ export const STOP = 1,
   ENTRY = 1,
   ENTRY_EXIT = 2;
 
+export const isCancel = (a) => a.kind.startsWith("cancel") && a.kind !== "cancel_after";
+
 export function encodeAction(a) {
   switch (a.kind) {
     case "cancel":
@@ -191,7 +193,7 @@ export function fields(message) {
   return out;
 }
 export const field = (number, b) => cat(uint((number << 3) | 2), bytes(b));
-function fixed64(number, value) {
+export function fixed64(number, value) {
   const b = Buffer.alloc(9, (number << 3) | 1);
   b.writeBigInt64LE(value, 1);
   return b;
@@ -208,6 +210,18 @@ export function trust(genesis) {
   return { chainID: genesis.chain_id, validators, power: genesis.validators.reduce((sum, v) => sum + v.power, 0) };
 }
 
+// headerHash is the hash of a CometBFT header, given its fields.
+export function headerHash(head) {
+  const items = [];
+  for (let n = 1; n <= 14; n++) {
+    const value = head[n]?.[0] ?? NONE;
+    if (n === 1 || n === 4 || n === 5) items.push(value);
+    else if (n === 3) items.push(cat(Buffer.of(8), uint(value)));
+    else items.push(value.length ? field(1, value) : NONE);
+  }
+  return root(items);
+}
+
 // provenBlock checks a BlockProof against the genesis, and throws unless over two thirds signed it.
 export function provenBlock(trusted, proof) {
   const signed = fields(base64(proof.signedHeader));
@@ -218,15 +232,8 @@ export function provenBlock(trusted, proof) {
     blockID = commit[3][0];
   need(head[2][0].toString() === trusted.chainID && head[3][0] === height, "the wrong chain or height");
 
-  const items = [];
-  for (let n = 1; n <= 14; n++) {
-    const value = head[n]?.[0] ?? NONE;
-    if (n === 1 || n === 4 || n === 5) items.push(value);
-    else if (n === 3) items.push(cat(Buffer.of(8), uint(value)));
-    else items.push(value.length ? field(1, value) : NONE);
-  }
   const hash = fields(blockID)[1][0];
-  need(root(items).equals(hash), "the commit is for another header");
+  need(headerHash(head).equals(hash), "the commit is for another header");
 
   const voters = new Set();
   let power = 0;

@@ -1,0 +1,70 @@
+// What blocks hold, and what nodes say that they hold, beside the fills themselves.
+import { isCancel } from "../wire.mjs";
+
+export function contents(j) {
+  for (const step of [ledgers, statuses, onlyFills, reasons]) step(j);
+}
+
+// Each block starts from the ledger that the last one left.
+function ledgers({ blocks, check }) {
+  const headers = blocks.flatMap((b) => b.header ?? []);
+  for (const [i, header] of headers.entries())
+    if (i) check(4, header.parent === headers[i - 1].ledger, "another ledger", () => `block ${header.height} starts from one`);
+}
+
+function statuses(j) {
+  for (const { method, answer, node, sentAt } of j.record.questions) {
+    if (method !== "GetStatus" || !answer) continue;
+    const who = () => `${j.about(node, sentAt)}: height ${answer.height}, and its book's ${answer.bookHeight}`;
+    const header = j.blocks[answer.height - 1]?.header;
+    if (header) j.check(2, answer.ledgerRoot === header.ledger, "a status gives another ledger", who);
+    const book = answer.hasBook && j.blocks[answer.bookHeight - 1]?.header;
+    if (!book) continue;
+    const isSame = Number(answer.bookOrders) === book.bookOrders && BigInt(answer.bookDigest) === book.bookDigest;
+    j.check(14, isSame, "a status gives another book", who);
+  }
+}
+
+// A block's body has the signature of a request to trade if, and only if, one of its orders fills there.
+function onlyFills(j) {
+  const { record } = j;
+  const trading = record.requests.filter((r) => r.actions.every((a) => a.kind === "place" || isCancel(a)));
+  const prefix = (bytes, at) => bytes.readUIntLE(at, 6);
+  const byPrefix = new Map(trading.map((r) => [prefix(r.mark, 0), r]));
+  for (const { height, fills } of j.blocks) {
+    const body = record.bodies.get(height);
+    if (!body) continue;
+    const carried = new Set();
+    for (let at = 0; at + 6 <= body.length; at++) {
+      const r = byPrefix.get(prefix(body, at));
+      if (r?.mark.equals(body.subarray(at, at + r.mark.length))) carried.add(r);
+    }
+    const orders = fills
+      .flatMap((f) => [f.maker, f.taker])
+      .flatMap((party) => j.actions.get(`${party.account}:${party.order}`) ?? []);
+    const filled = new Set(orders.map((order) => record.requests[order.request]));
+    for (const r of new Set([...carried, ...filled])) {
+      const rule = carried.has(r) ? "a block carries a request that did not fill" : "a block lacks the order behind a fill";
+      j.check(103, carried.has(r) === filled.has(r), rule, () => `block ${height}, request ${r.account}:${r.id}`);
+    }
+  }
+}
+
+// A cancelled order says what ended it: a cancel, a replacement or a dead-man switch that its account had signed.
+function reasons(j) {
+  const [NONE, REPLACED, DEAD_MAN] = [0, 26, 27];
+  const actions = [...j.actions.values()];
+  const withSwitch = new Set(actions.filter((a) => a.kind === "cancel_after").map((a) => a.account));
+  for (const order of actions.filter((a) => a.end?.status === "cancelled")) {
+    const possible = [NONE];
+    if (j.cancelsOf(order).some((a) => a.replaces)) possible.push(REPLACED);
+    if (withSwitch.has(order.account)) possible.push(DEAD_MAN);
+    const { reason, height } = order.end;
+    j.check(
+      19,
+      possible.includes(reason),
+      "a false reason for a cancel",
+      () => `order ${order.id} in block ${height}: ${reason}`,
+    );
+  }
+}

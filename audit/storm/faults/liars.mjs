@@ -1,0 +1,60 @@
+// The lab's liars, as validators of the storm's network. docs/lab.md describes each lie.
+import fs from "node:fs";
+import path from "node:path";
+import { walletFromSeed } from "../wallet.mjs";
+import { H, keyFromSeed, uint } from "../wire.mjs";
+
+const words = (text) => text.trim().split(/\s+/);
+
+// FALSE_BLOCKS are the lies whose block must never commit.
+export const FALSE_BLOCKS = words(`invent_fill overfill overdraw fill_expired fill_dead break_priority ignore_cancels censor
+  replay_certificate omit_certificate forge_request tamper_request overfill_request fill_expired_request fill_cancelled_request`);
+export const SPOILED_TURNS = words(
+  `empty slow stall stall_inside stall_split stall_beyond withhold equivocate reencode unlevel_cut`,
+);
+export const ALWAYS_ON = words(`vote_all vote_none drop_orders junk_gossip false_report fork_lane withhold_batches false_stamps
+  false_prices false_witness absent_witness withhold_result false_loan bad_chunk beg_checkpoints drip_chunks relay_height twin`);
+
+// Liars work out each other's keys, and those of the accounts that trade for them, from the seed of their plot.
+const PLOT_SEED = 1;
+const secret = (role, number) => H(Buffer.from(`halyard-lab/${PLOT_SEED}/${role}/${number}`));
+
+// enlist turns validators that have yet to start into liars, which are honest until they are briefed.
+export function enlist(liars, labBinary, genesis) {
+  for (const liar of liars) {
+    const seed = secret("validator", liar.index);
+    fs.writeFileSync(path.join(liar.home, "validator.key"), `${seed.toString("hex")}\n`);
+    genesis.validators[liar.index].key = keyFromSeed(seed).key.toString("hex");
+    Object.assign(liar, { liar: true, binary: labBinary, words: () => ["liar", "--home", liar.home] });
+  }
+  const natives = [1, 2].map((number) => keyFromSeed(secret("account", number)));
+  const wallets = [3, 4].map((number) => walletFromSeed(secret("wallet", number)));
+  genesis.accounts.unshift(...[...natives, ...wallets].map((a) => ({ address: `0x${a.address}`, collateral: "100000" })));
+}
+
+// brief tells each liar what to do from now on. With no behaviours, they are honest again.
+export async function brief(liars, behaviours) {
+  const spell = {
+    from: new Date(),
+    until: new Date(Date.now() + 3_600_000),
+    liars: liars.map((liar) => liar.index),
+    behaviours,
+    delay_ns: 1.5e9,
+  };
+  const body = JSON.stringify({ seed: PLOT_SEED, spells: behaviours.length ? [spell] : [] });
+  for (const liar of liars) {
+    const answer = await fetch(`http://127.0.0.1:${liar.port + 1}/plot`, { method: "POST", body });
+    if (!answer.ok) throw new Error(`liar ${liar.index} refused its plot: ${await answer.text()}`);
+  }
+}
+
+// confessions gives a liar's own account of the lies that it tried, from its log.
+export function confessions(liar) {
+  const lines = fs.readFileSync(liar.log, "utf8").match(/^lie \{.*\}$/gm) ?? [];
+  return lines.map((line) => JSON.parse(line.slice("lie ".length)));
+}
+
+// txsDigest is the name by which a confession refers to a block's transactions.
+export function txsDigest(txs) {
+  return H(uint(txs.length), ...txs.flatMap((tx, i) => [uint(i), uint(tx.length), tx])).toString("hex");
+}

@@ -1,0 +1,52 @@
+// The storm's command line. README.md describes each flag.
+import { parseArgs } from "node:util";
+import { SCHEDULES } from "./schedules.mjs";
+
+const NUMBERS = {
+  seed: Date.now() % 1e6,
+  validators: 4,
+  observers: 0,
+  seconds: 150,
+  delay: 0,
+  "sync-after": 256,
+  // Pruning found two bugs. It is off because nodes may then answer that they no longer keep something, which
+  // loosens the checks. Turn it on after a change to what nodes keep. See
+  // journal/bug-111-history-outlasts-blocks.md.
+  "keep-blocks": 0,
+};
+
+const OPTIONS = {
+  ...Object.fromEntries(Object.entries(NUMBERS).map(([name, value]) => [name, { type: "string", default: String(value) }])),
+  schedule: { type: "string", default: "within" },
+  // Funding every 10 s puts its payments under faults, a gain in coverage that has no figure. It is off because
+  // traders' cash then cannot be compared with the replay. Turn it on after a change to funding. No journal entry
+  // covers it.
+  funding: { type: "boolean" },
+  // With volumes a snapshot is of a whole file system, and not an imitation. It is off because it needs root. The schedules
+  // that cannot do without turn it on. See journal/test-rigs.md.
+  volumes: { type: "boolean" },
+  out: { type: "string" },
+  judge: { type: "string" },
+  controls: { type: "string" },
+};
+
+function validate(flags) {
+  for (const name in NUMBERS) if (!/^\d+$/.test(flags[name])) throw new Error(`--${name} must be a whole number`);
+  if (flags.validators < 4 || flags.validators > 10) throw new Error("--validators must be from 4 to 10");
+  if (flags.observers > 10) throw new Error("--observers must be at most 10");
+  for (const name of flags.schedule.split(",")) {
+    if (!Object.hasOwn(SCHEDULES, name))
+      throw new Error(`no schedule is named "${name}"; there are ${Object.keys(SCHEDULES).join(", ")}`);
+    if (name === "observers" && flags.observers < 1) throw new Error("the schedule observers needs --observers");
+  }
+  return flags;
+}
+
+export function readFlags() {
+  try {
+    return validate(parseArgs({ options: OPTIONS }).values);
+  } catch (error) {
+    console.error(error.message);
+    process.exit(2);
+  }
+}

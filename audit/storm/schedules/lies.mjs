@@ -1,0 +1,24 @@
+// Schedules in which f validators lie. They are the same f all through a run.
+import { ALWAYS_ON, FALSE_BLOCKS, SPOILED_TURNS } from "../faults/liars.mjs";
+import { ANY, strike } from "./strike.mjs";
+
+// lie may also strike an honest validator, which then has to recover among liars.
+async function lie(n, r, behaviours) {
+  const honest = n.validators.filter((v) => !v.liar);
+  await n.withLies(behaviours, async () => {
+    await r.rest(8, 14);
+    if (!r.chance(0.4)) return;
+    await strike(n, r, r.draw(honest, 1), ANY, 1, 6);
+    await r.rest(6, 10);
+  });
+  await n.ready(90_000);
+  await r.rest(2, 5);
+}
+
+export const LIES = {
+  // False blocks. A liar that is caught is passed over from then on, so the first bout counts most.
+  forgeries: (n, r) => lie(n, r, r.draw(FALSE_BLOCKS, 3)),
+
+  // One way to spoil a turn to propose, and two lies that need no turn.
+  lies: (n, r) => lie(n, r, [r.pick(SPOILED_TURNS), ...r.draw(ALWAYS_ON, 2)]),
+};
