@@ -442,6 +442,7 @@ export class Crowd {
           heard.blocks.push({
             height: Number(fields(fields(fields(fields(block)[1][0])[1][0])[1][0])[3][0]),
             fills: leaves(fields(block)[2]),
+            proof: Buffer.from(fields(block)[1][0]),
           });
         for (const statement of update[3] ?? []) {
           heard.statements.push(leaves(fields(statement)[1]));

@@ -1,6 +1,7 @@
 // Negative controls for the storm. Each spoils a copy of a record, and the verdict must then break that promise in a new way.
 import v8 from "node:v8";
 import { verdict } from "./verdict.mjs";
+import { field } from "./wire.mjs";
 
 const asked = (r, name, has) =>
   r.questions.find((q) => (q.query.type ?? q.method) === name && q.answer && q.status !== 503 && has(q.answer, q));
@@ -37,6 +38,46 @@ function refuseRepeat(record) {
   repeat.doneAt += 10_000;
   repeat.answer.response.data.statuses[0] = { error: "The order has ended.", code: "order_closed" };
   attempts.push(repeat);
+}
+
+const lastTrading = (r) => [...r.blocks.values()].findLast((b) => b.fills.length && r.bodies.has(b.height));
+const addSpell = (r, node, kind, what) => r.spells.push({ node, kind, what, from: r.loadFrom, to: r.loadTo });
+const accuse = (r, proof) => r.accusations.push({ node: 0, at: r.loadTo, validator: 1, kind: "double_vote", proof });
+
+function accuseWithFalseEvidence(record) {
+  const vote = (block) =>
+    Buffer.concat([Buffer.of(8, 1, 16, 1), field(4, field(1, Buffer.of(block))), field(8, Buffer.alloc(64, 1))]);
+  record.nodes[1].liar = true;
+  accuse(record, [Buffer.concat([field(1, vote(1)), field(2, vote(2))])]);
+}
+
+function spoilStatuses(record, change) {
+  for (const q of record.questions) if (q.method === "GetStatus" && q.answer) Object.assign(q.answer, change);
+}
+
+function delayBlocks(record, ms) {
+  for (const block of record.blocks.values()) if (block.seenAt > record.loadFrom + 5000) block.seenAt += ms;
+}
+
+function stallLaggard(record) {
+  addSpell(record, 0, "links", "cut orders");
+  for (const status of record.statuses) if (status.node === 0) status.height = 1;
+}
+
+function commitFalseBlock(record) {
+  const { height } = lastTrading(record);
+  record.confessions.push({ behaviour: "censor", count: 1, height, txs: record.txsDigests.get(height) });
+}
+
+function spoilSessionProof(record) {
+  const { blocks } = record.sessions.find((s) => s.blocks.length > 1);
+  blocks[0].proof = blocks[1].proof;
+}
+
+function carryCancel(record) {
+  const { height } = lastTrading(record);
+  const { mark } = record.requests.find((r) => r.actions[0].kind === "cancel");
+  record.bodies.set(height, Buffer.concat([record.bodies.get(height), mark]));
 }
 
 const SPOILERS = [
@@ -236,6 +277,20 @@ const SPOILERS = [
   ],
   [90, "a book is pushed late", (r) => delayBook(r, ["after", "at"])],
   [90, "a book is read late", (r) => delayBook(r, ["at"])],
+  [2, "a status gives another ledger", (r) => spoilStatuses(r, { ledgerRoot: "00" })],
+  [14, "a status gives another book", (r) => spoilStatuses(r, { bookDigest: "1" })],
+  [4, "a block starts from another ledger", (r) => (lastTrading(r).header.parent = "00")],
+  [5, "an honest validator is accused", (r) => accuse(r, undefined)],
+  [5, "a liar is accused on false evidence", accuseWithFalseEvidence],
+  [12, "too much may be transferred", (r) => (asked(r, "GetAccount", () => true).answer.transferable = "99999999")],
+  [39, "no block for 11 s", (r) => delayBlocks(r, 11_000)],
+  [40, "no fill for 16 s", (r) => delayBlocks(r, 16_000)],
+  [41, "blocks come while all are down", (r) => r.nodes.forEach((_, node) => addSpell(r, node, "down", "kill"))],
+  [45, "SIGTERM is ignored", (r) => r.stops.push({ node: 0, at: r.loadTo, status: "SIGKILL" })],
+  [46, "a laggard stands still", stallLaggard],
+  [47, "a false block commits", commitFalseBlock],
+  [68, "a session's proof is spoiled", spoilSessionProof],
+  [103, "a block carries a cancel", carryCancel],
 ];
 
 // controls gives the names of the spoilings that went unnoticed, and how many were tried.

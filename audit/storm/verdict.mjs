@@ -2,6 +2,7 @@
 import { answers } from "./answers.mjs";
 import { floor, lotValue, share } from "./checks/arithmetic.mjs";
 import { contents } from "./checks/contents.mjs";
+import { funds } from "./checks/funds.mjs";
 import { lies } from "./checks/lies.mjs";
 import { CANCEL_LEAD_MS, LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { progress } from "./checks/progress.mjs";
@@ -44,7 +45,7 @@ export function verdict(record) {
     },
   };
   for (const { promise, rule, detail } of record.notes) fail(promise, rule, detail);
-  for (const step of [spells, chain, replay, contents, effects, receipts, lies, progress, answers]) step(j);
+  for (const step of [spells, chain, replay, contents, effects, receipts, funds, lies, progress, answers]) step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 

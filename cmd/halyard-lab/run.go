@@ -193,22 +193,8 @@ func (r *run) play(ctx context.Context, net *network.Network, clients *record.Wr
 	height := net.Progress().Height
 	order := network.FaultOrder(r.workload, net.Genesis, height)
 	player.ExpectLiars(zero, order)
-	if err := r.inviteGuests(net, order, zero); err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return net.Run(ctx, zero, height) })
 	group.Go(func() error { return player.Run(ctx, zero) })
 	return group.Wait()
-}
-
-// inviteGuests writes guests.txt, from which an outside client learns how to join the run.
-// Guests reach the validators from the first region.
-func (r *run) inviteGuests(net *network.Network, order []int, zero time.Time) error {
-	text := r.workload.Invitation(order, func(validator int) string { return net.Endpoint(0, validator) })
-	if text == "" {
-		return nil
-	}
-	text += fmt.Sprintf("zero: %s\n", zero.UTC().Format(time.RFC3339Nano))
-	return os.WriteFile(filepath.Join(r.dir, "guests.txt"), []byte(text), 0o644)
 }

@@ -132,7 +132,6 @@ func readAccounts(t *table, scale float64) Accounts {
 		Leverage:        t.weighted("leverage", leverage, between(0, 1000)),
 		LongShare:       t.number("long_share", 0.5, fraction),
 		EIP712Share:     t.number("eip712_share", 0, fraction),
-		Guests:          t.integer("guests", 0, between(0, 1000)),
 	}
 	if a.Count > maxAccounts {
 		t.fail("count", "gives over %d accounts at this scale", maxAccounts)

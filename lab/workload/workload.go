@@ -79,8 +79,6 @@ type Accounts struct {
 	LongShare       float64
 	// EIP712Share extends the format: the share of traders that sign with Ethereum wallets.
 	EIP712Share float64
-	// Guests is how many more accounts are left to a client outside the lab. It extends the format.
-	Guests int
 }
 
 // Clients is the file's [clients] table.

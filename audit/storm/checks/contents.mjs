@@ -1,8 +1,8 @@
 // What blocks hold, and what nodes say that they hold, beside the fills themselves.
-import { isCancel } from "../wire.mjs";
+import { fields, headerHash, isCancel, provenBlock, trust } from "../wire.mjs";
 
 export function contents(j) {
-  for (const step of [ledgers, statuses, onlyFills, reasons]) step(j);
+  for (const step of [ledgers, statuses, sessionProofs, onlyFills, reasons]) step(j);
 }
 
 // Each block starts from the ledger that the last one left.
@@ -23,6 +23,28 @@ function statuses(j) {
     const isSame = Number(answer.bookOrders) === book.bookOrders && BigInt(answer.bookDigest) === book.bookDigest;
     j.check(14, isSame, "a status gives another book", who);
   }
+}
+
+// A session's header is the chain's. It may come without a commit, and any commit that it has must be good.
+function sessionProofs({ record, blocks, check }) {
+  const trusted = trust(record.genesis);
+  const hashOf = (proof) => {
+    const [signedHeader, header, certificateHash] = [1, 2, 3].map((number) => fields(proof)[number]?.[0]);
+    const { 1: head, 2: commit } = fields(signedHeader);
+    return commit
+      ? provenBlock(trusted, { signedHeader, header, certificateHash }).hash
+      : headerHash(fields(head[0])).toString("hex");
+  };
+  for (const session of record.sessions)
+    for (const { height, proof } of session.blocks.filter((b) => b.height <= blocks.length)) {
+      let proved;
+      try {
+        proved = hashOf(proof);
+      } catch (error) {
+        proved = error.message;
+      }
+      check(68, proved === blocks[height - 1].hash, "bad proof", () => `node ${session.node}, height ${height}: ${proved}`);
+    }
 }
 
 // A block's body has the signature of a request to trade if, and only if, one of its orders fills there.

@@ -20,6 +20,7 @@ export function lies(j) {
 
   for (const { behaviour, count, height, txs, foiled } of record.confessions) {
     j.figure(`attempts at ${behaviour}`, count);
+    if (txs && record.txsDigests.get(height) === txs) j.figure("blocks that a liar owned to, and that were committed");
     if (FALSE_BLOCKS.includes(behaviour) && !foiled && record.txsDigests.has(height))
       check(47, record.txsDigests.get(height) !== txs, "a false block was committed", () => `${behaviour} at height ${height}`);
   }

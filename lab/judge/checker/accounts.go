@@ -151,9 +151,7 @@ func (l *accounts) act(b *contents) {
 			continue // checkBody has objected
 		}
 		l.spendAllowance(b.height, l.account(x.Account), x)
-		if l.guests[x.Account] {
-			receipts = append(receipts, l.guestAction(b.height, x)...)
-		} else if sent := l.trader(x.Account).transfers[x.ID()]; sent != nil {
+		if sent := l.trader(x.Account).transfers[x.ID()]; sent != nil {
 			l.expect(Conserved, !sent.done, b.height, "action %d of %v took effect twice", x.ID(), x.Account)
 			sent.done = true
 			receipts = append(receipts, l.perform(b.height, x)...)

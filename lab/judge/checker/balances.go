@@ -49,11 +49,6 @@ func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountRes
 	a := l.account(address)
 	l.checkAnswer(h, a, served)
 	equity := l.totalEquity(a)
-	if l.guests[address] { // the model does not divide an account into pools
-		l.expect(Conserved, is(served.Equity, equity), h,
-			"%v is served with equity %s, but its history gives %v", address, served.Equity, equity)
-		return
-	}
 	l.expect(Conserved, is(served.Equity, equity) && is(served.Balance, a.balance), h,
 		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Balance, equity, a.balance)
 	l.expect(Collateral, is(served.Collateral, l.collateral(a)), h,

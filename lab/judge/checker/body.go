@@ -65,9 +65,6 @@ func (b *contents) verifyRequests(g *genesis.Genesis) {
 func (c *checker) checkBody(b *contents) {
 	for i := range b.carried {
 		x := &b.carried[i]
-		if c.guests[x.Account] {
-			continue
-		}
 		if x.Request != nil {
 			c.Requests++
 		}

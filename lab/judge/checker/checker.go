@@ -33,8 +33,6 @@ type checker struct {
 	sampledAccounts []*halyardv1.GetAccountResponse
 	liar            []bool // by validator or observer: a lie fault had it at some time
 
-	guests guests
-
 	chain    *chain
 	traders  map[unit.Address]*trader
 	unfiled  [parts][]unfiled
@@ -85,7 +83,6 @@ func open(dir string) (*checker, error) {
 	c := &checker{
 		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
 		liar:     make([]bool, run.Workload.Network.Nodes()),
-		guests:   guestsOf(run.Workload),
 		traders:  map[unit.Address]*trader{},
 		numbered: map[uint32]*trader{},
 		told:     map[unit.Height]*told{},

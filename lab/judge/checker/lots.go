@@ -31,7 +31,7 @@ func (r *replay) noteLots(b *contents) {
 	}
 	var takers []*order
 	for _, f := range b.fills {
-		if f.Kind != block.Trade || r.guests[f.Taker.Account] {
+		if f.Kind != block.Trade {
 			continue
 		}
 		if o := r.trader(f.Taker.Account).order(f.Taker.Order); o != nil && !o.hasTrigger() {

@@ -14,13 +14,12 @@ import (
 // orders follows the life of every order through the fills and outcomes of each block.
 type orders struct {
 	*checker
-	book        *book                // nil from a block whose outcomes are lost, until a reset
-	open        uint64               // how many rest, are armed or wait
-	floor       unit.ID              // of the last reset
-	previous    unit.Height          // of the last block that was not empty
-	before      unit.Time            // that block's time
-	root        unit.Hash            // the ledger's, after that block
-	guestOrders map[block.Party]bool // those that are open
+	book     *book       // nil from a block whose outcomes are lost, until a reset
+	open     uint64      // how many rest, are armed or wait
+	floor    unit.ID     // of the last reset
+	previous unit.Height // of the last block that was not empty
+	before   unit.Time   // that block's time
+	root     unit.Hash   // the ledger's, after that block
 	loose
 }
 
@@ -55,7 +54,7 @@ type report struct {
 }
 
 func newOrders(c *checker) *orders {
-	return &orders{checker: c, book: newBook(), guestOrders: map[block.Party]bool{}}
+	return &orders{checker: c, book: newBook()}
 }
 
 // apply takes a block in three steps. First whatever it cancels, expires or drops leaves
@@ -94,7 +93,6 @@ func (s *orders) apply(b *contents) {
 
 func (s *orders) reset(floor unit.ID) {
 	s.book, s.open, s.floor = newBook(), 0, floor
-	clear(s.guestOrders)
 	for _, t := range s.traders {
 		for _, o := range t.orders {
 			o.level = nil
@@ -107,10 +105,6 @@ func (s *orders) read(statements []block.Statement) {
 	owners := make([]*trader, len(statements))
 	var byPart [parts][]int
 	for i := range statements {
-		if s.guests[statements[i].Account] {
-			s.countGuestOrders(&statements[i])
-			continue
-		}
 		owners[i] = s.trader(statements[i].Account)
 		byPart[owners[i].part] = append(byPart[owners[i].part], i)
 	}
@@ -242,7 +236,7 @@ func (s *orders) mayExpire(o *order) bool {
 }
 
 func (s *orders) fill(sequence int, f *block.Fill) {
-	if f.Kind == block.Deleverage || s.guests[f.Maker.Account] && s.guests[f.Taker.Account] {
+	if f.Kind == block.Deleverage {
 		return
 	}
 	if f.Kind == block.Trade {
@@ -344,6 +338,5 @@ func (s *orders) checkBook(count uint64) {
 			s.expect(Priority, bid.price < ask.price, s.height, "the book is crossed: %v and %v", bid, ask)
 		}
 	}
-	open := s.open + uint64(len(s.guestOrders))
-	s.expect(Outcomes, open == count, s.height, "the outcomes leave %d orders resting, but the header says %d", open, count)
+	s.expect(Outcomes, s.open == count, s.height, "the outcomes leave %d orders resting, but the header says %d", s.open, count)
 }

@@ -17,9 +17,6 @@ func (l *accounts) checkAnswer(h unit.Height, a *account, served *halyardv1.GetA
 	if a.balance < 0 {
 		l.Effects[CashNegative]++
 	}
-	if l.guests[a.address] {
-		return // the model has neither their pools nor their keys
-	}
 
 	// Nothing in the model takes money from an account with no position, except its own actions.
 	if !l.hasPosition(a) {

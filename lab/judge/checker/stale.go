@@ -81,7 +81,7 @@ func (r *replay) findSuspects(b *contents) {
 	for i := range b.fills {
 		f := &b.fills[i]
 		quote := r.trader(f.Maker.Account).order(f.Maker.Order)
-		isKnownQuote := quote != nil && quote.rested != 0 // A guest's is not, nor one whose outcomes are lost.
+		isKnownQuote := quote != nil && quote.rested != 0 // One whose outcomes are lost is not.
 		if f.Kind == block.Deleverage || !isKnownQuote {
 			continue
 		}
@@ -89,7 +89,7 @@ func (r *replay) findSuspects(b *contents) {
 			height: b.height, sequence: i, maker: block.Party{Account: f.Maker.Account, Order: f.Maker.Order},
 			rested: quote.rested, cut: b.Header.Time, lastCut: lastCut,
 		}
-		if f.Kind == block.Trade && !r.guests[f.Taker.Account] {
+		if f.Kind == block.Trade {
 			s.takerSigned = f.Taker.Order.Time()
 		}
 		r.Findings[NoStaleFill].Checked++

@@ -147,7 +147,7 @@ func (m *market) reopeningLimit(side unit.Side) unit.Ticks {
 // checkHeldNearIndex checks that a reopening book has let no trigger or slice trade or come to rest beyond that limit.
 func (r *replay) checkHeldNearIndex(b *contents) {
 	for sequence, f := range b.fills {
-		if f.Kind != block.Trade || r.guests[f.Taker.Account] {
+		if f.Kind != block.Trade {
 			continue
 		}
 		taker := r.trader(f.Taker.Account).order(f.Taker.Order)

@@ -222,7 +222,7 @@ func (p *Plan) String() string {
 	for _, chore := range p.chores(p.workload.FaultOrder(nil)) {
 		fmt.Fprintln(&b, chore)
 	}
-	return b.String() + p.workload.Invitation(p.workload.FaultOrder(nil), p.layout.Endpoint)
+	return b.String()
 }
 
 // chores describes the faults that are to be done from outside.

@@ -44,7 +44,6 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 		}
 	}
 	boundRisk(g)
-	addGuests(g, w)
 	if err := g.Validate(); err != nil {
 		return nil, fmt.Errorf("no chain can run this workload: %w", err)
 	}
@@ -76,23 +75,8 @@ func boundRisk(g *genesis.Genesis) {
 	}
 }
 
-// leastBound leaves room for guests, and for workloads whose accounts start empty.
+// leastBound leaves room for workloads whose accounts start empty.
 const leastBound = float64(100_000_000 * unit.USD)
-
-const guestCollateral = 100_000 * unit.Million
-
-// addGuests funds the accounts of an outside client, and gives them a last market to themselves.
-func addGuests(g *genesis.Genesis, w *workload.Workload) {
-	if w.Accounts.Guests == 0 {
-		return
-	}
-	market := g.Markets[0]
-	market.Name = "GUEST"
-	g.Markets = append(g.Markets, market)
-	for number := range w.Accounts.Guests {
-		g.Accounts = append(g.Accounts, genesis.Account{Address: keyring.Guest(w.Seed, number), Collateral: guestCollateral})
-	}
-}
 
 // addVarietyMarkets adds the wild market and the quiet one. They have the default margins, whatever
 // the file's are, since the variety's scripts count on them.

@@ -73,9 +73,6 @@ func (x *index) move(step workload.IndexStep) {
 	for i, price := range all {
 		prices[i] = max(1, unit.Ticks((price+tick/2)/tick))
 	}
-	if x.workload.Accounts.Guests > 0 {
-		prices = append(prices, prices[0]) // their market follows the first
-	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.prices = prices

@@ -53,12 +53,6 @@ func wire(w *workload.Workload, pool *ports.Pool) (*wiring, error) {
 			x.add(hop{from, to, apiPort}, path(w.Network, from, regionOf[to]))
 		}
 	}
-	if w.Network.Observers > 0 && w.Accounts.Guests > 0 {
-		// Guests trade through the observers, but also ask the validators how they are, from the first region.
-		for to := range n {
-			x.add(hop{0, to, apiPort}, path(w.Network, 0, regionOf[to]))
-		}
-	}
 	for observer := n; observer < w.Network.Nodes(); observer++ {
 		for _, to := range w.Network.Upstreams(observer) {
 			x.add(hop{observer, to, followPort}, path(w.Network, regionOf[observer], regionOf[to]))

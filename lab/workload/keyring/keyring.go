@@ -46,15 +46,6 @@ func DelegateAddress(seed int64, account, number int, wallet bool) unit.Address 
 	return signature.KeyOf(TradingKey(seed, account, number)).Address()
 }
 
-// Guest is the address of an account that is left to a client outside the lab. They count
-// from 0, and the odd ones are wallets.
-func Guest(seed int64, number int) unit.Address {
-	if number%2 == 1 {
-		return new(signature.WalletKey(secret(seed, "guest", number))).Address()
-	}
-	return signature.KeyOf(derive(seed, "guest", number)).Address()
-}
-
 // Validator is the key of the validator with that index in genesis.
 func Validator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "validator", index) }
 
