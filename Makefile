@@ -40,7 +40,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions storm faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -94,6 +94,10 @@ regressions: build ## Run the slow tests of past and open bugs, each in a proces
 
 storm: build ## Record real nodes under faults, and judge the record by audit/promises.md; pass flags in ARGS
 	@$(TIDILY) node audit/storm/storm.mjs $(or $(ARGS),--schedule within --seed 1 --observers 1 --seconds 60)
+
+storm-undone: go ## Have validators trust a volume that was rolled back, and require the storm to find the fork
+	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone
+	@$(TIDILY) HALYARD=bin/halyard-undone node audit/storm/storm.mjs --schedule rollback --seconds 60 $(ARGS) | grep -B 100 -A 1 '^BROKEN: P4 fork'
 
 faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 6 GB of disk
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults

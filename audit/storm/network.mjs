@@ -32,13 +32,19 @@ export class Process {
       child.on("exit", (code, signal) => {
         if (this.child === child) {
           this.child = null;
-          this.surprises.push(
-            `it ended by itself (${code ?? signal}): ${fs.readFileSync(this.log, "utf8").trim().split("\n").pop()}`,
-          );
+          this.surprises.push(`it ended by itself (${code ?? signal}): ${this.lastWords()}`);
         }
         resolve(code ?? signal);
       }),
     );
+  }
+
+  // lastWords is the last line of the log that is not part of a stack trace.
+  lastWords() {
+    return fs
+      .readFileSync(this.log, "utf8")
+      .match(/^(time=|error|panic|fatal error).*/gm)
+      ?.at(-1);
   }
 
   async kill() {

@@ -82,7 +82,11 @@ function newRecord(flags, genesis, nodes, accounts) {
 }
 
 async function tradeThroughFaults(flags, faults, crowd, random) {
-  await faults.ready(60_000);
+  await faults
+    .ready(60_000)
+    .catch((error) =>
+      abort([`The network did not start: ${error.message}`, ...faults.nodes.flatMap((v) => v.surprises)].join("\n")),
+    );
   await crowd.start();
   faults.record.loadFrom = Date.now();
   await sleep(3000);

@@ -23,7 +23,10 @@ const secret = (role, number) => H(Buffer.from(`halyard-lab/${PLOT_SEED}/${role}
 export function enlist(liars, labBinary, genesis) {
   for (const liar of liars) {
     const seed = secret("validator", liar.index);
+    // A liar has one key for its votes and its connections.
     fs.writeFileSync(path.join(liar.home, "validator.key"), `${seed.toString("hex")}\n`);
+    fs.rmSync(path.join(liar.home, "node.key"));
+    delete genesis.validators[liar.index].node_key;
     genesis.validators[liar.index].key = keyFromSeed(seed).key.toString("hex");
     Object.assign(liar, { liar: true, binary: labBinary, words: () => ["liar", "--home", liar.home] });
   }

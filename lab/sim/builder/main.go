@@ -7,6 +7,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -25,17 +26,18 @@ func main() {
 	plant := flag.String("plant", "", "a bug to plant")
 	command := flag.String("command", "./lab/sim", "the package to build")
 	patch := flag.String("patch", "", "a file that holds a bug to plant, as a unified diff")
+	stock := flag.Bool("stock", false, "plant the bug and edit nothing else, for a command that runs in real time")
 	list := flag.Bool("list", false, "list the bugs that can be planted")
 	flag.Parse()
 	if *list {
 		fmt.Println(strings.Join(slices.Sorted(maps.Keys(plants)), "\n"))
-	} else if err := build(*command, *out, *plant, *patch); err != nil {
+	} else if err := build(*command, *out, *plant, *patch, *stock); err != nil {
 		fmt.Fprintln(os.Stderr, "building the simulator:", err)
 		os.Exit(1)
 	}
 }
 
-func build(command, out, plant, patch string) error {
+func build(command, out, plant, patch string, stock bool) error {
 	if plant != "" && plants[plant] == nil {
 		return fmt.Errorf("there is no bug %q to plant; see -list", plant)
 	}
@@ -57,20 +59,21 @@ func build(command, out, plant, patch string) error {
 		return err
 	}
 	files := sources{}
-	if err := files.apply(filepath.Join(root, "src", "runtime"), runtimeEdits); err != nil {
+	if err := files.apply(".", bug); err != nil {
 		return err
 	}
-	if err := files.apply(filepath.Join(root, "src"), libraryEdits); err != nil {
-		return err
-	}
-	if err := files.apply(".", slices.Concat(bug, crewEdits, sizeEdits)); err != nil {
-		return err
+	var tags string
+	if !stock {
+		tags = "seeded"
+		if err := files.makeSeeded(root); err != nil {
+			return err
+		}
 	}
 	overlay, err := files.write(dir)
 	if err != nil {
 		return err
 	}
-	compile := exec.Command(filepath.Join(root, "bin", "go"), "build", "-trimpath", "-buildvcs=false", "-tags=seeded",
+	compile := exec.Command(filepath.Join(root, "bin", "go"), "build", "-trimpath", "-buildvcs=false", "-tags="+tags,
 		"-overlay", overlay, "-ldflags=-X main.planted="+plant, "-o", out, command)
 	compile.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
 	compile.Stdout, compile.Stderr = os.Stdout, os.Stderr
@@ -90,6 +93,15 @@ func linkToolchain(dir string) (string, error) {
 
 // sources is the text of the edited files, by path.
 type sources map[string]string
+
+// makeSeeded makes the edits by which a seed decides everything, given the toolchain's root.
+func (s sources) makeSeeded(root string) error {
+	return errors.Join(
+		s.apply(filepath.Join(root, "src", "runtime"), runtimeEdits),
+		s.apply(filepath.Join(root, "src"), libraryEdits),
+		s.apply(".", slices.Concat(crewEdits, sizeEdits)),
+	)
+}
 
 func (s sources) apply(dir string, edits []edit) error {
 	for _, e := range edits {
