@@ -19,7 +19,10 @@ export function damage(node, random) {
   for (const name of fs.readdirSync(node.data))
     if (name.startsWith("damaged-")) fs.rmSync(path.join(node.data, name), { recursive: true });
 
-  const { file, size } = random.pick(filesUnder(node.data).filter((f) => f.size > 0));
+  // The folder is drawn first, or else the saved book's many small files would take nearly all the damage.
+  const files = filesUnder(node.data).filter((f) => f.size > 0);
+  const folder = random.pick([...new Set(files.map((f) => path.dirname(f.file)))]);
+  const { file, size } = random.pick(files.filter((f) => path.dirname(f.file) === folder));
   const at = Math.floor(random.between(0, size));
   const how = random.pick(["flip a bit of", "flip a bit of", "zero a sector of", "truncate", "remove"]);
   const bytes = fs.readFileSync(file);
