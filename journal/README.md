@@ -220,7 +220,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 195 | [A TWAP was refused for good by an old index](bug-195-twap-refused-by-an-old-index.md) | fixed |
 | 196 | [The command exited with 1 after a TWAP had removed the trader's own order](bug-196-status-one-after-a-twaps-self-trade.md) | fixed |
 | 197 | [A repeat by a forgotten API wallet was refused once that key had an account](bug-197-repeat-by-a-forgotten-wallet.md) | fixed |
-| 198 | [A cancel that comes long before its order is received, and not kept](bug-198-early-cancel-is-not-kept.md) | **open** |
+| 198 | [A cancel that comes long before its order is received, and not kept](bug-198-early-cancel-is-not-kept.md) | fixed |
 | 199 | [Funding counted both exits of a bracket, though only one can fill](bug-199-funding-counts-both-exits.md) | fixed |
 | 200 | [The depth shows both exits of a bracket, though only one can fill](bug-200-depth-shows-both-exits.md) | fixed |
 | 201 | [A cancel was refused as `replayed` if another waiting request had one of its IDs](bug-201-cancel-refused-for-a-shared-id.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 198: a cancel that comes long before its order is received, and not kept
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -19,6 +19,16 @@ A block keeps a cancel that overtakes its order until that order is too old to b
 - **Refusing it and never letting it act**, if its target was over an hour ahead, was built. It stopped the cancels of slow clocks, which was bug 185, and was taken out.
 - **Keeping it until its order's time** was not built. A trader could then have every book hold a mark for each message that it sends, for as long as it likes.
 
+## Fix
+
+The bound now shows in the answer. The gate refuses an envelope that names an ID over 10 s ahead, with `nonce_too_new`. Under protocol 2 the book keeps any up to 15 s ahead, as a used ID,
+which leaves 5 s for a block that is dated behind the gate's clock. The refusal is not a block's, so bug 170 does not return. The message rate still bounds the memory.
+
+## Cost
+
+One mistyped ID refuses its whole envelope, the other cancels too. The answer says so at once, and names the action.
+An account that is beyond its rate and names such an ID uses up every ID below it. That can now silence its orders for 15 s, where it was 5 s. Its cancels and revocations still work.
+
 ## Tests
 
-`TestACancelThatComesLongBeforeItsOrderStillEndsIt` in `internal/core/match` is an expected failure.
+`TestACancelThatComesLongBeforeItsOrderIsRefusedOrEndsIt` in `internal/core/match` fails without either half of the fix.

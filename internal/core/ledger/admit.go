@@ -15,11 +15,14 @@ import (
 // and tells the trader what would work; passing it promises nothing.
 //
 // An envelope with a cancel in it is refused only for its account, its key, its own
-// expiry or a nonce from the future.
+// expiry, or a nonce or a target from the future.
 // Its other actions get their answers from a block.
 func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
 	if last := e.ID(len(e.Actions) - 1); s.checkID(last, now, false) == refusal.NonceTooNew {
 		return s.explainID(refusal.NonceTooNew, last, now)
+	}
+	if err := s.admitTargets(e, now); err != nil {
+		return err
 	}
 	if e.Lapsed(now) {
 		return refusal.Errorf(refusal.Expired, "expiresAfter has passed: the time is %d", now/unit.Millisecond)
@@ -49,6 +52,20 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		return err
 	}
 	return s.admitFunding(account, e.Actions)
+}
+
+// admitTargets refuses a cancel of an ID so far ahead that the book might not remember it until its order comes.
+// The book allows one NonceAhead more, since a block's time may be that far behind this validator's clock.
+func (s *State) admitTargets(e *envelope.Envelope, now unit.Time) error {
+	ahead := 2 * s.genesis.Rules.NonceAhead
+	for i := range e.Actions {
+		a := &e.Actions[i]
+		if target := max(a.Target, a.Order.Replaces); target > unit.ID(now+ahead) {
+			const text = "action %d names the order %d, whose ID is over %v in the future; none of the actions was taken: check that ID"
+			return refusal.Errorf(refusal.NonceTooNew, text, i, target, ahead.Duration())
+		}
+	}
+	return nil
 }
 
 func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Time) error {

@@ -145,9 +145,16 @@ func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	}
 }
 
-// targetIsEarly reports whether a cancel names an order that only a later block can take. Like an action that is
+// targetIsEarly reports whether a cancel names an ID that is too far ahead for the book to remember. Like an action that is
 // itself early, the cancel then uses no ID and has no outcome. It must not be refused, since a replay of it will act.
-func (r *run) targetIsEarly(target unit.ID) bool { return target > r.newest }
+//
+// The gate allows less, so only a lying validator's lane has such a cancel.
+func (r *run) targetIsEarly(target unit.ID) bool {
+	if r.isProtocol1() {
+		return target > r.newest
+	}
+	return target > r.newest+unit.ID(2*r.genesis.Rules.NonceAhead)
+}
 
 // cancelOrder ends one order, whether it rests, waits for this block's placements or has yet to arrive.
 // If it cannot, it says why. The target must not be early.
@@ -165,7 +172,7 @@ func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusa
 		r.conclude(&t.desk.placements[i], block.Cancelled, reason)
 		return refusal.None
 	}
-	switch c := r.claim(t, target); {
+	switch c := r.claimTarget(t, target); {
 	case c.fresh() && r.catchesByID(t, target): // a replacement's cancel was here first
 		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.Replaced}, Terms{})
 		return refusal.OrderClosed

@@ -29,9 +29,15 @@ func (c claim) fresh() bool { return c <= throttled }
 // so bounds its memory. Beyond that they are remembered until the block's end,
 // and then as a single mark that stands for every ID up to the highest of them.
 func (r *run) claim(t *trader, id unit.ID) claim {
-	switch {
-	case id > r.newest:
+	if id > r.newest {
 		return early
+	}
+	return r.claimTarget(t, id)
+}
+
+// claimTarget is claim for the ID that a cancel names, which may be further ahead: see targetIsEarly.
+func (r *run) claimTarget(t *trader, id unit.ID) claim {
+	switch {
 	case id < r.book.Horizon() || id <= t.throttle:
 		return stale
 	case r.book.Used(t.Account, id):

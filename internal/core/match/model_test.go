@@ -287,14 +287,19 @@ func (m *model) authorised(x *signed) bool {
 }
 
 func (m *model) claim(a unit.Address, id unit.ID) claim {
+	if id.Time() > m.Time+m.genesis.Rules.NonceAhead {
+		return early
+	}
+	return m.claimTarget(a, id)
+}
+
+func (m *model) claimTarget(a unit.Address, id unit.ID) claim {
 	p, rate := m.person(a), ledger.MinMessageRate
 	if t := m.draft.Trader(a); t != nil {
 		rate = t.MessageRate()
 	}
 	p.used = slices.DeleteFunc(p.used, func(id unit.ID) bool { return id < m.horizon })
 	switch {
-	case id.Time() > m.Time+m.genesis.Rules.NonceAhead:
-		return early
 	case id < m.horizon || id <= p.throttle:
 		return stale
 	case slices.Contains(p.used, id) || slices.Contains(p.excess, id):
@@ -384,7 +389,7 @@ func (m *model) cancel(o *modelOrder) {
 		m.queue = append(m.queue, o)
 		return
 	}
-	if max(a.Target, a.Order.Replaces).Time() > m.Time+m.genesis.Rules.NonceAhead {
+	if max(a.Target, a.Order.Replaces).Time() > m.Time+3*m.genesis.Rules.NonceAhead {
 		return
 	}
 	c := m.claim(x.Account, x.ID())
@@ -475,7 +480,7 @@ func (m *model) cancelOrder(a unit.Address, id unit.ID, reason refusal.Code) ref
 		m.queue = slices.Delete(m.queue, i, i+1)
 		return refusal.None
 	}
-	switch m.claim(a, id) {
+	switch m.claimTarget(a, id) {
 	case granted, throttled:
 		m.tell(a, block.Outcome{ID: id, Status: block.Cancelled, Reason: reason})
 		return refusal.None

@@ -208,7 +208,7 @@ func (m *model) cancelUnknown(x *signed, target unit.ID) bool {
 			}
 		}
 	}
-	if !m.claim(x.Account, target).fresh() {
+	if !m.claimTarget(x.Account, target).fresh() {
 		return false
 	}
 	m.tell(x.Account, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.OrderClosed})

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -29,7 +29,7 @@ func TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld(t *testing.T
 		v := newGuardedVenue(t)
 		order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+ahead), testkit.Place(bidAt(97_000)))
 		cancel := v.sign("maker", cancelsOf(order.Nonce)[word])
-		if said := v.outcome(v.commit(cancel), cancel); said != "none" {
+		if said := v.outcome(v.commitPastTheGate(cancel), cancel); said != "none" {
 			t.Errorf("the cancel is %q, although a replay of it will act", said)
 		}
 		v.time += ahead - 10*unit.Second
@@ -48,12 +48,12 @@ func TestACancelOfAnOrderThatIsFarAheadIsNotRefusedAndIsNeverTooOld(t *testing.T
 func TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused(t *testing.T) {
 	for _, word := range []string{"refused", "dropped"} {
 		v := newGuardedVenue(t)
-		order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+7*unit.Second), testkit.Place(bidAt(99_000)))
+		order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+17*unit.Second), testkit.Place(bidAt(99_000)))
 		cancel := v.sign("maker", cancelsOf(order.Nonce)[word])
 		if said := v.outcome(v.commitPastTheGate(cancel, cancel.WithoutPlacements()), cancel); said != "none" {
 			t.Errorf("the cancel is %q, although a replay of it will act", said)
 		}
-		v.time += 3 * unit.Second
+		v.time += 13 * unit.Second
 		v.commit(order)
 		v.commit(cancel)
 		if slices.Contains(v.openOrders("maker"), order.Nonce) {
@@ -62,17 +62,29 @@ func TestACancelOfAnOrderThatIsALittleEarlyIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestACancelThatComesLongBeforeItsOrderStillEndsIt(t *testing.T) {
-	if knownbug.Open(t, 198, "has outlived its early cancel") {
-		return
-	}
-	v := newGuardedVenue(t)
-	order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+7*unit.Second), testkit.Place(bidAt(99_000)))
-	v.commit(v.sign("maker", cancelsOf(order.Nonce)["refused"]))
-	v.time += 3 * unit.Second
-	v.commit(order)
-	if slices.Contains(v.openOrders("maker"), order.Nonce) {
-		t.Error("the order has outlived its early cancel")
+// Whatever the gate has received, the book keeps, even if the gate's clock is as far ahead of the block as it may be.
+func TestACancelThatComesLongBeforeItsOrderIsRefusedOrEndsIt(t *testing.T) {
+	for _, word := range []string{"refused", "dropped"} {
+		for _, seconds := range []unit.Time{7, 15, 16, 25} {
+			v := newGuardedVenue(t)
+			order := testkit.Sign(testkit.Key("maker"), unit.ID(v.time+seconds*unit.Second), testkit.Place(bidAt(99_000)))
+			cancel := v.sign("maker", cancelsOf(order.Nonce)[word])
+			err := v.state.Admit(cancel, v.height-1, v.time+v.g.Rules.NonceAhead)
+			if isRefused := refusal.CodeOf(err) == refusal.NonceTooNew; isRefused != (seconds > 15) {
+				t.Errorf("%d s ahead, the gate says %v", seconds, err)
+			}
+			if err != nil {
+				continue
+			}
+			v.commitPastTheGate(cancel)
+			for v.time < order.Nonce.Time() {
+				v.commit()
+			}
+			v.commit(order)
+			if slices.Contains(v.openOrders("maker"), order.Nonce) {
+				t.Errorf("%d s ahead, the order has outlived its early cancel", seconds)
+			}
+		}
 	}
 }
 
@@ -116,16 +128,16 @@ func TestAShedReplacementEndsAQuoteWithAHigherIDHoweverLateItComes(t *testing.T)
 // The block that passes over the entry drops its exit, so a later block must not place the entry unguarded.
 func TestAnEntryWhoseOldOrderWasEarlyIsNotPlacedWithoutItsExit(t *testing.T) {
 	v := newGuardedVenue(t)
-	old := unit.ID(v.time + 7*unit.Second)
+	old := unit.ID(v.time + 17*unit.Second)
 	entry, exit := bidAt(98_000), stopLoss(envelope.IOC, 97_000)
 	entry.Link, entry.Replaces = envelope.Entry, old
 	exit.Link, exit.Size = envelope.EntryExit, entry.Size
 	bracket := v.sign("maker", testkit.Place(entry), testkit.Place(exit))
-	v.commit(bracket)
+	v.commitPastTheGate(bracket)
 	if open := v.openOrders("maker"); len(open) > 0 {
 		t.Fatalf("the entry is early, and the open orders are %v", open)
 	}
-	v.time += 3 * unit.Second
+	v.time += 13 * unit.Second
 	v.commit(bracket)
 	if open := v.openOrders("maker"); len(open) == 1 {
 		t.Errorf("only order %v of the bracket is open", open)

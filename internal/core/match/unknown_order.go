@@ -20,7 +20,7 @@ func (r *run) cancelUnknown(t *trader, e *envelope.Envelope, target unit.ID) boo
 		return false
 	}
 	isKnown := t.Find(target) != 0 || r.book.Used(t.Account, target) || r.isInBlock(t, target)
-	if isKnown || !r.claim(t, target).fresh() {
+	if isKnown || !r.claimTarget(t, target).fresh() {
 		return false
 	}
 	r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.OrderClosed}, Terms{})

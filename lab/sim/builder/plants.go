@@ -3,7 +3,7 @@ package main
 // plants are bugs that the simulator must catch; see "make sim-plants".
 var plants = map[string][]edit{
 	// The book.
-	"cancel-forgets-a-late-order":     {{"internal/core/match/cancel.go", "\tswitch c := r.claim(t, target); {", "\tswitch c := granted; {"}},
+	"cancel-forgets-a-late-order":     {{"internal/core/match/cancel.go", "\tswitch c := r.claimTarget(t, target); {", "\tswitch c := granted; {"}},
 	"mass-cancel-forgets-late-orders": {{"internal/core/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
 	"replay-is-a-new-order":           {{"internal/core/match/precheck.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
 	"stop-outlives-its-position":      {{"internal/core/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
