@@ -250,7 +250,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 225 | [Ccxt showed the cut of a reduce-only order as a fill](bug-225-cut-shown-as-a-fill.md) | fixed |
 | 226 | [An observer lost the orders of an upstream that was cut off before it went down](bug-226-order-stranded-at-an-upstream.md) | fixed |
 | 227 | [The thief's referee asked more for a stop than its account's share](bug-227-referee-asks-more-than-a-share.md) | fixed |
-| 228 | [A noop of another nonce kept a late modification from cancelling](bug-228-another-noop-voids-a-late-modification.md) | **partly fixed** |
+| 228 | [A noop of another nonce kept a late modification from cancelling](bug-228-another-noop-voids-a-late-modification.md) | fixed |
 | 229 | [A new wallet's replacement was dropped with `block_full`, and cancelled its old order later](bug-229-dropped-replacement-cancels-later.md) | fixed |
 | 230 | [A node refused so late in a halt that a new client could not connect](bug-230-late-refusal-in-a-halt.md) | fixed |
 | 231 | [The guide's steps restored no archive on a disk that had none](bug-231-restore-on-a-new-disk.md) | fixed |

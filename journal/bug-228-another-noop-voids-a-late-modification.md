@@ -1,6 +1,6 @@
 # Bug 228: a noop of another nonce kept a late modification from cancelling
 
-**Status: partly fixed.** It now takes more than 64 such noops.
+**Status: fixed.**
 
 ## How it showed
 
@@ -11,12 +11,12 @@ The cut healed after 33 s, and the modification committed. The old order stayed,
 
 Beyond the nonce window the book knew only the account's last `noop`, and took every modification with a lower nonce for voided.
 
-## What is fixed
+## The first fix
 
 The book remembers an account's newest 64 noops one by one, each with its signer (`book.PastNoop`). Only the older ones share a mark (`book.OlderNoops`).
 With that, the tester's case cancels the order, and the case of bug 213 still leaves it.
 
-## What is still open
+## What that left open
 
 If more than 64 noops of later nonces commit before a modification that is over 30 s late, its old order stays. Four real validators showed that with 70.
 A cancel is never too old, and a noop voids for good, so a book that is always right must keep every noop for as long as an order can live. Nothing but the message rate would bound that memory.
@@ -29,9 +29,8 @@ The rules of the book changed, so all validators must change together. An accoun
 ## Tests
 
 In `internal/core/match`, `TestNoopsOfOtherNoncesDoNotVoidALateModification` fails without the fix, and the model has the rule. `TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn` guards the fix of bug 213.
-`TestManyNoopsOfOtherNoncesDoNotVoidALateModification` is an expected failure.
 
-## Attempts to break the fix
+## Attempts to break the first fix
 
 A tester of fixes held the modifications of eight accounts for 36 s at one of four real validators, which was cut off. After the noops had committed, a second validator was killed and restarted, and a third also lost its saved book.
 All four validators then gave the same answers, in one run.
@@ -43,3 +42,14 @@ All four validators then gave the same answers, in one run.
 | Yes | 0, 63, 64 or 70 | Stays, as it should |
 
 The test fails with the fix undone. Noops of several signers, and the end of the 60 days, were not tried.
+
+## The second fix
+
+A noop matters only while an order that its modification could name is open. So under protocol 2 the book keeps every noop until the account has no order from before it (`match/noop.go`).
+An account may have 64, and one more for each order that it may keep open, so equity pays for that memory. Beyond that a noop is refused, and voids nothing.
+Each noop forgets at most four old ones. The prototype forgot them all at once, which could have been 200,000 for one message. The shared mark is still read, for what protocol 1 forgot.
+
+The cost falls on an account that leaves one order open and sends many noops. With $10,000 it is refused after 2,064, until it replaces that order.
+
+`TestNoopsOfOtherNoncesDoNotVoidALateModification` now goes up to 400 noops. The model forgets none, and the matcher must agree with it.
+`TestANoopThatTheBookCannotKeepIsRefusedUntilTheOldOrdersEnd` has the bound, and `TestAModificationThatProtocol1VoidedStaysVoid` the upgrade.

@@ -85,6 +85,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "a subaccount cannot have subaccounts; open it from the main account, with that account's own key"
 	case is(envelope.NameSubaccount, refusal.BadRequest):
 		return fmt.Sprintf("an account may name %d subaccounts, each differently; choose another name, or rename one", eip712.MaxSubaccounts)
+	case is(envelope.Noop, refusal.RateLimited):
+		return "the account is over its rate, or has sent too many noops since its oldest open order; this one voids nothing, so cancel the order itself"
 	case is(envelope.CancelAfter, refusal.BadRequest):
 		return "a deadline cannot be negative; send 0 to disarm the switch"
 	case is(envelope.CancelAfter, refusal.Replaced):

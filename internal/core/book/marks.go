@@ -31,7 +31,7 @@ var (
 	LostKey    = Scope{kind: 11} // only deferred: that check must look at their keys too
 	Emptied    = Scope{kind: 15} // only deferred: the orders that were open when the account had equity for none
 	Unswept    = Scope{kind: 16} // only deferred: one more than the account's dead orders, when they were last counted
-	OlderNoops = Scope{kind: 20} // only lasting: the highest ID voided by a noop that has lost its own mark
+	OlderNoops = Scope{kind: 20} // only lasting, and set only by protocol 1: the highest ID voided by a noop that has lost its own mark
 )
 
 const (
@@ -137,7 +137,12 @@ func (s Scope) Caught() Scope {
 }
 
 // CountAwaited is how many marks an account has in awaited scopes.
-func (b *Book) CountAwaited(a *Account) int {
+func (b *Book) CountAwaited(a *Account) int { return b.countMarks(a, awaitedKind) }
+
+// CountPastNoops is how many of an account's noops the book remembers.
+func (b *Book) CountPastNoops(a *Account) int { return b.countMarks(a, noopKind) }
+
+func (b *Book) countMarks(a *Account, kind uint8) int {
 	notes := b.marks[shard.Of(a.address)].bySubject
 	rankOf := func(kind uint8) int {
 		first := note{account: a.address, scope: Scope{kind: kind}}
@@ -146,7 +151,7 @@ func (b *Book) CountAwaited(a *Account) int {
 			return !n.subjectLess(first)
 		})
 	}
-	return rankOf(awaitedKind+1) - rankOf(awaitedKind)
+	return rankOf(kind+1) - rankOf(kind)
 }
 
 // Voided is the scope of a nonce that a signer has given up. Ten bytes of the address tell
@@ -166,7 +171,24 @@ func PastNoop(signer unit.Address, milliseconds uint64) Scope {
 	return s
 }
 
-// LimitPastNoops removes an account's oldest mark of a past noop if it has more than limit, and raises OlderNoops to it.
+// ForgetOldestNoop removes an account's oldest mark of a past noop, if the IDs that it voided are all below limit.
+// It reports whether it did. The span is the one that MarkLasting was given.
+func (b *Book) ForgetOldestNoop(a *Account, limit unit.ID, span unit.Time) bool {
+	var oldest note
+	first := note{account: a.address, scope: Scope{kind: noopKind}}
+	b.marks[shard.Of(a.address)].bySubject.Ascend(first, func(n note) bool {
+		oldest = n
+		return false
+	})
+	if oldest.account != a.address || oldest.scope.kind != noopKind || oldest.id-unit.ID(span) >= limit {
+		return false
+	}
+	b.marks.set(note{account: a.address, scope: oldest.scope})
+	return true
+}
+
+// LimitPastNoops is protocol 1's bound. It removes an account's oldest mark of a past noop if it has more than limit,
+// and raises OlderNoops to it.
 func (b *Book) LimitPastNoops(a *Account, limit int, span unit.Time) {
 	var oldest note
 	count := 0

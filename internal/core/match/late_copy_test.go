@@ -6,7 +6,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -68,7 +67,7 @@ func staysAfterNoops(t *testing.T, isVoided bool, laterNoops int) bool {
 
 // Promise P8: a replacement that has committed ends its old order.
 func TestNoopsOfOtherNoncesDoNotVoidALateModification(t *testing.T) {
-	for _, noops := range []int{1, 64} {
+	for _, noops := range []int{1, 64, 65, 400} {
 		if staysAfterNoops(t, false, noops) {
 			t.Errorf("after %d noops of other nonces, the old order stays", noops)
 		}
@@ -76,19 +75,47 @@ func TestNoopsOfOtherNoncesDoNotVoidALateModification(t *testing.T) {
 }
 
 func TestALateModificationStaysVoidHoweverManyNoopsFollowItsOwn(t *testing.T) {
-	for _, noops := range []int{63, 64, 65, 200} {
+	for _, noops := range []int{63, 64, 65, 400} {
 		if !staysAfterNoops(t, true, noops) {
 			t.Errorf("after %d more noops, the old order is cancelled", noops)
 		}
 	}
 }
 
-func TestManyNoopsOfOtherNoncesDoNotVoidALateModification(t *testing.T) {
-	if knownbug.Open(t, 228, "the old order stays") {
-		return
+func TestANoopThatTheBookCannotKeepIsRefusedUntilTheOldOrdersEnd(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	g.Accounts = append(g.Accounts, genesis.Account{Address: wallet("eve"), Collateral: 50 * unit.USD}) // for ten orders
+	v := walletVenue{newVenue(t, g)}
+	resting := v.request("eve", bid)
+	v.want("the order", resting, "resting")
+	for range 64 + 10 {
+		v.want("a noop", v.request("eve", noop), "done")
 	}
-	if staysAfterNoops(t, false, 65) {
-		t.Error("after 65 noops of other nonces, the old order stays")
+	v.time += 120 * unit.Second
+	spared := v.request("eve", bid)
+	v.want("one noop too many", v.request("eve", noop), "refused rate_limited")
+	v.want("the order that it would have voided", spared, "resting")
+	v.commit(v.request("eve", envelope.Action{Kind: envelope.Cancel, Target: resting.Nonce}))
+	v.want("a noop once the old order has ended", v.request("eve", noop), "done")
+}
+
+func TestAModificationThatProtocol1VoidedStaysVoid(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	g.Accounts = append(g.Accounts, genesis.Account{Address: wallet("eve"), Collateral: 1000 * unit.USD})
+	g.Upgrade.Height = 80
+	v := walletVenue{newVenue(t, g)}
+	resting := v.request("eve", bid)
+	v.commit(resting)
+	modification := bid
+	modification.Order.Replaces = resting.Nonce
+	modify := v.request("eve", modification)
+	for v.height <= g.Upgrade.Height { // Protocol 1 forgets the first of these, which is the modification's own.
+		v.want("a noop", v.request("eve", noop), "done")
+	}
+	v.time += 40 * unit.Second
+	v.commitPastTheGate(modify)
+	if !slices.Contains(v.evesOrders(), resting.Nonce) {
+		t.Error("the old order is cancelled")
 	}
 }
 

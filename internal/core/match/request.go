@@ -3,7 +3,6 @@ package match
 import (
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -115,45 +114,6 @@ func (r *run) listedReplacement(t *trader, name unit.ClientID, limit unit.ID) (u
 	}
 	_, isCancelled := r.overtaken(t, id, &t.desk.placements[i].order)
 	return id, !isCancelled
-}
-
-// noop uses up a request's nonce. As on Hyperliquid, what the signer has signed with that
-// nonce is then void, unless it came first, in which case the noop is refused.
-func (r *run) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
-	first, last := e.Request.IDs()
-	switch {
-	case c != granted:
-		return refusal.RateLimited // which only a throttled noop is told
-	case first < r.book.Horizon() || first <= t.throttle:
-		return refusal.NonceTooOld // the book cannot tell whether the nonce was used
-	case r.book.UsedBetween(t.Account, first, last) > 1: // the noop's own ID is one
-		return refusal.Replayed
-	}
-	r.mark(t, book.Voided(e.Signer, e.Request.Nonce), last)
-	r.book.MarkLasting(t.Account, book.PastNoop(e.Signer, e.Request.Nonce), last, r.noopMemory())
-	r.book.LimitPastNoops(t.Account, noopsKept, r.noopMemory())
-	return refusal.None
-}
-
-// noopsKept is how many of an account's noops the book tells apart beyond the nonce window. It bounds that memory.
-const noopsKept = 64
-
-// noopMemory is how long the book remembers an account's noops. It outlasts the orders that
-// were open then, even those that expire by height while blocks come at half their pace.
-func (r *run) noopMemory() unit.Time { return 2 * r.genesis.Rules.MaxSpan() }
-
-// voided reports whether a noop has used up e's nonce, or may have. Below the horizon the book tells apart only
-// the newest noops, and that matters because the cancel in a modification is never too old to act.
-func (r *run) voided(t *trader, e *envelope.Envelope) bool {
-	if e.Request == nil {
-		return false
-	}
-	if _, last := e.Request.IDs(); last < r.book.Horizon() {
-		isVoid := r.book.Marked(t.Account, book.PastNoop(e.Signer, e.Request.Nonce)) != 0
-		mayBeVoid := last <= r.book.MarkedLasting(t.Account, book.OlderNoops, r.noopMemory())
-		return isVoid || mayBeVoid
-	}
-	return r.book.Marked(t.Account, book.Voided(e.Signer, e.Request.Nonce)) != 0
 }
 
 // useWallets tells the ledger of the API wallets that sign for the first time. It never

@@ -151,22 +151,10 @@ func (m *model) noop(x *signed, c claim) refusal.Code {
 	return refusal.None
 }
 
-// voided reports whether x's signer has used up its nonce with a noop. Below the horizon,
-// any noop from that nonce on counts too, once it is no longer among the newest.
+// voided reports whether x's signer has used up its nonce with a noop. The model forgets none.
 func (m *model) voided(x *signed) bool {
-	lastID := func(x *signed) unit.ID { return x.ID()/1000*1000 + 999 }
-	noops := m.person(x.Account).noops
-	isAmongNewest := func(noop *signed) bool {
-		newer := slices.DeleteFunc(slices.Clone(noops), func(n signed) bool { return n.Request.Nonce <= noop.Request.Nonce })
-		return len(newer) < noopsKept
-	}
-	return x.Request != nil && slices.ContainsFunc(noops, func(noop signed) bool {
-		isItsOwn := noop.Signer == x.Signer && noop.Request.Nonce == x.Request.Nonce
-		if lastID(x) < m.horizon {
-			remembered := lastID(&noop)+unit.ID(2*m.genesis.Rules.MaxSpan()) >= m.horizon
-			return remembered && (isItsOwn || noop.Request.Nonce >= x.Request.Nonce && !isAmongNewest(&noop))
-		}
-		return isItsOwn
+	return x.Request != nil && slices.ContainsFunc(m.person(x.Account).noops, func(noop signed) bool {
+		return noop.Signer == x.Signer && noop.Request.Nonce == x.Request.Nonce
 	})
 }
 
