@@ -324,8 +324,8 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 		return duplicate(e.Nonce)
 	}
 	text, rules := s.failureOf(err).Response, &s.genesis.Rules
-	isAhead := e.Nonce.Time() > unit.TimeOf(time.Now())                        // Otherwise it is a target that is too new.
-	if code == refusal.NonceTooOld || code == refusal.NonceTooNew && isAhead { // which the gate explains in microseconds
+	namesLaterOrder := slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return max(a.Target, a.Order.Replaces) > e.Nonce })
+	if code == refusal.NonceTooOld || code == refusal.NonceTooNew && !namesLaterOrder { // which the gate explains in microseconds
 		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
 			rules.NonceBehind.Duration(), rules.NonceAhead.Duration())
 	}

@@ -189,7 +189,7 @@ func TestALateModifyDoesNotHideTheOrderThatFilled(t *testing.T) {
 	v.about(ana, "orderStatus", byCloid).has("order.order.oid", rejected.ID(0))
 }
 
-// The block passes over an item whose oid is ahead of its time. That is no sign of a used nonce.
+// An oid that is ahead of the block's time is no sign of a used nonce.
 func TestAModificationOfAnOidInTheFutureIsNotCalledAReplay(t *testing.T) {
 	v := newChain(t).serve()
 	old := v.rest(ana, buy(1, 990))
@@ -197,7 +197,13 @@ func TestAModificationOfAnOidInTheFutureIsNotCalledAReplay(t *testing.T) {
 	move := func(oid unit.ID) envelope.Action { return buy(1, 991, func(o *envelope.Order) { o.Replaces = oid }) }
 	m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), move(early), move(old.Nonce)))
 	m.Type = eip712.BatchModify
-	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "ok", first+".code", unknownOutcome)
+	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "ok", first+".code", "order_closed", first+".inForce", true)
+}
+
+func TestACancelOfAnOidFarInTheFutureIsRefusedForThatOid(t *testing.T) {
+	v := newChain(t).serve()
+	far := v.rest(ana, buy(1, 990)).Nonce + unit.ID(4*v.Genesis.Rules.NonceAhead)
+	v.trade(v.sign(ana, cancel(far))).has("status", "err", "code", "nonce_too_new", "response", "nonce_too_new: action 0 names the order…")
 }
 
 func TestAModifyThatExpiredOnItsWayDoesNotHideTheOrderThatFilled(t *testing.T) {
