@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -98,6 +99,9 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	}
 	key, err := loadKey(s.keyFlag)
 	if err != nil {
+		return err
+	}
+	if _, err := config.LoadUpgrade(s.genesisDir, s.genesis); err != nil {
 		return err
 	}
 	operators := s.genesis.Upgrade.Operators

@@ -41,11 +41,12 @@ type session struct {
 	json                                                    bool
 	timeout                                                 time.Duration
 
-	cmd       *cobra.Command
-	out       io.Writer
-	directory config.Directory // with Endpoints narrowed by --via
-	genesis   *genesis.Genesis
-	client    *client.Client
+	cmd        *cobra.Command
+	out        io.Writer
+	directory  config.Directory // with Endpoints narrowed by --via
+	genesis    *genesis.Genesis
+	genesisDir string
+	client     *client.Client
 }
 
 // needs says how much of a session a command uses.
@@ -176,6 +177,7 @@ func (s *session) loadNetwork() error {
 }
 
 func (s *session) loadGenesis(path string) (err error) {
+	s.genesisDir = filepath.Dir(path)
 	s.genesis, err = config.ReadGenesis(path)
 	return err
 }

@@ -23,7 +23,13 @@ func (l logger) With(...any) cmtlog.Logger       { return l }
 
 func (l logger) Error(msg string, keyvals ...any) {
 	if panicked, failed := comet.Failure(msg, keyvals); failed {
-		l.engine.fail(asError(panicked))
+		select {
+		case <-l.engine.dead: // CometBFT panics at any error of the app's. The engine has reported that already.
+			l.Info(msg, keyvals...)
+			return
+		default:
+			l.engine.fail(asError(panicked))
+		}
 	}
 	if err := comet.WALFailure(msg, keyvals); err != nil {
 		// The error is not wrapped, so that a missing file is not taken for damage to the stores.
