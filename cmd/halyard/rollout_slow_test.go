@@ -157,7 +157,7 @@ func newRollout(t *testing.T, binary string) *rollout {
 	r.observer = &rolloutNode{user: r.user, dir: filepath.Join(r.dir, "observer")}
 	r.observer.flags = fmt.Sprintf("--genesis %s --upstream %s --api %s --admin %s", r.genesisFile(), spare(0), spare(1), spare(2))
 	r.observer.start(binary)
-	r.observer.awaitReady()
+	r.awaitStatus(r.observer.dir, "the observer to serve", func(s *health.Report) bool { return s.WhyNotReady() == "" })
 	r.awaitStatus(r.validators[0].dir, "prices", func(s *health.Report) bool { return s.Started && s.Ledger.StaleMarkets == 0 })
 	return r
 }
