@@ -30,3 +30,5 @@ The trial sees only the state between blocks. A thief that took the last room un
 Now a market gives no sample after a block in which the cap refused an order and had no room for the impact size (`match/impact.go`), which the book remembers for one block.
 `TestABidThatTheCapShieldsOnlyDuringBlocksDoesNotSetFunding` failed before. The cost is that anybody can keep the premium of a market that is at its cap at 0, which is [bug 145](bug-145-premium-held-at-the-cap.md).
 That memory outlasts a restart (`TestARefusalAtTheCapSurvivesARestart`).
+
+That is now only the rule of protocol 1. The fix of bug 145 drops the shield instead.

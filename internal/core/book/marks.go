@@ -61,7 +61,8 @@ func Closed(m unit.Market, p Position) Scope {
 // IsClosed reports whether s is the scope of a closed position.
 func (s Scope) IsClosed() bool { return s.kind == closedKind }
 
-// Capped is the scope of a market whose cap on open interest has turned the account away. It is only deferred.
+// Capped is the scope of a market whose cap on open interest has turned the account away.
+// It is only deferred, and only by protocol 1.
 func Capped(m unit.Market) Scope { return Scope{kind: cappedKind, market: m} }
 
 // CappedMarket reports whether s is such a scope, and of which market.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -38,10 +37,14 @@ func TestABidThatTheCapShieldsOnlyDuringBlocksDoesNotSetFunding(t *testing.T) {
 	order := func(name string, side unit.Side, price unit.Ticks) *envelope.Envelope {
 		return v.sign(name, testkit.Place(envelope.Order{Side: side, Price: price, Size: 1_000, Expiry: v.height}))
 	}
-	v.commit(v.sign("thief's bidder", testkit.Place(envelope.Order{Price: 104_000, Size: 1_000, Expiry: 1_000})))
+	requote := func() *envelope.Envelope {
+		bid := envelope.Order{TimeInForce: envelope.PostOnly, Price: 104_000, Size: 1_000, Expiry: 1_000}
+		return v.sign("thief's bidder", envelope.Action{Kind: envelope.CancelAll}, testkit.Place(bid))
+	}
+	v.commit(requote())
 	for range 3 {
-		opening := []*envelope.Envelope{order("left hand", unit.Buy, 104_001), order("right hand", unit.Sell, 104_001)}
-		sale := order("arbitrageur", unit.Sell, 100_000)
+		opening := []*envelope.Envelope{requote(), order("left hand", unit.Buy, 104_001), order("right hand", unit.Sell, 104_001)}
+		sale := v.sign("arbitrageur", testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 100_000, Size: 1_000, Expiry: v.height}))
 		r := v.commit(append(opening, sale, order("left hand", unit.Sell, 104_001), order("right hand", unit.Buy, 104_001))...)
 		if got := v.outcome(r, sale); got != "dropped open_interest_cap" {
 			t.Fatalf("a sale to the bid is %q", got)
@@ -50,28 +53,34 @@ func TestABidThatTheCapShieldsOnlyDuringBlocksDoesNotSetFunding(t *testing.T) {
 			t.Fatalf("no sale could reach the bid, and yet it gives the sample %+v", r.Body.Impacts)
 		}
 	}
-	v.commit()
-	if r := v.commit(); len(r.Body.Impacts) == 0 {
-		t.Error("the bid gives no sample after a block in which it could be taken")
+	if open := v.openOrders("thief's bidder"); len(open) > 0 {
+		t.Errorf("a bid that the cap kept from a seller is still open: %v", open)
 	}
 }
 
 // The thief's own bid would reduce its position, so the cap allows it. But a bid of one lot stands in front, and the cap refuses
-// that one's seller. So it is not enough to count, after a refusal, only the orders that the cap allows.
-func TestABidBehindOneThatTheCapRefusesDoesNotSetFunding(t *testing.T) {
+// that one's seller. The bid behind it counts for funding, so the seller must reach it.
+func TestABidThatTheCapRefusesShieldsNoOther(t *testing.T) {
 	v := newVenueAtTheCap(t)
 	v.commit(
 		v.sign("short", testkit.Place(envelope.Order{Price: 104_000, Size: 1_000, Expiry: 1_000})),
 		v.sign("spoiler", testkit.Place(envelope.Order{Price: 104_001, Size: 1, Expiry: 1_000})),
 	)
-	for range 3 {
-		sale := v.sign("arbitrageur", testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 100_000, Size: 1_000, Expiry: v.height}))
+	sale := v.sign("arbitrageur", testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 100_000, Size: 1_000, Expiry: v.height}))
+	if got := v.outcome(v.commit(sale), sale); got != "filled" || len(v.openOrders("spoiler")) > 0 {
+		t.Errorf("a sale to the bid is %q, and the spoiler has the orders %v", got, v.openOrders("spoiler"))
+	}
+}
+
+func TestTheCapDropsOnlyOrdersThatBeatTheIndex(t *testing.T) {
+	for price, want := range map[unit.Ticks]string{99_000: "none", 100_000: "none", 100_001: "dropped open_interest_cap"} {
+		v := newVenueAtTheCap(t)
+		quote := v.sign("arbitrageur", testkit.Place(envelope.Order{Price: price, Size: 1_000, Expiry: 1_000}))
+		v.commit(quote)
+		sale := v.sign("spoiler", testkit.Place(envelope.Order{Side: unit.Sell, Price: 99_000, Size: 1, Expiry: 1_000}))
 		r := v.commit(sale)
-		if got := v.outcome(r, sale); got != "dropped open_interest_cap" {
-			t.Fatalf("a sale to the bid is %q", got)
-		}
-		if len(r.Body.Impacts) > 0 {
-			t.Fatalf("no sale could reach the bid, and yet it gives the sample %+v", r.Body.Impacts)
+		if v.outcome(r, quote) != want || v.outcome(r, sale) != "dropped open_interest_cap" {
+			t.Errorf("the bid at %d is %q, and the sale %q", price, v.outcome(r, quote), v.outcome(r, sale))
 		}
 	}
 }
@@ -79,9 +88,6 @@ func TestABidBehindOneThatTheCapRefusesDoesNotSetFunding(t *testing.T) {
 // An honest short bids 4% over the index to get out, and anybody could sell to it. The spoiler has the cap refuse it one lot
 // in each block, which costs nothing.
 func TestARefusalAtTheCapDoesNotHideATruePremium(t *testing.T) {
-	if knownbug.Open(t, 145, "gives no sample after a refusal") {
-		return
-	}
 	v := newVenueAtTheCap(t)
 	v.commit(
 		v.sign("short", testkit.Place(envelope.Order{Price: 104_000, Size: 1_000, Expiry: 1_000})),

@@ -7,7 +7,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -46,14 +45,6 @@ func (r *run) impacts() []block.Impact {
 	}
 	r.crew.Do(measurements...)
 	return slices.DeleteFunc(impacts, func(i block.Impact) bool { return i.Bid == 0 && i.Ask == 0 })
-}
-
-// noteIfCapped tells the next block if the cap on open interest has turned a taker away. The orders that rested were
-// then at no risk from it, even if the cap has room again by the end of the block. So they say nothing of the premium.
-func (r *run) noteIfCapped(t *trader, market unit.Market, reason refusal.Code) {
-	if reason == refusal.OpenInterestCap && r.draft.IsAtCap(market) {
-		r.book.Defer(t.Account, book.Capped(market), 1)
-	}
 }
 
 // beatsIndex reports whether the best price on one side is better than the index.

@@ -67,7 +67,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 		"dropped cancel_only", "waits for quotes", "held near the index", "taken from a reserve", "filled in part, and waits for quotes",
 		"modified twice by name", "cancelled order_closed",
-		"crumb dropped", "crumb met without a step", "setting overtaken",
+		"crumb dropped", "crumb met without a step", "setting overtaken", "gave way at the cap",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("the traffic never caused %q", what)
@@ -101,6 +101,9 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 		traffic.addWallets()
 	}
 	g, bounds := traffic.genesis, blockLimits
+	if seed%5 == 2 {
+		g.Markets[0].OpenInterestCap = 5_000 * unit.USD
+	}
 	if seed%2 == 1 {
 		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, dueTriggers: 9, triggerSteps: 7, dueSlices: 5, sliceSteps: 5, actions: 2, strangers: 1}
 		bounds.switches = blockLimits.switches

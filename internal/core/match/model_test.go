@@ -878,7 +878,11 @@ func (m *model) trade(o *modelOrder, makers []*modelOrder) (met int, stop refusa
 		size := min(m.tradable(o), m.tradable(maker))
 		whole := size == m.tradable(maker)
 		makerCode, takerCode := m.draft.Trade(&maker.x.Excerpt, &o.x.Excerpt, size)
-		if takerCode != refusal.None {
+		beatsIndex := maker.Side.Signed(unit.Lots(maker.Price-m.draft.Price(o.Market))) > 0
+		if takerCode == refusal.OpenInterestCap && beatsIndex && m.draft.IsAtCap(o.Market) {
+			m.seen["gave way at the cap"]++
+			makerCode, stop = takerCode, takerCode
+		} else if takerCode != refusal.None {
 			return met, takerCode
 		}
 		steps += cost
@@ -894,12 +898,12 @@ func (m *model) trade(o *modelOrder, makers []*modelOrder) (met int, stop refusa
 		m.fill(maker, size, whole)
 		m.poorer[o.x.Account] = true
 		if o.filled += size; o.filled == o.Size {
-			break
+			return met, refusal.None
 		} else if m.tradable(o) == 0 {
 			return met, refusal.NothingToReduce
 		}
 	}
-	return met, refusal.None
+	return met, stop
 }
 
 // isOver reports whether an order in the book has expired or lost its key.

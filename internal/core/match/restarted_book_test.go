@@ -58,9 +58,11 @@ func TestCancelsThatAwaitOrdersSurviveARestart(t *testing.T) {
 	}
 }
 
+// Only protocol 1 remembers such a refusal.
 func TestARefusalAtTheCapSurvivesARestart(t *testing.T) {
 	g := testkit.Genesis(4, 1, "bidder", "left hand", "right hand", "seller")
 	g.Markets[0].OpenInterestCap = 10_000 * unit.USD
+	g.Upgrade.Height = 100
 	v := newVenue(t, g)
 	order := func(name string, side unit.Side, price unit.Ticks) *envelope.Envelope {
 		return v.sign(name, testkit.Place(envelope.Order{Side: side, Price: price, Size: 1_000, Expiry: v.height}))

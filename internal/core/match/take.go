@@ -196,6 +196,7 @@ type arrival struct {
 	limit   unit.Ticks // as signed, or that of a TWAP's slice
 	left    unit.Lots
 	stopped refusal.Code // why it can go no further
+	metCap  bool         // the cap on open interest has refused it a trade, and it has gone on
 
 	firstRoom       int // its room when its walk began
 	firstUnreserved int // and the placements' unreserved room then
@@ -260,6 +261,10 @@ func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, r
 	}
 	size := min(offered, r.tradable(k.trader, o, k.left))
 	makerCode, takerCode := r.draft.Trade(maker, &k.excerpt, size)
+	if takerCode == refusal.OpenInterestCap && r.givesWayAtCap(&maker.Action.Order) {
+		k.metCap = true
+		return 0, refusal.OpenInterestCap
+	}
 	if makerCode != refusal.None || takerCode != refusal.None {
 		k.stopped = takerCode
 		return 0, makerCode
@@ -292,6 +297,9 @@ func (r *run) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	}
 	if !r.walk(k, t.Address(), o.Market, o.Side) {
 		k.stopped = refusal.MatchLimit
+	}
+	if k.metCap && k.left > 0 {
+		k.stopped = cmp.Or(k.stopped, refusal.OpenInterestCap)
 	}
 	if allOrNothing && k.left > 0 {
 		r.draft.Rollback(mark)

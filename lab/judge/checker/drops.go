@@ -32,6 +32,8 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 		switch m := &l.markets[r.market]; {
 		case r.Reason == refusal.OutsideBand:
 			fair = abs(r.price-m.index) > m.reach(m.Band) || r.rested == 0 // a taker is blamed for its maker's price
+		case r.Reason == refusal.OpenInterestCap:
+			fair = r.rested == 0 || !r.side.Accepts(m.index, r.price) // a maker must beat the index
 		case r.Reason == refusal.CancelOnly:
 			fair = b.Header.CancelOnly
 		case r.Reason == refusal.SelfTrade:
