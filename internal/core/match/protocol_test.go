@@ -12,7 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// An oldChain is random traffic that has been matched under protocol 1, up to the upgrade.
+// An oldChain is random traffic that has been matched under protocol 1.
 type oldChain struct {
 	traffic *traffic
 	matcher *Matcher
@@ -20,7 +20,9 @@ type oldChain struct {
 	digest  string // of every header and checkpoint so far
 }
 
-func newOldChain(t *testing.T, seed uint64) *oldChain {
+const distantUpgrade = 1 << 40
+
+func newOldChain(t *testing.T, seed uint64, upgrade unit.Height) *oldChain {
 	const blocks = 300
 	traffic := newTraffic(seed)
 	g := traffic.genesis
@@ -32,7 +34,7 @@ func newOldChain(t *testing.T, seed uint64) *oldChain {
 	case 2:
 		g.Markets[0].OpenInterestCap = 3_000 * unit.USD
 	}
-	g.Upgrade.Height = 1 << 40
+	g.Upgrade.Height = upgrade
 	c := &oldChain{traffic: traffic, matcher: New(g), state: ledger.New(g)}
 	hash := sha256.New()
 	hash.Write(encode(t, c.matcher))
@@ -44,7 +46,6 @@ func newOldChain(t *testing.T, seed uint64) *oldChain {
 		hash.Write(encode(t, c.matcher))
 	}
 	c.digest = fmt.Sprintf("%.8x", hash.Sum(nil))
-	g.Upgrade.Height = traffic.height + 1
 	return c
 }
 
@@ -56,7 +57,7 @@ func (c *oldChain) nextInput() Input {
 // The digests come from running newOldChain in a checkout of db3998e8. If the traffic changes, record them there again.
 func TestProtocol1MatchesAsTheFirstReleaseDid(t *testing.T) {
 	for seed, want := range []string{"d0cc740a8094d3a2", "3d3e8efefe985aa0", "0226980089105c02"} {
-		if got := newOldChain(t, uint64(seed)).digest; got != want {
+		if got := newOldChain(t, uint64(seed), distantUpgrade).digest; got != want {
 			t.Errorf("seed %d gives the digest %s, want %s", seed, got, want)
 		}
 	}
@@ -66,7 +67,8 @@ func TestProtocol1MatchesAsTheFirstReleaseDid(t *testing.T) {
 const versionOffset = 2
 
 func TestABookCrossesWholeIntoProtocol2(t *testing.T) {
-	c := newOldChain(t, 1)
+	lastOldHeight := newOldChain(t, 1, distantUpgrade).traffic.height
+	c := newOldChain(t, 1, lastOldHeight+1)
 	saved := encode(t, c.matcher)
 	restored, err := Restore(c.traffic.genesis, bytes.NewReader(saved))
 	if err != nil || saved[versionOffset] != 9 || restored.Summary().Orders == 0 {
