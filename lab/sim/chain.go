@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -40,7 +41,7 @@ type round struct {
 const stragglerWait = 400 * time.Millisecond
 
 func newChain(w *world) *chain {
-	c := &chain{world: w, mishaps: oneOf(0, 0.05, 0.3)}
+	c := &chain{world: w, mishaps: dice.OneOf(0, 0.05, 0.3)}
 	for turn := int64(0); int64(len(c.rotation)) < w.genesis.Validators.Power(); turn++ {
 		for v, validator := range w.genesis.Validators {
 			if turn < validator.Power {
@@ -61,7 +62,7 @@ func (c *chain) open(number int) {
 	c.change()
 }
 
-func (c *chain) mishap() bool { return !c.calm && chance(c.mishaps) }
+func (c *chain) mishap() bool { return !c.calm && dice.Chance(c.mishaps) }
 
 // quorate reports whether m can reach a quorum.
 func (c *chain) quorate(m *machine) bool {
@@ -106,7 +107,7 @@ func (c *chain) close(r *round, winner *proposal) {
 		return
 	}
 	r.closed = true
-	if c.earlier != nil && chance(0.3) {
+	if c.earlier != nil && dice.Chance(0.3) {
 		winner = c.earlier
 	}
 	if winner == nil {

@@ -8,6 +8,7 @@ import (
 	consensus "github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/skip"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -32,7 +33,7 @@ func newEngine(p *process) *engine {
 	if e.applied < p.saved || e.applied < p.stored-archive.MaxUnsaved-1 || e.applied > p.stored {
 		p.fail("%v restarted at height %d, but had saved %d and stored %d", p, height, p.saved, p.stored)
 	}
-	p.judge.ledgerAt(p, unit.Height(height), root)
+	p.judge.CheckLedger(p.id, unit.Height(height), root)
 	for e.applied < p.stored {
 		p.count("blocks replayed after a crash")
 		e.apply()
@@ -102,9 +103,9 @@ func (e *engine) run() {
 // learn stores and applies the next block. News of the newest takes time to come.
 func (e *engine) learn() {
 	if e.applied+1 == len(e.chain.decided) {
-		time.Sleep(e.latency(oneOf(e.machines...)) + between(0, e.ailing.lateBlocks))
+		time.Sleep(e.latency(dice.OneOf(e.machines...)) + dice.Between(0, e.ailing.lateBlocks))
 		if e.chain.mishap() {
-			time.Sleep(between(0, time.Second))
+			time.Sleep(dice.Between(0, time.Second))
 		}
 	}
 	e.yield()
@@ -116,7 +117,7 @@ func (e *engine) apply() {
 	height, b := e.applied+1, e.chain.decided[e.applied]
 	root, err := e.App.Apply(consensus.Decided{Height: uint64(height), Proposer: int(b.author), Time: b.time, Txs: b.txs})
 	if err == nil {
-		e.judge.ledgerAt(e.process, unit.Height(height), root)
+		e.judge.CheckLedger(e.id, unit.Height(height), root)
 		err = e.App.Commit()
 	}
 	if e.yield(); err != nil {
@@ -131,7 +132,7 @@ func (e *engine) apply() {
 func (e *engine) play(r *round) {
 	c := e.chain
 	if r.number > 0 {
-		time.Sleep(e.latency(oneOf(e.machines...)))
+		time.Sleep(e.latency(dice.OneOf(e.machines...)))
 	}
 	e.yield()
 	e.round = r.number
@@ -152,14 +153,14 @@ func (e *engine) play(r *round) {
 		e.judge.checked(e.process, r.proposal, err)
 		yes = err == nil || e.liar != nil
 	}
-	time.Sleep(e.latency(oneOf(e.machines...)))
+	time.Sleep(e.latency(dice.OneOf(e.machines...)))
 	e.await(context.Background(), func() bool { return c.round != r || c.quorate(e.machine) })
 	e.yield()
 	c.vote(r, e.id, yes)
 }
 
 func (e *engine) propose(r *round, timeout time.Duration) *proposal {
-	if earlier := e.chain.earlier; earlier != nil && r == e.chain.round && chance(0.5) {
+	if earlier := e.chain.earlier; earlier != nil && r == e.chain.round && dice.Chance(0.5) {
 		return earlier
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)

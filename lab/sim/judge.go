@@ -5,47 +5,27 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/core/lane"
-	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A judge sees everything, and ends the run at the first broken promise. This
-// file holds validators to each other; orders.go holds them to what traders signed.
+// A judge ends the run at the first broken promise. Its Checker has the rules of the chain and of trading. The judge
+// adds those that depend on which faults the seed has had.
 type judge struct {
 	*world
-	heights   []*committed // from genesis
-	verdicts  map[*proposal]bool
-	batches   map[unit.Hash]*lane.Batch
-	orders    map[unit.ID]*order
-	positions map[holding]unit.Lots
-	envelopes map[string]bool // all that traders signed
+	*checker.Checker
+	verdicts map[*proposal]bool
 
-	lastCarried []unit.Time // by lane: the stamp of its newest committed batch
-	lastTraded  unit.ID     // the newest order that has rested and then traded
-	lastOpen    unit.Height // the newest block in which an order could fill
-}
-
-// committed is the truth at one height.
-type committed struct {
-	state      *ledger.State
-	book       block.BookSummary
-	statements block.List
-	told       bool // its outcomes have been checked
+	lastTraded unit.ID     // the newest order that has rested and then traded
+	lastOpen   unit.Height // the newest block in which an order could fill
 }
 
 func newJudge(w *world) *judge {
-	return &judge{
-		world: w, heights: []*committed{{state: ledger.New(w.genesis)}},
-		verdicts: map[*proposal]bool{}, batches: map[unit.Hash]*lane.Batch{}, orders: map[unit.ID]*order{},
-		positions:   startingPositions(w),
-		envelopes:   map[string]bool{},
-		lastCarried: make([]unit.Time, len(w.genesis.Validators)),
-	}
+	log := checker.Log{Note: w.note, Count: w.count, Fail: w.fail}
+	return &judge{world: w, Checker: checker.New(w.genesis, log), verdicts: map[*proposal]bool{}}
 }
 
 // checked hears a validator's verdict on a proposal.
@@ -61,60 +41,21 @@ func (j *judge) checked(p *process, b *proposal, err error) {
 }
 
 func (j *judge) decided(height unit.Height, p *proposal) {
-	before := j.heights[height-1]
-	b, err := block.Decode(p.txs)
-	if b == nil && err == nil {
-		j.note("block %d, by v%d, is empty", height, p.author)
-		j.count("blocks, empty")
-		j.heights = append(j.heights, &committed{state: before.state, book: before.book, told: true})
-		return
+	b := j.Commit(p.txs, unit.Validator(p.author))
+	if b.Contents != nil && b.Contents.Header.Reset {
+		j.checkReset(height, b.Contents.Certificate)
 	}
-	var result *ledger.Result
-	if err == nil {
-		result, err = before.state.Check(height, b)
-	}
-	if err == nil {
-		err = result.State.Audit()
-	}
-	if err != nil {
-		j.fail("committed block %d: %v", height, err)
-	}
-	j.note("block %d, by v%d: %d fills, %d orders rest, ledger %.8s", height, p.author, len(result.Fills), b.Header.Book.Orders, b.Header.Ledger)
-	j.count("blocks")
-	j.heights = append(j.heights, &committed{state: result.State, book: b.Header.Book, statements: b.Header.Statements})
-	if b.Header.Reset {
-		j.reset(height, b.Certificate)
-		return
-	}
-	if !b.Header.CancelOnly {
+	if b.IsOpen() {
 		j.lastOpen = height
 	}
-	j.witnessed(height, b.Certificate)
-	j.readCut(&b.Header, before.state.Cut(), b.Body.Cut)
-	for i := range result.Fills {
-		j.filled(&b.Header, &result.Fills[i])
+	for _, f := range b.Fills {
+		j.lastTraded = max(j.lastTraded, f.Maker.Order)
 	}
 }
 
-func (j *judge) witnessed(height unit.Height, certificate block.Certificate) {
-	if len(certificate) == 0 { // If no honest book gave its header, they all drift when they follow it.
-		j.count("blocks without a certificate")
-		return
-	}
-	var power int64
-	for _, e := range certificate {
-		power += j.machines[e.Validator].power
-	}
-	if 3*power < j.genesis.Validators.Power() {
-		j.fail("block %d has witnesses of power %d, all of whom could be liars", height, power)
-	}
-}
-
-// reset requires that fewer than f+1 honest books live. A book that trails counts
+// checkReset requires that fewer than f+1 honest books live. A book that trails counts
 // unless its validator signed and was wiped while that signature could be on its way.
-func (j *judge) reset(height unit.Height, certificate block.Certificate) {
-	j.note("block %d resets the book", height)
-	j.count("resets")
+func (j *judge) checkReset(height unit.Height, certificate block.Certificate) {
 	if j.withinF {
 		j.fail("block %d resets the book, though no more than f have failed", height)
 	}
@@ -124,15 +65,10 @@ func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	live := j.power(func(m *machine) bool {
 		signed := slices.ContainsFunc(certificate, func(e block.Endorsement) bool { return e.Validator == m.id })
 		wiped := m.wipedAt > 0 && m.wipedAt+1 >= height // a round may begin a block early
-		return m.liar == nil && m.hasBook() && (!signed || !wiped || j.heights[m.process.Replica.Position.Load().Height].state == j.heights[height-1].state)
+		return m.liar == nil && m.hasBook() && (!signed || !wiped || j.At(m.process.Replica.Position.Load().Height).State == j.At(height-1).State)
 	})
 	if live >= j.genesis.Validators.OneHonest() {
 		j.fail("block %d resets the book, but honest validators of power %d have one", height, live)
-	}
-	for _, o := range j.orders {
-		if o.arrived != 0 {
-			o.kill(height, "the reset")
-		}
 	}
 }
 
@@ -149,15 +85,9 @@ func (j *judge) requireOutcomes(last unit.Height) {
 	j.count("networks that kept every disk")
 	for height := unit.Height(1); height <= last; height++ {
 		serves := func(m *machine) bool { return m.liar == nil && m.process.Archive.HasOutcomes(height) }
-		if j.heights[height].statements.Count > 0 && !slices.ContainsFunc(j.machines, serves) {
+		if j.At(height).HasOutcomes() && !slices.ContainsFunc(j.machines, serves) {
 			j.fail("no honest validator has the outcomes of block %d, though each has kept its disk", height)
 		}
-	}
-}
-
-func (j *judge) ledgerAt(p *process, height unit.Height, root unit.Hash) {
-	if want := j.heights[height].state.Root(); root != want {
-		j.fail("%v's ledger at height %d is %v, not %v", p, height, root, want)
 	}
 }
 
@@ -165,8 +95,8 @@ func (j *judge) watchBook(p *process) {
 	for last := p.Replica.Position.Load(); ; {
 		at, _ := p.Replica.Position.Await(context.Background(), func(at replica.Position) bool { return at != last })
 		switch {
-		case at.HasBook && at.Book != j.heights[at.Height].book:
-			j.fail("%v's book at height %d is %+v, not %+v", p, at.Height, at.Book, j.heights[at.Height].book)
+		case at.HasBook && at.Book != j.At(at.Height).Book:
+			j.fail("%v's book at height %d is %+v, not %+v", p, at.Height, at.Book, j.At(at.Height).Book)
 		case at.HasBook && !last.HasBook && at.Book.Orders > 0:
 			j.count("books recovered")
 		case last.HasBook && !at.HasBook:
@@ -186,19 +116,9 @@ func (j *judge) watchOutcomes(p *process) {
 		} else if err != nil {
 			j.fail("%v's outcomes of block %d: %v", p, height, err)
 		}
-		truth := j.heights[height]
-		// The archive's tree gives the proofs, but it may be older than the statements beside it.
-		for _, tree := range []merkle.Tree{outcomes.StatementTree(), merkle.Of(outcomes.Statements)} {
-			if truth.statements.Count > 0 && block.ListOf(tree) != truth.statements {
-				j.fail("%v serves outcomes that are not block %d's", p, height)
-			}
-		}
+		j.CheckOutcomes(p.id, height, outcomes)
 		if len(outcomes.Statements) > 0 && p.Archive.BookHeight() < height {
 			j.count("outcomes served ahead of the book")
-		}
-		if !truth.told {
-			truth.told = true
-			j.told(height, outcomes.Statements)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -42,15 +43,15 @@ type liar struct {
 // corrupt makes liars of up to f validators.
 func (w *world) corrupt() {
 	liars := w.minority()
-	for _, m := range liars[:oneOf(len(liars), (len(liars)+1)/2)] {
+	for _, m := range liars[:dice.OneOf(len(liars), (len(liars)+1)/2)] {
 		m.liar = &liar{
 			machine: m, key: testkit.ValidatorKey(int(m.id)),
-			garbles: oneOf(0, 0.05, 0.3, 1), withholds: chance(0.3), forks: chance(0.4), despairs: chance(0.4), forges: chance(0.5),
-			counterfeits: chance(0.3), bluffs: chance(0.15), perjures: chance(0.4),
+			garbles: dice.OneOf(0, 0.05, 0.3, 1), withholds: dice.Chance(0.3), forks: dice.Chance(0.4), despairs: dice.Chance(0.4), forges: dice.Chance(0.5),
+			counterfeits: dice.Chance(0.3), bluffs: dice.Chance(0.15), perjures: dice.Chance(0.4),
 			spared: map[mesh.Kind]bool{}, said: map[mesh.Kind][][]byte{}, twins: map[unit.Hash]*lane.Batch{},
 		}
 		for range w.machines {
-			m.liar.victims = append(m.liar.victims, chance(0.5))
+			m.liar.victims = append(m.liar.victims, dice.Chance(0.5))
 		}
 		w.count("liars")
 	}
@@ -59,7 +60,7 @@ func (w *world) corrupt() {
 // tell is what the liar sends in place of a message.
 func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	if _, drawn := l.spared[kind]; !drawn {
-		l.spared[kind] = chance(0.5)
+		l.spared[kind] = dice.Chance(0.5)
 	}
 	l.said[kind] = append(l.said[kind], msg)
 	switch batch := kind == mesh.KindPush || kind == mesh.KindRelay; {
@@ -85,7 +86,7 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	case kind == mesh.KindOffer && l.despairs:
 		l.count("lies: no book")
 		return l.despair()
-	case !l.spared[kind] && chance(l.garbles):
+	case !l.spared[kind] && dice.Chance(l.garbles):
 		l.count("lies: false or garbled message")
 		return l.garble(kind, msg)
 	}
@@ -97,7 +98,7 @@ func (l *liar) garble(kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	case 0:
 		return mesh.KindNone, nil
 	case 1:
-		return kind, oneOf(l.said[kind]...)
+		return kind, dice.OneOf(l.said[kind]...)
 	case 2:
 		return rand.N(mesh.KindBookless + 8), msg
 	}
@@ -110,7 +111,7 @@ func mutate(msg []byte) []byte {
 		return []byte{byte(rand.Uint32())}
 	}
 	msg = slices.Clone(msg)
-	switch i := rand.IntN(oneOf(len(msg), min(len(msg), 16))); rand.IntN(6) {
+	switch i := rand.IntN(dice.OneOf(len(msg), min(len(msg), 16))); rand.IntN(6) {
 	case 0:
 		return msg[:i]
 	case 1:
@@ -118,7 +119,7 @@ func mutate(msg []byte) []byte {
 	case 2:
 		msg[i] = byte(rand.Uint32())
 	default:
-		msg[i] += byte(oneOf(-1, 1, 2))
+		msg[i] += byte(dice.OneOf(-1, 1, 2))
 	}
 	return msg
 }
@@ -132,20 +133,20 @@ func (l *liar) twin(raw []byte) *lane.Batch {
 	}
 	if l.twins[b.Hash] == nil {
 		header, contents := b.Header, new(lane.Contents)
-		if header.Stamp += between(-5*unit.Second, 5*unit.Second); l.twins[b.Previous] != nil {
+		if header.Stamp += dice.Between(-5*unit.Second, 5*unit.Second); l.twins[b.Previous] != nil {
 			header.Previous = l.twins[b.Previous].Hash
 		}
-		if chance(0.1) {
-			contents.Report = &block.Report{Validator: l.id, Time: header.Stamp, Prices: make([]unit.Ticks, markets)}
-		} else if chance(0.5) {
-			e := l.traders.compose(rand.IntN(len(traderNames)))
-			if e.Request != nil && chance(0.5) {
+		if dice.Chance(0.1) {
+			contents.Report = &block.Report{Validator: l.id, Time: header.Stamp, Prices: make([]unit.Ticks, len(l.genesis.Markets))}
+		} else if dice.Chance(0.5) {
+			e := l.traders.Compose()
+			if e.Request != nil && dice.Chance(0.5) {
 				e = l.tampered(e)
 			}
 			contents.Envelopes = []*envelope.Envelope{e}
 		}
 		l.twins[b.Hash] = lane.Seal(l.genesis.ChainID, l.key, header, contents)
-		l.judge.sealed(l.twins[b.Hash].Raw)
+		l.judge.Sealed(l.twins[b.Hash])
 	}
 	return l.twins[b.Hash]
 }
@@ -166,7 +167,7 @@ func (l *liar) perjure(kind mesh.Kind, msg []byte) []byte {
 	default:
 		var verdict witness.Verdict
 		verdict.Read(r)
-		verdict.Signed, verdict.Header = chance(0.7), unit.Hash{} // on which all liars agree
+		verdict.Signed, verdict.Header = dice.Chance(0.7), unit.Hash{} // on which all liars agree
 		verdict.Signature = signature.Sign(l.key, block.WitnessMessage(l.genesis.ChainID, verdict.Header))
 		return verdict.Append(nil)
 	}
@@ -193,7 +194,7 @@ func (l *liar) emptyBook() []byte {
 // falseOffer either names the empty book, or is true so that the liar is asked for chunks.
 func (l *liar) falseOffer(offer []byte) []byte {
 	r := wire.NewReader(offer)
-	if !r.Bool() || r.Count(len(offer)) == 0 || chance(0.5) {
+	if !r.Bool() || r.Count(len(offer)) == 0 || dice.Chance(0.5) {
 		return offer
 	}
 	root := merkle.Build(1, func(int) unit.Hash { return merkle.Leaf(l.emptyBook()) }).Root()
@@ -203,7 +204,7 @@ func (l *liar) falseOffer(offer []byte) []byte {
 
 // despair says that the liar has no book, or signs for a reset.
 func (l *liar) despair() (mesh.Kind, []byte) {
-	if chance(0.5) {
+	if dice.Chance(0.5) {
 		return mesh.KindOffer, wire.AppendUint(wire.AppendBool(nil, false), uint64(0))
 	}
 	root := l.process.Voter.Head.Load().State.Root()
@@ -213,13 +214,13 @@ func (l *liar) despair() (mesh.Kind, []byte) {
 
 func (l *liar) misprice(prices []unit.Ticks) {
 	if l.forges {
-		prices[rand.IntN(markets)] = oneOf[unit.Ticks](0, 1, l.genesis.Markets[0].MaxPrice())
+		prices[rand.IntN(len(prices))] = dice.OneOf[unit.Ticks](0, 1, l.genesis.Markets[0].MaxPrice())
 	}
 }
 
 // propose is what the liar proposes in place of a block.
 func (l *liar) propose(txs [][]byte) [][]byte {
-	if !l.forges || chance(0.3) {
+	if !l.forges || dice.Chance(0.3) {
 		return txs
 	}
 	l.count("lies: false block")
@@ -227,7 +228,7 @@ func (l *liar) propose(txs [][]byte) [][]byte {
 	b, _ := block.Decode(txs)
 	switch roll := rand.IntN(6); {
 	case roll == 0 && len(l.chain.decided) > 0:
-		return oneOf(l.chain.decided...).txs
+		return dice.OneOf(l.chain.decided...).txs
 	case roll == 1 || b == nil:
 		reset := head.State.Reset(head.Height + 1)
 		b = &block.Block{Header: reset.Header, Body: reset.Body}
@@ -255,4 +256,14 @@ func (l *liar) collude(message []byte) (c block.Certificate) {
 		}
 	}
 	return c
+}
+
+// tampered is a request with one thing changed after it was signed, or e if that gives no envelope.
+func (l *liar) tampered(e *envelope.Envelope) *envelope.Envelope {
+	changed, err := envelope.Decode(mutate(e.Raw))
+	if err != nil || changed.Account != e.Account { // which is not signed, and is for the ledger to bind
+		return e
+	}
+	l.count("lies: tampered request")
+	return changed
 }

@@ -2,36 +2,30 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	// recoverWithin is how long after the last fault all must be well. It covers
-	// clocks that drift back, checkpoints or a reset, and liars that go on lying.
-	recoverWithin = 60 * time.Second
-	// maxStall is the longest gap between blocks that are not empty, while at most f fail.
-	maxStall = 15 * time.Second
-	// maxClosed is the same for blocks in which an order can fill: P40 in audit/promises.md.
-	maxClosed = 30 * time.Second
-)
+// recoverWithin is how long after the last fault all must be well. It covers
+// clocks that drift back, checkpoints or a reset, and liars that go on lying.
+const recoverWithin = 60 * time.Second
 
 func (j *judge) watchProgress() {
 	j.count("networks with at most f faulty")
 	for {
-		last, since := j.heights[len(j.heights)-1].state, now()
-		ctx, cancel := context.WithTimeout(context.Background(), maxStall)
-		if !j.await(ctx, func() bool { return j.heights[len(j.heights)-1].state != last }) {
-			j.fail("trading has stopped for %v, though no more than f have failed", maxStall)
+		last, since := j.Top().State, now()
+		ctx, cancel := context.WithTimeout(context.Background(), checker.LongestStall)
+		if !j.await(ctx, func() bool { return j.Top().State != last }) {
+			j.fail("trading has stopped for %v, though no more than f have failed", checker.LongestStall)
 		}
 		cancel()
-		if stall := now().Sub(since); stall > maxStall/2 {
+		if stall := now().Sub(since); stall > checker.LongestStall/2 {
 			j.note("a stall of %v", stall)
-			j.count(fmt.Sprint("stalls over ", maxStall/2, " with at most f faulty"))
+			j.count(fmt.Sprint("stalls over ", checker.LongestStall/2, " with at most f faulty"))
 		}
 	}
 }
@@ -40,9 +34,9 @@ func (j *judge) watchProgress() {
 func (j *judge) watchTrading() {
 	for {
 		last := j.lastOpen
-		ctx, cancel := context.WithTimeout(context.Background(), maxClosed)
+		ctx, cancel := context.WithTimeout(context.Background(), checker.LongestStall)
 		if !j.await(ctx, func() bool { return j.lastOpen != last }) {
-			j.fail("no order could fill for %v, though no more than f have failed", maxClosed)
+			j.fail("no order could fill for %v, though no more than f have failed", checker.LongestStall)
 		}
 		cancel()
 	}
@@ -74,7 +68,7 @@ func (j *judge) unwell(calm time.Time) (complaint string) {
 			return fmt.Sprint(m, " has no book")
 		case int(m.process.Replica.Position.Load().Height)+1 < len(j.chain.decided):
 			return fmt.Sprint(m, "'s book trails")
-		case j.lastCarried[m.id] < unit.TimeOf(calm):
+		case j.LastCarried(m.id) < unit.TimeOf(calm):
 			return fmt.Sprint(m, "'s lane has not reached a block")
 		}
 	}
@@ -86,25 +80,12 @@ func (j *judge) unwell(calm time.Time) (complaint string) {
 
 func (j *judge) compareBooks() {
 	height := unit.Height(len(j.chain.decided) + 1)
-	books := map[string][]*machine{}
-	var writing sync.WaitGroup
-	for _, m := range j.machines {
-		if m.liar != nil {
-			continue
+	books := make([]*replica.Replica, len(j.machines))
+	for v, m := range j.machines {
+		if m.liar == nil {
+			books[v] = m.process.Replica
 		}
-		writing.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), recoverWithin)
-			defer cancel()
-			hash := sha256.New()
-			if err := m.process.Replica.WriteCheckpoint(ctx, height, hash); err != nil {
-				j.fail("%v's book of height %d: %v", m, height, err)
-			}
-			sum := fmt.Sprintf("%.8x", hash.Sum(nil))
-			books[sum] = append(books[sum], m)
-		})
 	}
-	if writing.Wait(); len(books) != 1 {
-		j.fail("books differ at height %d: %v", height, books)
-	}
+	j.CompareBooks(books, height, recoverWithin)
 	j.requireOutcomes(height)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -85,7 +86,7 @@ func (m *machine) start() {
 // crash cuts the power. Some of the writes that were not synced are lost.
 func (m *machine) crash() {
 	m.process = nil
-	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: oneOf(0, 50, 100), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: dice.OneOf(0, 50, 100), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 	m.change()
 }
 
@@ -101,7 +102,7 @@ func (m *machine) loseBook() {
 func (m *machine) wipe() {
 	m.crash()
 	m.lostBook = true
-	m.wipedAt = unit.Height(len(m.judge.heights))
+	m.wipedAt = m.judge.Height() + 1
 	m.disk, m.stored, m.saved = vfs.NewCrashableMem(), 0, 0
 	if err := os.RemoveAll(m.String()); err != nil {
 		m.fail("wiping %v: %v", m, err)
@@ -152,7 +153,7 @@ func (p *process) run() {
 // diskDelay makes syncs take time, so that a crash can come in the middle of one.
 func (p *process) diskDelay(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
-		time.Sleep(between(time.Millisecond, 4*time.Millisecond+p.ailing.slowSync))
+		time.Sleep(dice.Between(time.Millisecond, 4*time.Millisecond+p.ailing.slowSync))
 		if p.yield(); p.doomed {
 			p.crash()
 			p.yield()
@@ -185,7 +186,7 @@ type clock struct {
 // slew is the most that a clock gains or loses in a second.
 const slew = 0.5
 
-func ordinarySkew() time.Duration { return between(-50*time.Millisecond, 50*time.Millisecond) }
+func ordinarySkew() time.Duration { return dice.Between(-50*time.Millisecond, 50*time.Millisecond) }
 
 func (c *clock) steer(to time.Duration) { c.from, c.to, c.since = c.skew(), to, now() }
 

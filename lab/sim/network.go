@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // The meshes.
@@ -74,7 +76,7 @@ func (p *port) listenForHeartbeats() {
 	for ; ; time.Sleep(heartbeat) {
 		at := time.Now()
 		for from, peer := range p.owner.machines {
-			if peer != p.owner.machine && peer.awake() && peer.side == p.owner.side && !chance(p.owner.ailing.loss[p.mesh]) {
+			if peer != p.owner.machine && peer.awake() && peer.side == p.owner.side && !dice.Chance(p.owner.ailing.loss[p.mesh]) {
 				p.heard[from] = at
 			}
 		}
@@ -94,8 +96,8 @@ func (p *port) Send(to int, kind mesh.Kind, msg []byte) bool {
 	if peer.process == nil || peer.process.ports[p.mesh].inlets == nil {
 		return false
 	}
-	if peer.side == from.side && !chance(peer.ailing.loss[p.mesh]) {
-		delay := from.latency(peer) + between(peer.ailing.delay[p.mesh]/2, peer.ailing.delay[p.mesh])
+	if peer.side == from.side && !dice.Chance(peer.ailing.loss[p.mesh]) {
+		delay := from.latency(peer) + dice.Between(peer.ailing.delay[p.mesh]/2, peer.ailing.delay[p.mesh])
 		select {
 		case peer.process.ports[p.mesh].inlets[from.id] <- parcel{now().Add(delay), kind, msg}:
 		default:
@@ -107,7 +109,9 @@ func (p *port) Send(to int, kind mesh.Kind, msg []byte) bool {
 
 func (p *port) Broadcast(kind mesh.Kind, msg []byte) {
 	if p.mesh == orders && kind == mesh.KindPush {
-		p.owner.judge.sealed(msg)
+		if b, err := lane.Parse(msg); err == nil {
+			p.owner.judge.Sealed(b)
+		}
 	}
 	for to := range p.heard {
 		p.Send(to, kind, msg)
@@ -121,5 +125,5 @@ func (p *port) Stats() mesh.Stats            { return mesh.Stats{} }
 func (p *port) Close() error                 { return nil }
 
 func (m *machine) latency(to *machine) time.Duration {
-	return m.distance + to.distance + between(100*time.Microsecond, 3*time.Millisecond)
+	return m.distance + to.distance + dice.Between(100*time.Microsecond, 3*time.Millisecond)
 }

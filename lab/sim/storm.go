@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // A fault is done to some machines and later undone. Faults overlap. In most
@@ -20,7 +23,7 @@ func (w *world) faults() []fault {
 	slowed := func(which ...int) func(*machine) {
 		return func(m *machine) {
 			for _, i := range which {
-				m.ailing.delay[i] = between(100*time.Millisecond, 4*time.Second)
+				m.ailing.delay[i] = dice.Between(100*time.Millisecond, 4*time.Second)
 			}
 		}
 	}
@@ -31,15 +34,15 @@ func (w *world) faults() []fault {
 		{"loss", func(m *machine) {
 			m.ailing.loss = [meshes]float64{rand.Float64() / 2, rand.Float64(), rand.Float64() / 2}
 		}, cure},
-		{"late blocks", func(m *machine) { m.ailing.lateBlocks = between(0, 3*time.Second) }, cure},
-		{"slow disk", func(m *machine) { m.ailing.slowSync = between(0, 800*time.Millisecond) }, cure},
+		{"late blocks", func(m *machine) { m.ailing.lateBlocks = dice.Between(0, 3*time.Second) }, cure},
+		{"slow disk", func(m *machine) { m.ailing.slowSync = dice.Between(0, 800*time.Millisecond) }, cure},
 		{"partition", func(m *machine) { m.side++ }, func(m *machine) { m.side-- }},
 		{"pause", func(m *machine) { m.paused = true }, func(m *machine) { m.paused = false }},
 		{"crash", (*machine).crash, (*machine).start},
 		{"crash in a write", func(m *machine) { m.doomed = true }, func(m *machine) { m.doomed = false; m.start() }},
 		{"lost book", (*machine).loseBook, (*machine).start},
 		{"wipe", (*machine).wipe, (*machine).start},
-		{"clock skew", func(m *machine) { m.clock.steer(between(-4*time.Second, 4*time.Second)) }, func(m *machine) { m.clock.steer(ordinarySkew()) }},
+		{"clock skew", func(m *machine) { m.clock.steer(dice.Between(-4*time.Second, 4*time.Second)) }, func(m *machine) { m.clock.steer(ordinarySkew()) }},
 	}
 }
 
@@ -47,15 +50,15 @@ func (w *world) faults() []fault {
 // kinds of fault, so that they meet more often than in a mixture of all.
 func (w *world) storm() {
 	faults := w.faults()
-	always := oneOf(faults...)
-	faults = append(slices.DeleteFunc(faults, func(f fault) bool { return f.name != "crash" && chance(0.5) }), always)
-	gap, end := oneOf(time.Second, 3*time.Second, 6*time.Second), between(8*time.Second, 20*time.Second)
+	always := dice.OneOf(faults...)
+	faults = append(slices.DeleteFunc(faults, func(f fault) bool { return f.name != "crash" && dice.Chance(0.5) }), always)
+	gap, end := dice.OneOf(time.Second, 3*time.Second, 6*time.Second), dice.Between(8*time.Second, 20*time.Second)
 	if w.withinF {
-		end += maxStall
+		end += checker.LongestStall
 	}
 	var raging sync.WaitGroup
-	for time.Sleep(between(0, 3*time.Second)); w.age() < end; time.Sleep(between(0, 2*gap)) {
-		raging.Go(func() { w.inflict(oneOf(faults...)) })
+	for time.Sleep(dice.Between(0, 3*time.Second)); w.age() < end; time.Sleep(dice.Between(0, 2*gap)) {
+		raging.Go(func() { w.inflict(dice.OneOf(faults...)) })
 	}
 	raging.Wait()
 	w.calm = true
@@ -63,7 +66,7 @@ func (w *world) storm() {
 }
 
 func (w *world) inflict(f fault) {
-	victims, length := w.victims(), between(0, oneOf(time.Second, 4*time.Second, 12*time.Second))
+	victims, length := w.victims(), dice.Between(0, dice.OneOf(time.Second, 4*time.Second, 12*time.Second))
 	if len(victims) == 0 {
 		return
 	}
@@ -74,11 +77,11 @@ func (w *world) inflict(f fault) {
 	}
 	var undone sync.WaitGroup
 	defer undone.Wait()
-	stagger := oneOf(0, 3*time.Second)
+	stagger := dice.OneOf(0, 3*time.Second)
 	for _, m := range victims {
 		f.do(m)
 		undone.Go(func() {
-			time.Sleep(length + between(0, stagger))
+			time.Sleep(length + dice.Between(0, stagger))
 			f.undo(m)
 			w.change()
 		})
@@ -88,15 +91,15 @@ func (w *world) inflict(f fault) {
 
 func (w *world) victims() []*machine {
 	if w.withinF {
-		return slices.DeleteFunc(slices.Clone(w.faulty), func(*machine) bool { return chance(0.3) })
+		return slices.DeleteFunc(slices.Clone(w.faulty), func(*machine) bool { return dice.Chance(0.3) })
 	}
 	switch rand.IntN(10) {
 	case 0:
 		return w.machines
 	case 1, 2, 3:
-		return slices.DeleteFunc(slices.Clone(w.machines), func(*machine) bool { return chance(0.5) })
+		return slices.DeleteFunc(slices.Clone(w.machines), func(*machine) bool { return dice.Chance(0.5) })
 	case 4, 5, 6:
 		return w.minority()
 	}
-	return []*machine{oneOf(w.machines...)}
+	return []*machine{dice.OneOf(w.machines...)}
 }

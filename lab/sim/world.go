@@ -12,7 +12,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
+	"github.com/halyard-exchange/halyard/lab/sim/seeds"
+	"github.com/halyard-exchange/halyard/lab/sim/traders"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -23,7 +25,7 @@ type world struct {
 	settings config.Config
 	machines []*machine
 	chain    *chain
-	traders  *traders
+	traders  *traders.Traders
 	judge    *judge
 
 	// If withinF, only the faulty and the liars ever fail, and trading must not stop.
@@ -38,37 +40,34 @@ type world struct {
 
 func newWorld() *world {
 	if *wallets {
-		time.Sleep(requestEra)
+		time.Sleep(traders.RequestEra)
 	}
 	w := &world{changed: watch.New(struct{}{}), trace: sha256.New(), counts: map[string]int{}}
 	w.genesis, w.settings = drawGenesis(), config.Default()
-	w.settings.Gossip.RetainFor.Duration = oneOf(4*time.Second, 10*time.Second, 2*time.Minute)
-	w.chain, w.traders, w.judge = newChain(w), newTraders(w), newJudge(w)
-	reach := oneOf(time.Millisecond, 30*time.Millisecond, 80*time.Millisecond)
+	w.settings.Gossip.RetainFor.Duration = dice.OneOf(4*time.Second, 10*time.Second, 2*time.Minute)
+	w.chain, w.judge = newChain(w), newJudge(w)
+	w.traders = traders.New(w.genesis, w.judge.Checker, now)
+	reach := dice.OneOf(time.Millisecond, 30*time.Millisecond, 80*time.Millisecond)
 	for v := range w.genesis.Validators {
-		w.machines = append(w.machines, newMachine(w, unit.Validator(v), between(0, reach)))
+		w.machines = append(w.machines, newMachine(w, unit.Validator(v), dice.Between(0, reach)))
 	}
-	if chance(0.5) {
+	if dice.Chance(0.5) {
 		w.corrupt()
 	}
-	if w.withinF = chance(0.25); w.withinF {
+	if w.withinF = dice.Chance(0.25); w.withinF {
 		w.faulty, w.chain.mishaps = w.minority(), min(w.chain.mishaps, 0.05)
 	}
 	return w
 }
 
 func drawGenesis() *genesis.Genesis {
-	n := oneOf(1+rand.IntN(4), 4, 4, 4, 4+rand.IntN(4), 4+rand.IntN(4), 7, 5+rand.IntN(9))
-	g := testkit.Genesis(n, markets, traderNames...)
-	g.Time, g.Rules.FundingInterval = now().UTC(), 5*unit.Second
-	g.Rules.NonceBehind = oneOf(5*unit.Second, g.Rules.NonceBehind)
-	for i := range gamblers {
-		g.Accounts[i].Collateral = gamblerFunds
-	}
+	n := dice.OneOf(1+rand.IntN(4), 4, 4, 4, 4+rand.IntN(4), 4+rand.IntN(4), 7, 5+rand.IntN(9))
+	g := traders.Genesis(n, now())
+	g.Rules.NonceBehind = dice.OneOf(5*unit.Second, g.Rules.NonceBehind)
 	if *wallets {
-		giveWallets(g)
+		traders.GiveWallets(g)
 	}
-	if chance(0.4) {
+	if dice.Chance(0.4) {
 		for v := range g.Validators {
 			g.Validators[v].Power = 1 + rand.Int64N(5)
 		}
@@ -76,13 +75,13 @@ func drawGenesis() *genesis.Genesis {
 	return g
 }
 
-func (w *world) run() result {
+func (w *world) run() seeds.Result {
 	for _, m := range w.machines {
 		w.note("validator %d has power %d; liar: %v", m.id, m.power, m.liar != nil)
 		m.start()
 	}
-	go w.traders.trade()
-	go w.traders.movePrices()
+	go w.trade()
+	go w.traders.MovePrices(func() bool { return !w.calm })
 	if w.withinF {
 		go w.judge.watchProgress()
 		go w.judge.watchTrading()
@@ -91,14 +90,14 @@ func (w *world) run() result {
 	w.judge.awaitRecovery()
 	w.counts["simulated seconds"] = int(w.age().Seconds())
 	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
-	return result{hex.EncodeToString(w.trace.Sum(nil)), w.counts}
+	return seeds.Result{Trace: hex.EncodeToString(w.trace.Sum(nil)), Counts: w.counts}
 }
 
 // note adds an event to the trace.
 func (w *world) note(format string, args ...any) {
 	line := fmt.Sprintf("%9.4f %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
 	w.trace.Write([]byte(line))
-	if *verbose {
+	if *seeds.Verbose {
 		fmt.Fprint(os.Stderr, line)
 	}
 }
@@ -149,9 +148,3 @@ func now() time.Time {
 	swapClock(own)
 	return t
 }
-
-func chance(p float64) bool { return rand.Float64() < p }
-
-func oneOf[T any](options ...T) T { return options[rand.IntN(len(options))] }
-
-func between[N ~int | ~int64](low, high N) N { return low + rand.N(high-low+1) }

@@ -1,6 +1,10 @@
 package main
 
-import "time"
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
+)
 
 func (m *machine) clockError() int64 { return int64(m.ahead) }
 
@@ -15,7 +19,7 @@ func useClock(clockError func() int64) (restore func()) {
 // Some restart while their clocks are wrong, and up to f others may be down throughout.
 func (w *world) runWrongClocks() {
 	w.count("seeds with wrong clocks")
-	if chance(0.3) {
+	if dice.Chance(0.3) {
 		w.corrupt(false)
 	}
 	w.begin()
@@ -23,29 +27,29 @@ func (w *world) runWrongClocks() {
 	for _, m := range w.liars() {
 		m.crash()
 	}
-	for range between(1, 3) {
+	for range dice.Between(1, 3) {
 		var wrong []*machine
-		room := between(1, w.genesis.Validators.Quorum()-1)
-		for _, m := range shuffled(w.honest()) {
+		room := dice.Between(1, w.genesis.Validators.Quorum()-1)
+		for _, m := range dice.Shuffled(w.honest()) {
 			if powerOf(wrong)+m.power <= room {
 				wrong = append(wrong, m)
 			}
 		}
-		step := oneOf[time.Duration](1, 1, -1) * between(time.Second, oneOf(10*time.Second, time.Hour, 365*24*time.Hour))
+		step := dice.OneOf[time.Duration](1, 1, -1) * dice.Between(time.Second, dice.OneOf(10*time.Second, time.Hour, 365*24*time.Hour))
 		w.note("the clocks of %v step by %v", wrong, step)
 		for _, m := range wrong {
 			m.ahead = step
-			if chance(0.25) {
+			if dice.Chance(0.25) {
 				w.crash(m, false)
 				m.start()
 			}
 		}
-		time.Sleep(between(100*time.Millisecond, 10*time.Second))
+		time.Sleep(dice.Between(100*time.Millisecond, 10*time.Second))
 		w.note("every clock is right again")
 		for _, m := range wrong {
 			m.ahead = 0
 		}
-		time.Sleep(between(0, 3*time.Second))
+		time.Sleep(dice.Between(0, 3*time.Second))
 	}
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // runDisaster has no liars. Any number of validators crash at once, and all but one may lose their disks. The one
@@ -16,31 +18,31 @@ import (
 // with no operator once all are back.
 func (w *world) runDisaster() {
 	w.count("disasters")
-	w.settings.KeepBlocks = oneOf[uint64](0, fewestKept)
+	w.settings.KeepBlocks = dice.OneOf[uint64](0, fewestKept)
 	w.begin()
-	time.Sleep(between(time.Second, 35*time.Second))
+	time.Sleep(dice.Between(time.Second, 35*time.Second))
 
-	machines := shuffled(w.machines)
+	machines := dice.Shuffled(w.machines)
 	survivor, others := machines[0], machines[1:]
 	laggards := w.leaveBehind(others)
-	holdsTheChain := func() bool { return survivor.running().Head.Load().Height == w.judge.height() }
-	if !poll(longestGap, holdsTheChain) {
+	holdsTheChain := func() bool { return survivor.running().Head.Load().Height == w.judge.Height() }
+	if !poll(checker.LongestStall, holdsTheChain) {
 		w.fail("%v does not keep up with the chain", survivor)
 	}
 
-	lossRate := oneOf(0, 0.5, 1, 1)
-	losesBooks := chance(0.5)
+	lossRate := dice.OneOf(0, 0.5, 1, 1)
+	losesBooks := dice.Chance(0.5)
 	w.judge.lostBeyondF = lossRate > 0
 	w.judge.mayReset = lossRate > 0 || losesBooks
-	outage := oneOf(0, between(time.Second, 20*time.Second))
-	w.oldBlocksFrom = time.Now().Add(oneOf(0, outage+10*time.Second))
-	struck := between(len(others)/2, len(others)+1)
+	outage := dice.OneOf(0, dice.Between(time.Second, 20*time.Second))
+	w.oldBlocksFrom = time.Now().Add(dice.OneOf(0, outage+10*time.Second))
+	struck := dice.Between(len(others)/2, len(others)+1)
 	for i, m := range others {
 		switch {
 		case i < laggards:
 			w.startSoon(m)
 		case i < struck:
-			w.crash(m, chance(lossRate))
+			w.crash(m, dice.Chance(lossRate))
 			if losesBooks {
 				m.loseBook()
 			}
@@ -72,9 +74,8 @@ func (w *world) runDisaster() {
 	w.faultsToCome.Wait()
 	struckAt := time.Now()
 	rebuilt := func() bool {
-		top := w.judge.chain[w.judge.height()]
 		unwell := w.those(func(m *machine) bool { return !m.isBack() || !m.hasCurrentBook() })
-		return len(unwell) == 0 && top.fills > 0 && top.at.After(struckAt.Add(paceWindow))
+		return len(unwell) == 0 && len(w.judge.Top().Fills) > 0 && w.judge.lastBlock.After(struckAt.Add(paceWindow))
 	}
 	if !poll(time.Until(deadline), rebuilt) {
 		w.fail("%v after a disaster, not every validator is back and trading", rebuildWithin)
@@ -86,24 +87,24 @@ func (w *world) runDisaster() {
 // leaveBehind may crash the first few machines, with up to f of the power, and let the chain go on without them.
 // It returns how many. Their disks are intact, and yet they know as little as those that are lost.
 func (w *world) leaveBehind(machines []*machine) (crashed int) {
-	if chance(0.5) {
+	if dice.Chance(0.5) {
 		return 0
 	}
 	for powerOf(machines[:crashed+1]) <= w.f() {
 		w.crash(machines[crashed], false)
 		crashed++
 	}
-	time.Sleep(between(time.Second, 5*time.Second))
+	time.Sleep(dice.Between(time.Second, 5*time.Second))
 	return crashed
 }
 
 // startSoon starts a machine, and may crash it once more while it is starting.
 func (w *world) startSoon(m *machine) {
-	wait := between(0, oneOf(100*time.Millisecond, 3*time.Second))
+	wait := dice.Between(0, dice.OneOf(100*time.Millisecond, 3*time.Second))
 	time.AfterFunc(wait, m.start)
-	if chance(0.3) {
+	if dice.Chance(0.3) {
 		w.count("second crashes during a start")
-		w.inflictAfter(wait+between(time.Millisecond, oneOf(100*time.Millisecond, 2*time.Second)), func() {
+		w.inflictAfter(wait+dice.Between(time.Millisecond, dice.OneOf(100*time.Millisecond, 2*time.Second)), func() {
 			w.crash(m, false)
 			m.start()
 		})
@@ -125,7 +126,7 @@ func (w *world) putOutOfReach(m *machine, outage time.Duration) {
 	}
 	w.note("%v is out of reach for %v", m, outage)
 	w.count("survivors out of reach")
-	if chance(0.5) {
+	if dice.Chance(0.5) {
 		m.process.host.StalledUntil = time.Now().Add(outage)
 		return
 	}
@@ -174,5 +175,5 @@ func (w *world) blackOut() {
 		}
 		w.startSoon(m)
 	}
-	time.Sleep(longestGap)
+	time.Sleep(checker.LongestStall)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -24,17 +25,17 @@ func (w *world) runDrip() {
 
 	w.judge.mayHalt = true
 	w.drip = &drip{
-		world: w, every: between(3*time.Second, 8*time.Second),
+		world: w, every: dice.Between(3*time.Second, 8*time.Second),
 		batches: map[unit.Hash]*lane.Batch{}, served: map[dripped]time.Time{},
 	}
-	time.Sleep(between(2*time.Second, 5*time.Second)) // for the liars' lanes to grow
-	first := oneOf(w.honest()...)
-	second := oneOf(w.those(func(m *machine) bool { return !m.liar && m != first })...)
+	time.Sleep(dice.Between(2*time.Second, 5*time.Second)) // for the liars' lanes to grow
+	first := dice.OneOf(w.honest()...)
+	second := dice.OneOf(w.those(func(m *machine) bool { return !m.liar && m != first })...)
 	w.drip.holders = []*machine{first, second}
 	w.note("the liars give their lanes to %v alone, and drip them to the others every %v", w.drip.holders, w.drip.every)
 
 	hasNoBook := func(m *machine) bool { return !m.liar && !m.running().Replica.Position.Load().HasBook }
-	for end := time.Now().Add(between(30*time.Second, 40*time.Second)); time.Now().Before(end); {
+	for end := time.Now().Add(dice.Between(30*time.Second, 40*time.Second)); time.Now().Before(end); {
 		// A book that has been replaced by a newer one is gone for a moment.
 		before := w.those(hasNoBook)
 		time.Sleep(time.Second)

@@ -1,6 +1,10 @@
 package main
 
-import "time"
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
+)
 
 // runFewBooks has no liars. Up to f validators go down and stay down, and others lose their saved books, so that too
 // few are left to vouch for a checkpoint. docs/recovery.md then promises that one book is enough, so there is no reset.
@@ -8,21 +12,21 @@ func (w *world) runFewBooks() {
 	const resumeWithin = 15 * time.Second
 	w.count("losses of all but a few books")
 	w.begin()
-	time.Sleep(between(time.Second, oneOf(10*time.Second, 90*time.Second))) // the longer may pass a signed anchor
+	time.Sleep(dice.Between(time.Second, dice.OneOf(10*time.Second, 90*time.Second))) // the longer may pass a signed anchor
 
-	machines := shuffled(w.machines)
+	machines := dice.Shuffled(w.machines)
 	holders := 1
-	for chance(0.5) && powerOf(machines[:holders+1]) <= w.f() {
+	for dice.Chance(0.5) && powerOf(machines[:holders+1]) <= w.f() {
 		holders++
 	}
 	var down []*machine
 	for _, m := range machines[holders:] {
 		w.crash(m, false)
 		m.loseBook()
-		if chance(0.7) && powerOf(append(down, m)) <= w.f() {
+		if dice.Chance(0.7) && powerOf(append(down, m)) <= w.f() {
 			down = append(down, m)
 		} else {
-			time.AfterFunc(between(0, time.Second), m.start)
+			time.AfterFunc(dice.Between(0, time.Second), m.start)
 		}
 	}
 	time.Sleep(time.Second)

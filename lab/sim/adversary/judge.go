@@ -2,9 +2,7 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,15 +16,14 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
-	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// longestGap is how long the chain may go without a block in which an order can fill, while at most f are faulty.
-	longestGap = 15 * time.Second
 	// longestHidden is how long after all honest validators took a cancel an order may be signed that still
 	// fills its quote. The promise is 1.25 s by a witness's arrival times, and the rest is for the journey.
 	longestHidden = 2500 * time.Millisecond
@@ -37,17 +34,20 @@ const (
 )
 
 // A judge sees all that honest validators commit and sign, and ends the run at the first broken promise.
+// Its Checker has the rules of the chain and of trading. The judge adds those of consensus, and those that depend on
+// which faults the seed has had.
 type judge struct {
 	*world
-	chain      []committed // by height, from genesis
-	extending  sync.Mutex  // the ledger checks a block on several goroutines, so others run meanwhile
+	*checker.Checker
+	blockIDs   []cmtproto.BlockID // by height, as the first honest validator to reach it found them
+	extending  sync.Mutex         // the ledger checks a block on several goroutines, so others run meanwhile
 	signatures map[signingStep]cmtproto.BlockID
 	cancelled  map[unit.ID]heldCancel // by quote
 	receipts   map[unit.ID][]receipt  // by quote
-	longGaps   []longGap
 	checked    map[*forge.Kind]int
 	locks      map[*machine]lock
 
+	lastBlock   time.Time
 	lastCut     time.Time
 	lastCutBy   int       // the validator that made it
 	lastOpen    time.Time // when the last block came in which an order could fill
@@ -60,15 +60,6 @@ type judge struct {
 	usualStart *process // a restart from before the first lie
 }
 
-// committed is what the first honest validator to reach a height found there.
-type committed struct {
-	id    cmtproto.BlockID
-	at    time.Time
-	state *ledger.State
-	open  bool // an order could fill in the block
-	fills int
-}
-
 // A signingStep is something that a validator may sign only once.
 type signingStep struct {
 	signer *machine
@@ -78,16 +69,13 @@ type signingStep struct {
 }
 
 func newJudge(w *world) *judge {
+	log := checker.Log{Note: w.note, Count: w.count, Fail: w.fail}
 	return &judge{
-		world: w, chain: []committed{{at: time.Now(), state: ledger.New(w.genesis)}},
+		world: w, Checker: checker.New(w.genesis, log), blockIDs: make([]cmtproto.BlockID, 1), lastBlock: time.Now(),
 		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]heldCancel{},
 		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{}, receipts: map[unit.ID][]receipt{},
 	}
 }
-
-func (j *judge) height() unit.Height { return unit.Height(len(j.chain) - 1) }
-
-func (j *judge) top() committed { return j.chain[j.height()] }
 
 // judgedApp shows the judge each block that an honest validator applies.
 type judgedApp struct {
@@ -113,73 +101,51 @@ func (j *judge) applied(p *process, d engine.Decided, root unit.Hash) {
 	}
 	height, id := unit.Height(d.Height), header.Commit.BlockID
 	fmt.Fprintln(j.trace, p, j.age(), id.Hash)
-	if height > j.height()+1 {
+	if height > j.Height()+1 {
 		j.fail("%v applied block %d, but no honest validator has applied block %d", p, height, height-1)
 	}
-	if height > j.height() {
+	if height > j.Height() {
 		j.extend(d, id)
 	}
-	truth := j.chain[height]
-	if !sameBlock(truth.id, id) {
-		j.fail("FORK: %v committed %.4X at height %d, in place of %.4X", p, id.Hash, height, truth.id.Hash)
+	if first := j.blockIDs[height]; !sameBlock(first, id) {
+		j.fail("FORK: %v committed %.4X at height %d, in place of %.4X", p, id.Hash, height, first.Hash)
 	}
-	if root != truth.state.Root() {
-		j.fail("%v's ledger at height %d is %v, not %v", p, height, root, truth.state.Root())
-	}
+	j.CheckLedger(p.id, height, root)
 }
 
 func sameBlock(a, b cmtproto.BlockID) bool {
 	return bytes.Equal(a.Hash, b.Hash) && bytes.Equal(a.PartSetHeader.Hash, b.PartSetHeader.Hash)
 }
 
-// extend checks a new block on a ledger of the judge's own.
+// extend checks a new block.
 func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
-	height := unit.Height(d.Height)
-	next := committed{id: id, at: time.Now(), state: j.chain[height-1].state}
-	b, err := block.Decode(d.Txs)
-	if err != nil {
-		j.fail("committed block %d: %v", height, err)
-	}
-	if b == nil {
-		j.note("block %d, of round %d, is empty", height, d.Round)
-		j.count("blocks, empty")
-		j.chain = append(j.chain, next)
+	j.note("round %d decides height %d", d.Round, d.Height)
+	b := j.Commit(d.Txs, unit.Validator(d.Proposer))
+	j.blockIDs = append(j.blockIDs, id)
+	j.lastBlock = time.Now()
+	if b.Contents == nil {
 		return
 	}
-	result, err := next.state.Check(height, b)
-	if err != nil {
-		j.fail("committed block %d: %v", height, err)
+	header := &b.Contents.Header
+	if header.Reset && !j.mayReset {
+		j.fail("block %d resets the book, though f+1 honest validators were never without theirs", header.Height)
 	}
-	if b.Header.Reset && !j.mayReset {
-		j.fail("block %d resets the book, though f+1 honest validators were never without theirs", height)
+	if ahead := time.Until(header.Time.Clock()); ahead > mostPostdated {
+		j.fail("block %d is dated %v ahead, though a third of the clocks are right", header.Height, ahead)
 	}
-	if ahead := time.Until(b.Header.Time.Clock()); ahead > mostPostdated {
-		j.fail("block %d is dated %v ahead, though a third of the clocks are right", height, ahead)
+	for _, fill := range b.Fills {
+		j.checkHaltsCancels(header.Height, fill)
+		j.checkHiddenCancels(header.Height, fill)
 	}
-	j.checkKind(b, next.state.Time(), result.Fills)
-	for _, fill := range result.Fills {
-		j.checkHaltsCancels(height, fill)
-		j.filled(height, fill)
-	}
-	j.note("block %d, of round %d by v%d: %d fills", height, d.Round, d.Proposer, len(result.Fills))
-	j.count("blocks")
-	if b.Certificate.LeftToVoters(&b.Header) {
-		j.count("blocks with no certificate")
-	}
-	j.counts["fills"] += len(result.Fills)
-	next.state = result.State
-	next.open = !b.Header.CancelOnly && !b.Header.Reset
-	next.fills = len(result.Fills)
-	j.chain = append(j.chain, next)
-	j.lastCut = time.Now()
+	j.lastCut = j.lastBlock
 	j.lastCutBy = d.Proposer
-	if next.open {
-		j.lastOpen = j.lastCut
+	if b.IsOpen() {
+		j.lastOpen = j.lastBlock
 	}
 }
 
-// filled checks that a fill does not take a quote whose cancel the liars have hidden.
-func (j *judge) filled(height unit.Height, fill block.Fill) {
+// checkHiddenCancels checks that a fill does not take a quote whose cancel the liars have hidden.
+func (j *judge) checkHiddenCancels(height unit.Height, fill block.Fill) {
 	held, cancelled := j.cancelled[fill.Maker.Order]
 	if !cancelled {
 		return
@@ -277,14 +243,14 @@ func (j *judge) watchProgress() {
 		if powerOf(faulty)+powerOf(j.liars()) > j.f() || j.mayHalt {
 			j.lastBeyondF = now
 		}
-		if now.Sub(latest(j.chain[j.height()].at, j.lastBeyondF)) > longestGap {
-			j.fail("live: no block has followed block %d for %v", j.height(), longestGap)
+		if now.Sub(latest(j.lastBlock, j.lastBeyondF)) > checker.LongestStall {
+			j.fail("live: no block has followed block %d for %v", j.Height(), checker.LongestStall)
 		}
-		if now.Sub(latest(j.lastCut, j.lastBeyondF)) > longestGap {
-			j.fail("trading: no block has had a cut for %v", longestGap)
+		if now.Sub(latest(j.lastCut, j.lastBeyondF)) > checker.LongestStall {
+			j.fail("trading: no block has had a cut for %v", checker.LongestStall)
 		}
-		if now.Sub(latest(j.lastOpen, j.lastBeyondF)) > longestGap {
-			j.fail("trading: no order could fill for %v", longestGap)
+		if now.Sub(latest(j.lastOpen, j.lastBeyondF)) > checker.LongestStall {
+			j.fail("trading: no order could fill for %v", checker.LongestStall)
 		}
 	}
 }
@@ -296,25 +262,14 @@ func (m *machine) isOverdue() bool {
 	return p != nil && !m.amnesiac && m.ahead == 0 && time.Since(latest(p.startedAt, p.host.StalledUntil)) > restartWithin
 }
 
-// compareBooks requires the honest validators' books to be equal, byte for byte.
+// compareBooks requires the honest validators' books to be equal, and the outcomes that they have to be true.
 func (j *judge) compareBooks() {
-	height := j.height() + 2
-	books := map[string][]*machine{}
-	var writing sync.WaitGroup
+	books := make([]*replica.Replica, len(j.machines))
 	for _, m := range j.honest() {
-		writing.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), longestGap)
-			defer cancel()
-			hash := sha256.New()
-			if err := m.running().Replica.WriteCheckpoint(ctx, height, hash); err != nil {
-				j.fail("%v's book of height %d: %v", m, height, err)
-			}
-			sum := fmt.Sprintf("%.8x", hash.Sum(nil))
-			books[sum] = append(books[sum], m)
-		})
+		books[m.id] = m.running().Replica
 	}
-	writing.Wait()
-	if len(books) != 1 {
-		j.fail("books differ at height %d: %v", height, books)
+	j.CompareBooks(books, j.Height()+2, checker.LongestStall)
+	for _, m := range j.honest() {
+		j.checkKeptOutcomes(m)
 	}
 }

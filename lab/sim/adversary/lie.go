@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -117,7 +118,7 @@ func (p *plot) draft(t *tactic, liar *machine, original *forge.Message, noted bo
 	draft := p.forger.Open(original, t.kind, liar.id, t.keepAuthor)
 	at := draft.Position()
 	if t.stale {
-		earlier := p.recall(t.kind.Form, oneOf(2, 2, remembered))
+		earlier := p.recall(t.kind.Form, dice.OneOf(2, 2, remembered))
 		draft = p.forger.Open(earlier, t.kind, liar.id, t.keepAuthor)
 		if t.depth > forge.Unsealed {
 			draft.MoveTo(at) // passed off as current
@@ -161,7 +162,7 @@ func (p *plot) tell(a *act, t tactic, liar, to *machine, lies []forge.Message) {
 	}
 	for i, m := range inThatOrder(t.order, lies) {
 		if t.order == firstLast && i == len(lies)-1 {
-			time.Sleep(between(0, 5*time.Second))
+			time.Sleep(dice.Between(0, 5*time.Second))
 		}
 		for _, packet := range m.Packets() {
 			if t.misroutes {
@@ -189,7 +190,7 @@ func inThatOrder(o order, lies []forge.Message) []forge.Message {
 	switch {
 	case len(lies) < 2:
 	case o == anyOrder:
-		return shuffled(lies)
+		return dice.Shuffled(lies)
 	case o == firstLast:
 		return slices.Concat(lies[1:], lies[:1])
 	case o == reversed:

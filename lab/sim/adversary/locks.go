@@ -52,7 +52,7 @@ func (j *judge) mayBeReleased(held lock, upTo int32) bool {
 }
 
 // isLocked reports whether a validator has precommitted a block that no honest validator has committed.
-func (j *judge) isLocked(m *machine) bool { return j.locks[m].height > int64(j.height()) }
+func (j *judge) isLocked(m *machine) bool { return j.locks[m].height > int64(j.Height()) }
 
 // hasVotedPastItsLock reports whether such a validator's last signature is no longer its lock.
 func (j *judge) hasVotedPastItsLock(m *machine) bool { return j.isLocked(m) && j.locks[m].passed }

@@ -136,7 +136,7 @@ func (m *machine) hasCurrentBook() bool {
 		return false
 	}
 	book := parts.Replica.Position.Load()
-	return book.HasBook && book.Height+allowance >= m.judge.height()
+	return book.HasBook && book.Height+allowance >= m.judge.Height()
 }
 
 func (m *machine) start() {
@@ -212,7 +212,7 @@ func (m *machine) loseDisk(wiped, keepsRecord bool) {
 	m.amnesiac = true
 	if !keepsRecord {
 		m.record = nil
-		m.lostRecordAt = append(m.lostRecordAt, m.judge.height())
+		m.lostRecordAt = append(m.lostRecordAt, m.judge.Height())
 		m.noteKeptVotes()
 	}
 }

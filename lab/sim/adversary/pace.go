@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // runCrawl has every match take longer than the halt gap, for a minute and a half. Orders must fill all the same.
@@ -15,7 +15,7 @@ func (w *world) runCrawl() {
 	w.begin()
 	go w.reportOften()
 	usual := w.judge.measurePace()
-	takes := between(5200*time.Millisecond, 6*time.Second)
+	takes := dice.Between(5200*time.Millisecond, 6*time.Second)
 	w.slowness = func(*machine, *ledger.State) time.Duration { return takes }
 	for range 3 {
 		if _, fills := w.judge.watch(fillsWithin); fills == 0 {
@@ -30,11 +30,10 @@ func (w *world) runCrawl() {
 
 // reportOften has every validator report as often as it does by default. Other seeds save that work.
 func (w *world) reportOften() {
-	prices := []unit.Ticks{w.genesis.Markets[0].StartPrice(), w.genesis.Markets[1].StartPrice()}
 	for range time.Tick(w.settings.Prices.Interval.Duration) {
 		for _, m := range w.machines {
 			if parts := m.running(); parts != nil {
-				parts.Gossip.Report(prices)
+				parts.Gossip.Report(w.traders.Prices())
 			}
 		}
 	}
@@ -45,7 +44,7 @@ func (w *world) runRelapse() {
 	const window, settleWithin, watchFor = 10 * time.Second, 60 * time.Second, 120 * time.Second
 	w.network.Loss = 0.005
 	for _, m := range w.machines {
-		m.distance = between(5*time.Millisecond, 60*time.Millisecond)
+		m.distance = dice.Between(5*time.Millisecond, 60*time.Millisecond)
 	}
 	costs := w.drawCosts(200 * time.Millisecond)
 	w.slowness = func(m *machine, _ *ledger.State) time.Duration { return costs[m] }
@@ -53,7 +52,7 @@ func (w *world) runRelapse() {
 	usual, _ := w.judge.watch(window)
 	for _, m := range w.machines {
 		w.crash(m, false)
-		time.AfterFunc(between(time.Second, 5*time.Second), m.start)
+		time.AfterFunc(dice.Between(time.Second, 5*time.Second), m.start)
 	}
 	for since := time.Duration(0); since < watchFor; since += window {
 		open, fills := w.judge.watch(window)
@@ -67,11 +66,11 @@ func (w *world) runRelapse() {
 
 // watch lets time pass, and counts the blocks in which an order could fill and their fills.
 func (j *judge) watch(length time.Duration) (open, fills int) {
-	from := j.height()
+	from := j.Height()
 	time.Sleep(length)
-	for _, b := range j.chain[from+1:] {
-		fills += b.fills
-		if b.open {
+	for _, b := range j.Since(from) {
+		fills += len(b.Fills)
+		if b.IsOpen() {
 			open++
 		}
 	}

@@ -17,13 +17,13 @@ const pastWithin = 60 * time.Second
 func (w *world) losesRequest(m forge.Message) bool {
 	const old = 20
 	height, asks := m.AskedBlock()
-	return asks && height+old < int64(w.judge.height()) && time.Now().Before(w.oldBlocksFrom)
+	return asks && height+old < int64(w.judge.Height()) && time.Now().Before(w.oldBlocksFrom)
 }
 
 // requireWholePast requires every honest validator to come to hold each block that it keeps, with its outcomes.
 // It does not matter whether it followed that block, jumped over it, or lost it with its disk.
 func (j *judge) requireWholePast() {
-	last := j.height()
+	last := j.Height()
 	for _, m := range j.honest() {
 		var lack string
 		isWhole := func() bool {
@@ -40,13 +40,13 @@ func (j *judge) requireWholePast() {
 func (j *judge) firstLack(m *machine, last unit.Height) string {
 	archive := m.running().Archive
 	for height := max(archive.KeptFrom(), 1); height <= last; height++ {
-		truth := j.chain[height]
+		fills := len(j.At(height).Fills)
 		record, err := archive.Block(height)
 		if err != nil {
 			return fmt.Sprintf("block %d: %v", height, err)
 		}
-		if len(record.Fills) != truth.fills {
-			j.fail("%v has %d fills in block %d, not %d", m, len(record.Fills), height, truth.fills)
+		if len(record.Fills) != fills {
+			j.fail("%v has %d fills in block %d, not %d", m, len(record.Fills), height, fills)
 		}
 		if record.Header.Statements.Count > 0 && !archive.HasOutcomes(height) && !j.mayHaveLostOutcomes(height) {
 			return fmt.Sprint("the outcomes of block ", height)
@@ -59,4 +59,20 @@ func (j *judge) firstLack(m *machine, last unit.Height) string {
 func (j *judge) mayHaveLostOutcomes(height unit.Height) bool {
 	has := func(m *machine) bool { return m.running().Archive.HasOutcomes(height) }
 	return j.lostBeyondF && !slices.ContainsFunc(j.honest(), has)
+}
+
+// checkKeptOutcomes checks whatever outcomes a validator has. Whether it should have more is for requireWholePast.
+func (j *judge) checkKeptOutcomes(m *machine) {
+	kept := m.running().Archive
+	for height, last := unit.Height(1), min(kept.Height(), j.Height()); height <= last; height++ {
+		record, err := kept.Block(height)
+		if err != nil || !kept.HasOutcomes(height) {
+			continue
+		}
+		outcomes, err := kept.Outcomes(record)
+		if err != nil {
+			j.fail("%v's outcomes of block %d: %v", m, height, err)
+		}
+		j.CheckOutcomes(m.id, height, outcomes)
+	}
 }

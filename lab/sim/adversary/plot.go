@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -64,25 +65,25 @@ func newPlot(w *world) *plot {
 
 // beginAct ends the act before, with whatever it had yet to send.
 func (p *plot) beginAct() {
-	a := &act{backsAll: chance(0.15), keepsStories: chance(0.6), pardoned: chance(0.6), mutes: chance(0.08)}
-	honest := shuffled(p.honest())
-	split := between(1, len(honest)-1)
+	a := &act{backsAll: dice.Chance(0.15), keepsStories: dice.Chance(0.6), pardoned: dice.Chance(0.6), mutes: dice.Chance(0.08)}
+	honest := dice.Shuffled(p.honest())
+	split := dice.Between(1, len(honest)-1)
 	a.sides = [2][]*machine{honest[:split], honest[split:]}
 	p.act = a
 	p.note("a new act; backs all: %v, keeps stories: %v, pardoned: %v, mutes: %v", a.backsAll, a.keepsStories, a.pardoned, a.mutes)
-	if chance(0.2) {
-		a.censors = &censorship{oneOf(honest, honest, a.sides[0]), oneOf(0, between(0, 2*time.Second))}
+	if dice.Chance(0.2) {
+		a.censors = &censorship{dice.OneOf(honest, honest, a.sides[0]), dice.OneOf(0, dice.Between(0, 2*time.Second))}
 		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)
 	}
-	for range between(1, 8) {
-		when := oneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer)
-		p.adopt(a, drawKind(p.subject), when, chance(0.3))
+	for range dice.Between(1, 8) {
+		when := dice.OneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer)
+		p.adopt(a, drawKind(p.subject), when, dice.Chance(0.3))
 	}
 	// A liar can do most in its own turn to propose, and has few of those. So each is often put to a new use.
-	if chance(0.5) {
-		p.adopt(a, oneOf(forge.Block, forge.Block, forge.Request), onSending, true)
-	} else if chance(0.6) {
-		probe := p.drawProbe(a, oneOf(forge.Block, forge.Block, drawKind(p.subject)))
+	if dice.Chance(0.5) {
+		p.adopt(a, dice.OneOf(forge.Block, forge.Block, forge.Request), onSending, true)
+	} else if dice.Chance(0.6) {
+		probe := p.drawProbe(a, dice.OneOf(forge.Block, forge.Block, drawKind(p.subject)))
 		p.note("  tactic: %v", probe)
 		a.tactics = append(a.tactics, probe)
 	}
@@ -125,7 +126,7 @@ func (p *plot) recall(form reflect.Type, few int) *forge.Message {
 	if len(kept) == 0 {
 		return nil
 	}
-	return new(oneOf(kept[max(0, len(kept)-few):]...))
+	return new(dice.OneOf(kept[max(0, len(kept)-few):]...))
 }
 
 // tacticsFor lists the tactics that are set off by such a message.
@@ -202,7 +203,7 @@ func (p *plot) hearing(liar, from *machine, m forge.Message, blocks *forge.Assem
 }
 
 func (p *plot) lieUnprompted(a *act, t *tactic) {
-	for ; p.act == a; time.Sleep(between(t.every/2, t.every*3/2)) {
+	for ; p.act == a; time.Sleep(dice.Between(t.every/2, t.every*3/2)) {
 		clear(t.told)
 		for _, liar := range t.liars {
 			latest := p.recall(t.kind.Form, 1)

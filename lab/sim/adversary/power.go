@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // An inode names a file whatever it is renamed to. A file system in memory gives none out twice.
@@ -21,7 +23,7 @@ func inodeOf(info fs.FileInfo) inode { return inode(info.Sys().(*syscall.Stat_t)
 // sync is File.Sync. It takes time, so that a crash can come between two writes, or before the sync has had its effect.
 func (w *world) sync(file *os.File) {
 	info, err := file.Stat()
-	time.Sleep(between(500*time.Microsecond, 2*time.Millisecond))
+	time.Sleep(dice.Between(500*time.Microsecond, 2*time.Millisecond))
 	if err == nil { // The caller is told if the file is closed.
 		w.synced[inodeOf(info)] = info.Size()
 	}
@@ -80,11 +82,11 @@ func (m *machine) cutPower() {
 		m.unplugged.Unplug()
 	}
 	m.crash()
-	losesAll, keepsSizes := chance(0.5), chance(0.3)
+	losesAll, keepsSizes := dice.Chance(0.5), dice.Chance(0.3)
 	m.eachFile(m.disk, func(path string, info fs.FileInfo) error {
 		kept := min(m.synced[inodeOf(info)], info.Size())
 		if !losesAll {
-			kept = oneOf(kept, between(kept, info.Size()), info.Size())
+			kept = dice.OneOf(kept, dice.Between(kept, info.Size()), info.Size())
 		}
 		m.counts["bytes lost in power cuts"] += int(info.Size() - kept)
 		size := kept

@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"time"
+
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // The promise recovers: soon after the last lie, the network is as it was before the first.
@@ -34,15 +36,15 @@ func (p pace) String() string {
 }
 
 func (j *judge) measurePace() (p pace) {
-	from := j.height()
+	from := j.Height()
 	workBefore := map[*process]uint64{}
 	for _, m := range j.honest() {
 		workBefore[m.process] = m.process.work
 	}
 	time.Sleep(paceWindow)
-	for _, b := range j.chain[from+1:] {
-		p.fills += b.fills
-		if b.open {
+	for _, b := range j.Since(from) {
+		p.fills += len(b.Fills)
+		if b.IsOpen() {
 			p.open++
 		}
 	}
@@ -56,7 +58,7 @@ func (j *judge) measurePace() (p pace) {
 // requireRecovery begins at the last lie, with every honest validator started.
 func (j *judge) requireRecovery(usual pace) {
 	time.Sleep(recoverWithin)
-	cutBefore := j.chain[j.height()].state.Cut()
+	cutBefore := j.Top().State.Cut()
 	now := j.measurePace()
 	if 100*now.open < leastPacePercent*usual.open || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
 		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v",
@@ -67,7 +69,7 @@ func (j *judge) requireRecovery(usual pace) {
 			j.fail("recovers: %v after the last lie, %v does not vote or has no current book",
 				recoverWithin+paceWindow, m)
 		}
-		if j.chain[j.height()].state.Cut()[m.id] == cutBefore[m.id] {
+		if j.Top().State.Cut()[m.id] == cutBefore[m.id] {
 			j.fail("recovers: %v after the last lie, no block reads %v's lane", recoverWithin, m)
 		}
 	}
@@ -107,7 +109,7 @@ func (j *judge) restart(machines ...*machine) {
 func (j *judge) requireRestarts() {
 	spare := powerOf(j.honest()) - j.genesis.Validators.OneHonest()
 	var group []*machine
-	for _, m := range shuffled(j.honest()) {
+	for _, m := range dice.Shuffled(j.honest()) {
 		if powerOf(group)+m.power > min(spare, j.f()) {
 			j.restart(group...)
 			group = nil

@@ -10,6 +10,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
@@ -81,7 +83,7 @@ func (w *world) runRow(seed uint64) {
 	w.begin()
 	if *spoiling {
 		// The first honest turn after a fresh cut is the easiest to spoil, so some seeds keep that for just before the row.
-		w.row.spoilers.spoilFrom(first - oneOf(1, 2, int(w.f())))
+		w.row.spoilers.spoilFrom(first - dice.OneOf(1, 2, int(w.f())))
 	}
 
 	if *spoiling {
@@ -90,8 +92,8 @@ func (w *world) runRow(seed uint64) {
 	var longest time.Duration
 	for read, lastRead := w.honestTips(), time.Now(); w.judge.lastMaker(turns) <= min(last, len(turns)-2); time.Sleep(10 * time.Millisecond) {
 		longest = max(longest, time.Since(lastRead))
-		if longest > longestGap {
-			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), tactic, longestGap)
+		if longest > checker.LongestStall {
+			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), tactic, checker.LongestStall)
 		}
 		if tips := w.honestTips(); !slices.Equal(tips, read) {
 			read, lastRead = tips, time.Now()
@@ -105,7 +107,7 @@ func (w *world) runRow(seed uint64) {
 
 // honestTips is how far blocks have read the honest lanes.
 func (w *world) honestTips() (tips []block.Tip) {
-	cut := w.judge.chain[w.judge.height()].state.Cut()
+	cut := w.judge.Top().State.Cut()
 	for _, m := range w.honest() {
 		tips = append(tips, cut[m.id])
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 )
 
@@ -43,6 +44,7 @@ func replaceSystem(w *world) {
 	os.SimulatedSync = w.sync
 	vfs.Default = fullSyncs{vfs.Default}
 	replica.SimulatedMatch = w.matching
+	lane.SimulatedBatch = w.judge.Sealed
 	signal.Ignoring = true
 	runtime.SteadyClock = true
 }

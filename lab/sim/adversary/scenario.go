@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 const (
@@ -18,23 +19,23 @@ const (
 
 // runLies is the usual seed: a quiet start, a few acts of lies with crashes among them, and the recovery.
 func (w *world) runLies() {
-	subject := oneOf(forge.ConsensusKinds, forge.ConsensusKinds, forge.LaneKinds, forge.LaneKinds, forge.Kinds)
+	subject := dice.OneOf(forge.ConsensusKinds, forge.ConsensusKinds, forge.LaneKinds, forge.LaneKinds, forge.Kinds)
 	crashRate, roomRate := 0.6, 0.15
-	if chance(0.15) {
+	if dice.Chance(0.15) {
 		subject = forge.RecoveryKinds
 		crashRate, roomRate = 1, 0.7
 	}
-	w.corrupt(chance(roomRate))
+	w.corrupt(dice.Chance(roomRate))
 	w.begin()
 	w.plot.subject = subject
 	usual := w.judge.measurePace()
-	sample := slices.MinFunc(shuffled(w.honest()), func(a, b *machine) int { return int(a.power - b.power) })
+	sample := slices.MinFunc(dice.Shuffled(w.honest()), func(a, b *machine) int { return int(a.power - b.power) })
 	w.judge.restart(sample)
 	w.judge.usualStart = sample.process
 
-	acts := oneOf(1, 2, 2, 3)
-	length := between(18*time.Second, 28*time.Second)
-	if chance(crashRate) {
+	acts := dice.OneOf(1, 2, 2, 3)
+	length := dice.Between(18*time.Second, 28*time.Second)
+	if dice.Chance(crashRate) {
 		go w.harass(time.Now().Add(length))
 	}
 	for range acts {
@@ -52,10 +53,10 @@ func (w *world) runLies() {
 // corrupt chooses as many liars as there may be, often with their turns to propose in a row. Or it chooses
 // just one, which in a larger network leaves room for honest validators to lose their disks.
 func (w *world) corrupt(justOne bool) {
-	candidates := shuffled(w.machines)
-	if chance(0.4) {
+	candidates := dice.Shuffled(w.machines)
+	if dice.Chance(0.4) {
 		turns := w.genesis.Turns()
-		first := between(0, len(turns))
+		first := dice.Between(0, len(turns))
 		for i := range candidates {
 			candidates[i] = w.machines[turns[(first+i)%len(turns)]]
 		}
@@ -89,7 +90,7 @@ func (w *world) begin() {
 // endLies has the liars either vanish, or go on as honest validators would.
 func (w *world) endLies() {
 	w.plot.act = nil
-	vanish := chance(0.65)
+	vanish := dice.Chance(0.65)
 	w.note("the lies end; the liars vanish: %v", vanish)
 	for _, m := range w.machines {
 		if m.liar && vanish {
@@ -103,23 +104,23 @@ func (w *world) endLies() {
 // harass crashes and stalls honest validators until the end. It keeps within what docs/recovery.md assumes:
 // f+1 honest books remain, and the liars with those who have lost their disks are at most f.
 func (w *world) harass(end time.Time) {
-	every := oneOf(2*time.Second, 6*time.Second, 12*time.Second)
+	every := dice.OneOf(2*time.Second, 6*time.Second, 12*time.Second)
 	for {
-		time.Sleep(between(0, 2*every))
+		time.Sleep(dice.Between(0, 2*every))
 		if time.Now().After(end) {
 			return
 		}
-		m := oneOf(w.honest()...)
+		m := dice.OneOf(w.honest()...)
 		otherBooks := w.those(func(o *machine) bool { return o != m && !o.liar && o.isBack() && o.hasCurrentBook() })
-		away := min(between(0, oneOf(time.Second, 5*time.Second)), time.Until(end))
+		away := min(dice.Between(0, dice.OneOf(time.Second, 5*time.Second)), time.Until(end))
 		switch {
 		case m.process == nil || powerOf(otherBooks) < w.genesis.Validators.OneHonest():
-		case chance(0.2):
+		case dice.Chance(0.2):
 			w.stall(m, away)
 		default:
 			untrusted := w.those(func(o *machine) bool { return o.isUntrusted() || o == m })
-			w.crash(m, powerOf(untrusted) <= w.f() && chance(0.7))
-			if chance(0.5) {
+			w.crash(m, powerOf(untrusted) <= w.f() && dice.Chance(0.7))
+			if dice.Chance(0.5) {
 				m.loseBook()
 			}
 			time.AfterFunc(away, m.start)
@@ -136,15 +137,15 @@ func (w *world) stall(m *machine, length time.Duration) {
 // crash kills a validator or cuts its power, and may also take its disk.
 func (w *world) crash(m *machine, losesDisk bool) {
 	what := "crashes, with the same disk"
-	if chance(0.5) {
+	if dice.Chance(0.5) {
 		what = "crashes, in a power cut"
 		m.cutPower()
 	} else {
 		m.crash()
 	}
 	if losesDisk {
-		wiped := chance(0.6)
-		keepsRecord := chance(0.3)
+		wiped := dice.Chance(0.6)
+		keepsRecord := dice.Chance(0.3)
 		m.loseDisk(wiped, keepsRecord)
 		what = "crashes, with an old disk"
 		if wiped {

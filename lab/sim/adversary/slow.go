@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,7 +26,7 @@ func (w *world) matching(parent *ledger.State) {
 // may be down beside them, and trading must still go on.
 func (w *world) runSlowMatches() {
 	w.count("seeds with slow matches")
-	if chance(0.5) {
+	if dice.Chance(0.5) {
 		w.corrupt(false)
 	}
 	w.begin()
@@ -33,10 +34,10 @@ func (w *world) runSlowMatches() {
 	for _, m := range w.liars() {
 		m.crash()
 	}
-	for range between(1, 3) {
-		oneOf(w.matchOneHeavyBlock, w.matchOneHeavyBlock, w.matchAllBlocksSlowly, w.slowDownSomeMachines)()
+	for range dice.Between(1, 3) {
+		dice.OneOf(w.matchOneHeavyBlock, w.matchOneHeavyBlock, w.matchAllBlocksSlowly, w.slowDownSomeMachines)()
 		w.slowness = nil
-		time.Sleep(between(0, 5*time.Second))
+		time.Sleep(dice.Between(0, 5*time.Second))
 	}
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
@@ -47,7 +48,7 @@ func (w *world) runSlowMatches() {
 func (w *world) drawCosts(about time.Duration) map[*machine]time.Duration {
 	costs := map[*machine]time.Duration{}
 	for _, m := range w.machines {
-		costs[m] = between(about*3/4, about*5/4)
+		costs[m] = dice.Between(about*3/4, about*5/4)
 	}
 	return costs
 }
@@ -55,12 +56,12 @@ func (w *world) drawCosts(about time.Duration) map[*machine]time.Duration {
 // matchOneHeavyBlock gives one block work that no smaller cut lessens, as when many orders expire together. Whoever
 // matches that block pays for it, however often it is tried, until it has committed.
 func (w *world) matchOneHeavyBlock() {
-	about := between(time.Second, 5*time.Second)
+	about := dice.Between(time.Second, 5*time.Second)
 	w.note("the next block takes about %v to match", about)
 	costs := w.drawCosts(about)
 	var heavyAfter unit.Time // the time of its parent's cut
 	w.slowness = func(m *machine, parent *ledger.State) time.Duration {
-		if heavyAfter == 0 && parent.Time() >= w.judge.top().state.Time() {
+		if heavyAfter == 0 && parent.Time() >= w.judge.Top().State.Time() {
 			heavyAfter = parent.Time()
 		}
 		if parent.Time() != heavyAfter {
@@ -68,30 +69,30 @@ func (w *world) matchOneHeavyBlock() {
 		}
 		return costs[m]
 	}
-	for heavyAfter == 0 || w.judge.top().state.Time() <= heavyAfter {
+	for heavyAfter == 0 || w.judge.Top().State.Time() <= heavyAfter {
 		time.Sleep(50 * time.Millisecond) // The judge ends a wait that is too long.
 	}
 }
 
 func (w *world) matchAllBlocksSlowly() {
-	about := between(200*time.Millisecond, 1500*time.Millisecond)
+	about := dice.Between(200*time.Millisecond, 1500*time.Millisecond)
 	w.note("every block takes about %v to match", about)
 	costs := w.drawCosts(about)
 	w.slowness = func(m *machine, _ *ledger.State) time.Duration { return costs[m] }
-	time.Sleep(between(5*time.Second, 20*time.Second))
+	time.Sleep(dice.Between(5*time.Second, 20*time.Second))
 }
 
 // slowDownSomeMachines has the books of up to f running validators fall behind.
 func (w *world) slowDownSomeMachines() {
 	costs := map[*machine]time.Duration{}
 	room := w.f() - powerOf(w.liars())
-	for _, m := range shuffled(w.honest()) {
+	for _, m := range dice.Shuffled(w.honest()) {
 		if m.power <= room {
 			room -= m.power
-			costs[m] = between(300*time.Millisecond, 4*time.Second)
+			costs[m] = dice.Between(300*time.Millisecond, 4*time.Second)
 			w.note("%v takes %v to match each block", m, costs[m])
 		}
 	}
 	w.slowness = func(m *machine, _ *ledger.State) time.Duration { return costs[m] }
-	time.Sleep(between(5*time.Second, 30*time.Second))
+	time.Sleep(dice.Between(5*time.Second, 30*time.Second))
 }

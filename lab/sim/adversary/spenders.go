@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -47,7 +48,7 @@ func (w *world) runSpenders() {
 	}()
 	time.Sleep(8 * time.Second) // for the credit that they had saved to fade
 	// They try several times, since a cut that happens to read nothing fresh is level whatever it leaves out.
-	for range between(3, 4) {
+	for range dice.Between(3, 4) {
 		w.spendCredit(liars[1:])
 	}
 	w.endLies()
@@ -71,11 +72,11 @@ func (w *world) limitCapacity() {
 // spendCredit empties the spenders' credit, and then has each lane restart while some validators hold one more batch.
 func (w *world) spendCredit(spenders []*spender) {
 	const patience = 30 * time.Second
-	state := func() *ledger.State { return w.judge.chain[w.judge.height()].state }
+	state := func() *ledger.State { return w.judge.Top().State }
 	all := func(holds func(*spender) bool) func() bool {
 		return func() bool { return !slices.ContainsFunc(spenders, func(s *spender) bool { return !holds(s) }) }
 	}
-	small, large := filler(32), filler(between(1500, 1990))
+	small, large := filler(32), filler(dice.Between(1500, 1990))
 	for _, s := range spenders {
 		share := state().Budget().Lanes[s.id]
 		s.fillUpTo(s.sealed[s.last]+share.Credit+3*share.Rate, large)
@@ -86,7 +87,7 @@ func (w *world) spendCredit(spenders []*spender) {
 	}))
 
 	// Each backlog is made to last as long as the others, so that all end in one block.
-	seconds := between[lane.Work](4, 6)
+	seconds := dice.Between[lane.Work](4, 6)
 	ends := make([]block.Tip, len(spenders))
 	for i, s := range spenders {
 		share := state().Budget().Lanes[s.id]
@@ -95,9 +96,9 @@ func (w *world) spendCredit(spenders []*spender) {
 		s.last = block.Tip{Incarnation: s.last.Incarnation + 1}
 		s.extend(new(lane.Contents))
 	}
-	time.Sleep(between(100*time.Millisecond, time.Second))
-	groups := oneOf(len(spenders), between(1, len(spenders)))
-	for i, victim := range shuffled(w.honest()) {
+	time.Sleep(dice.Between(100*time.Millisecond, time.Second))
+	groups := dice.OneOf(len(spenders), dice.Between(1, len(spenders)))
+	for i, victim := range dice.Shuffled(w.honest()) {
 		s := spenders[i%groups]
 		s.push(s.sealAfter(ends[i%groups], large), victim)
 	}
@@ -143,7 +144,7 @@ func (s *spender) fillUpTo(work lane.Work, contents *lane.Contents) {
 // claimDemand reports more demand than the network has room for. Every other lane is then left with its floor.
 func (s *spender) claimDemand() {
 	report := &block.Report{
-		Validator: s.id, Time: unit.TimeOf(time.Now()), Prices: make([]unit.Ticks, markets), Load: block.Load{Demand: unit.MaxWork},
+		Validator: s.id, Time: unit.TimeOf(time.Now()), Prices: make([]unit.Ticks, len(s.genesis.Markets)), Load: block.Load{Demand: unit.MaxWork},
 	}
 	report.Signature = signature.Sign(s.key, report.Message(s.genesis.ChainID))
 	s.extend(&lane.Contents{Report: report})

@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
@@ -62,7 +63,7 @@ func (s *spoilers) awaiting(proposer int) {
 		return
 	}
 	go func() {
-		time.Sleep(between(0, 200*time.Millisecond))
+		time.Sleep(dice.Between(0, 200*time.Millisecond))
 		s.strike(victims)
 	}()
 }
@@ -71,7 +72,7 @@ func (s *spoilers) awaiting(proposer int) {
 func (s *spoilers) strike(victims []*machine) {
 	way := s.spoil
 	if way == mixed {
-		way = oneOf(spoils[1:]...)
+		way = dice.OneOf(spoils[1:]...)
 	}
 	others := s.those(func(m *machine) bool { return !slices.Contains(victims, m) })
 	l := s.nextLane()
@@ -91,7 +92,7 @@ func (s *spoilers) strike(victims []*machine) {
 		s.give(l, filler(1), others)
 	case scatter:
 		for range 4 {
-			half := shuffled(s.honest())[:int(s.f())-1]
+			half := dice.Shuffled(s.honest())[:int(s.f())-1]
 			s.give(s.nextLane(), filler(1), slices.Concat(victims, half, s.liars()))
 		}
 	}
@@ -102,7 +103,7 @@ func (s *spoilers) strike(victims []*machine) {
 func (s *spoilers) nextLane() *spender {
 	l := s.lanes[0]
 	s.lanes = append(s.lanes[1:], l)
-	if read := s.judge.chain[s.judge.height()].state.Cut()[l.id]; !read.Before(l.last) {
+	if read := s.judge.Top().State.Cut()[l.id]; !read.Before(l.last) {
 		l.last = read
 	}
 	return l

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // runStorm crashes validators again and again, any number at once and often while they start, by kills and by power
@@ -12,36 +13,36 @@ import (
 // Up to f others may lie meanwhile, or be down from the storm's beginning and never come back.
 func (w *world) runStorm() {
 	w.count("crash storms")
-	w.settings.KeepBlocks = oneOf[uint64](0, 0, fewestKept)
-	lossRate := oneOf(0, 0.5)
-	if chance(0.7 - lossRate) {
+	w.settings.KeepBlocks = dice.OneOf[uint64](0, 0, fewestKept)
+	lossRate := dice.OneOf(0, 0.5)
+	if dice.Chance(0.7 - lossRate) {
 		w.corrupt(lossRate > 0)
 	}
 	w.begin()
 	usual := w.judge.measurePace()
-	time.Sleep(between(0, oneOf(6*time.Second, 20*time.Second)))
+	time.Sleep(dice.Between(0, dice.OneOf(6*time.Second, 20*time.Second)))
 
-	liarsLeave := chance(0.5)
+	liarsLeave := dice.Chance(0.5)
 	if liarsLeave {
 		for _, m := range w.liars() {
 			m.crash()
 		}
 	} else if len(w.liars()) > 0 {
-		w.plot.subject = oneOf(forge.ConsensusKinds, forge.LaneKinds, forge.RecoveryKinds)
+		w.plot.subject = dice.OneOf(forge.ConsensusKinds, forge.LaneKinds, forge.RecoveryKinds)
 		w.plot.beginAct()
 	}
 
-	every := oneOf(300*time.Millisecond, time.Second, 3*time.Second)
-	end := time.Now().Add(every * between[time.Duration](4, 10))
-	if chance(0.7) {
+	every := dice.OneOf(300*time.Millisecond, time.Second, 3*time.Second)
+	end := time.Now().Add(every * dice.Between[time.Duration](4, 10))
+	if dice.Chance(0.7) {
 		w.oldBlocksFrom = end
 	}
-	for ; time.Now().Before(end); time.Sleep(between(0, 2*every)) {
-		honest := shuffled(w.honest())
-		struck := honest[:oneOf(1, 1, between(1, len(honest)), len(honest))]
-		longest := min(oneOf(100*time.Millisecond, time.Second, 4*time.Second), time.Until(end))
+	for ; time.Now().Before(end); time.Sleep(dice.Between(0, 2*every)) {
+		honest := dice.Shuffled(w.honest())
+		struck := honest[:dice.OneOf(1, 1, dice.Between(1, len(honest)), len(honest))]
+		longest := min(dice.OneOf(100*time.Millisecond, time.Second, 4*time.Second), time.Until(end))
 		for _, m := range struck {
-			w.strike(m, between(0, longest), lossRate)
+			w.strike(m, dice.Between(0, longest), lossRate)
 		}
 	}
 	w.endLies()
@@ -57,12 +58,12 @@ func (w *world) runStorm() {
 
 // strike takes one validator away for a time.
 func (w *world) strike(m *machine, away time.Duration, lossRate float64) {
-	if m.process != nil && chance(0.15) {
+	if m.process != nil && dice.Chance(0.15) {
 		w.stall(m, away)
 		return
 	}
 	untrusted := w.those(func(o *machine) bool { return o.isUntrusted() || o == m })
-	losesDisk := powerOf(untrusted) <= w.f() && chance(lossRate)
+	losesDisk := powerOf(untrusted) <= w.f() && dice.Chance(lossRate)
 	w.crash(m, losesDisk)
 	time.AfterFunc(away, m.start)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // A tactic is one way of lying about one kind of message. It is drawn at random from general operators, and
@@ -87,10 +88,10 @@ type move struct {
 
 func drawMove() *move {
 	by := forge.Position{
-		Height: oneOf[int64](-2, -1, 0, 0, 1, 1, 2, 3, 4, 30),
-		Round:  oneOf[int64](-1, 0, 0, 0, 0, 0, 1, 2, 30),
+		Height: dice.OneOf[int64](-2, -1, 0, 0, 1, 1, 2, 3, 4, 30),
+		Round:  dice.OneOf[int64](-1, 0, 0, 0, 0, 0, 1, 2, 30),
 	}
-	return &move{by, chance(0.7)}
+	return &move{by, dice.Chance(0.7)}
 }
 
 type order string
@@ -104,24 +105,24 @@ const (
 
 func (p *plot) drawTactic(a *act, kind *forge.Kind, when trigger) *tactic {
 	t := &tactic{
-		operator: oneOf(operators...), kind: kind, trigger: when,
-		rate: oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
-		lot: byte(rand.Int()), withholds: chance(0.7), keepAuthor: chance(0.1),
-		depth:  oneOf(forge.Throughout, forge.Header, rand.N(forge.Throughout+1)),
-		choice: forge.Choice(rand.Uint64()), wanders: chance(0.4), careful: chance(0.8),
-		copies: 1, order: inOrder, backed: chance(0.6),
+		operator: dice.OneOf(operators...), kind: kind, trigger: when,
+		rate: dice.OneOf(1, 1, 1, 0.5, 0.2), every: dice.OneOf[time.Duration](50, 200, 1000) * time.Millisecond,
+		lot: byte(rand.Int()), withholds: dice.Chance(0.7), keepAuthor: dice.Chance(0.1),
+		depth:  dice.OneOf(forge.Throughout, forge.Header, rand.N(forge.Throughout+1)),
+		choice: forge.Choice(rand.Uint64()), wanders: dice.Chance(0.4), careful: dice.Chance(0.8),
+		copies: 1, order: inOrder, backed: dice.Chance(0.6),
 		messages: 2000, bytes: 24 << 20, told: map[occasion][]forge.Message{},
 	}
 	for t.operator == drop && when != onSending {
-		t.operator = oneOf(operators...)
+		t.operator = dice.OneOf(operators...)
 	}
 	t.drawCast(p, a)
 	t.addOperator(t.operator)
-	if t.copies > 0 && chance(0.3) {
-		t.addOperator(oneOf(delay, replay, reencode, mutate, misplace))
+	if t.copies > 0 && dice.Chance(0.3) {
+		t.addOperator(dice.OneOf(delay, replay, reencode, mutate, misplace))
 	}
 	// What the liars have heard is about the past by the time that they repeat it, unless they move it.
-	if t.trigger != onSending && chance(0.5) {
+	if t.trigger != onSending && dice.Chance(0.5) {
 		t.addOperator(misplace)
 	}
 	return t
@@ -133,7 +134,7 @@ func (p *plot) drawProbe(a *act, kind *forge.Kind) *tactic {
 	usual := p.drawTactic(a, kind, onSending)
 	t := &tactic{
 		operator: mutate, kind: kind, trigger: onSending, rate: 1,
-		liars: p.liars(), victims: shuffled(p.honest())[:between(1, p.few())], camp: map[*machine]int{},
+		liars: p.liars(), victims: dice.Shuffled(p.honest())[:dice.Between(1, p.few())], camp: map[*machine]int{},
 		withholds: true, mutations: 1, depth: usual.depth, wanders: true, careful: true, copies: 1, order: inOrder,
 		messages: usual.messages, bytes: usual.bytes, told: usual.told,
 	}
@@ -147,7 +148,7 @@ func (p *plot) drawProbe(a *act, kind *forge.Kind) *tactic {
 func (w *world) few() int { return (len(w.machines) - 1) / 3 }
 
 func drawKind(subject []*forge.Kind) *forge.Kind {
-	if chance(0.2) {
+	if dice.Chance(0.2) {
 		subject = forge.Kinds
 	}
 	total := 0
@@ -167,13 +168,13 @@ func drawKind(subject []*forge.Kind) *forge.Kind {
 // drawCast chooses the liars who use the tactic, their victims, and which victims hear the same story.
 func (t *tactic) drawCast(p *plot, a *act) {
 	t.liars = p.liars()
-	if chance(0.2) {
-		t.liars = []*machine{oneOf(t.liars...)}
+	if dice.Chance(0.2) {
+		t.liars = []*machine{dice.OneOf(t.liars...)}
 	}
-	everyone := shuffled(p.honest())
+	everyone := dice.Shuffled(p.honest())
 	few := everyone[:p.few()]
-	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[1], few, few, few[:1])
-	camps := oneOf(1, 1, 2, len(t.victims), len(t.victims))
+	t.victims = dice.OneOf(everyone, everyone, everyone, a.sides[0], a.sides[1], few, few, few[:1])
+	camps := dice.OneOf(1, 1, 2, len(t.victims), len(t.victims))
 	t.camp = map[*machine]int{}
 	for i, victim := range t.victims {
 		t.camp[victim] = i % camps
@@ -186,14 +187,14 @@ func (t *tactic) addOperator(o operator) {
 		t.withholds = true
 		t.copies = 0
 	case delay:
-		t.delay = between(0, oneOf(300*time.Millisecond, 3*time.Second, 6*time.Second))
+		t.delay = dice.Between(0, dice.OneOf(300*time.Millisecond, 3*time.Second, 6*time.Second))
 	case replay:
 		t.stale = true
 	case reencode:
 		t.reencodes = true
 	case mutate:
-		t.mutations += oneOf(1, 1, 1, 2, 3)
-		t.fills = t.fills || chance(0.1)
+		t.mutations += dice.OneOf(1, 1, 1, 2, 3)
+		t.fills = t.fills || dice.Chance(0.1)
 	case misplace:
 		t.move = drawMove()
 	case misroute:
@@ -201,11 +202,11 @@ func (t *tactic) addOperator(o operator) {
 	case flood, chain:
 		t.series = o == chain
 		t.mutations = 1
-		t.fills = chance(0.5)
-		t.copies = oneOf(1<<between(2, 12), 1<<12)
-		t.messages = oneOf(16_000, 100_000, 100_000)
-		t.order = oneOf(inOrder, inOrder, reversed, anyOrder, firstLast)
-		t.gap = oneOf(0, 100*time.Microsecond, time.Millisecond)
+		t.fills = dice.Chance(0.5)
+		t.copies = dice.OneOf(1<<dice.Between(2, 12), 1<<12)
+		t.messages = dice.OneOf(16_000, 100_000, 100_000)
+		t.order = dice.OneOf(inOrder, inOrder, reversed, anyOrder, firstLast)
+		t.gap = dice.OneOf(0, 100*time.Microsecond, time.Millisecond)
 	}
 }
 

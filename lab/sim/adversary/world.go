@@ -18,8 +18,10 @@ import (
 	cmtrand "github.com/cometbft/cometbft/libs/rand"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/simnet"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
+	"github.com/halyard-exchange/halyard/lab/sim/seeds"
+	"github.com/halyard-exchange/halyard/lab/sim/traders"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -38,6 +40,7 @@ type world struct {
 	slowness  slowness        // or nil
 	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
+	traders   *traders.Traders
 
 	oldBlocksFrom time.Time      // see losesRequest
 	faultsToCome  sync.WaitGroup // see inflictAfter
@@ -55,25 +58,26 @@ func newWorld(validators int, hasHalts bool) *world {
 	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
-	w.settings.StateSyncAfter = oneOf(8, w.settings.StateSyncAfter)
-	if chance(0.25) {
+	w.settings.StateSyncAfter = dice.OneOf(8, w.settings.StateSyncAfter)
+	if dice.Chance(0.25) {
 		w.settings.Gossip.DirectKiB = 1 // so that every lane goes through relays
 	}
-	if chance(0.4) {
+	if dice.Chance(0.4) {
 		*minSketched = 512 // which most bodies are, and no header
 	}
-	if chance(0.3) {
+	if dice.Chance(0.3) {
 		*maxDirect = 0
 	}
-	reach := oneOf(time.Millisecond, 20*time.Millisecond, 50*time.Millisecond)
+	reach := dice.OneOf(time.Millisecond, 20*time.Millisecond, 50*time.Millisecond)
 	for v := range w.genesis.Validators {
-		m := newMachine(w, unit.Validator(v), between(0, reach))
+		m := newMachine(w, unit.Validator(v), dice.Between(0, reach))
 		w.machines = append(w.machines, m)
 		w.settings.Peers = append(w.settings.Peers, config.Peer{
 			Consensus: m.address(consensusPort), Control: m.address(controlPort), Orders: m.address(ordersPort),
 		})
 	}
 	w.judge = newJudge(w)
+	w.traders = traders.New(w.genesis, w.judge.Checker, time.Now)
 	replaceSystem(w)
 	return w
 }
@@ -81,14 +85,13 @@ func newWorld(validators int, hasHalts bool) *world {
 // drawGenesis draws the number of validators too, if that is 0.
 func drawGenesis(validators int) *genesis.Genesis {
 	if validators == 0 {
-		validators = oneOf(4, 4, 4, 5, 7, 7, 7, 7, 7, 7, 7, 10)
+		validators = dice.OneOf(4, 4, 4, 5, 7, 7, 7, 7, 7, 7, 7, 10)
 	}
-	g := testkit.Genesis(validators, markets, traderNames...)
-	g.Time = time.Now().UTC()
+	g := traders.Genesis(validators, time.Now())
 	g.Draw = fmt.Sprint(rand.Uint64())
-	if chance(0.15) && *rowAmong == 0 {
+	if dice.Chance(0.15) && *rowAmong == 0 {
 		for v := range g.Validators {
-			g.Validators[v].Power = between[int64](2, 5)
+			g.Validators[v].Power = dice.Between[int64](2, 5)
 		}
 	}
 	return g
@@ -133,7 +136,7 @@ func scenarioOf(seed uint64) scenario {
 	return rota[(seed-1)%uint64(len(rota))]
 }
 
-func runSeed(seed uint64) result {
+func runSeed(seed uint64) seeds.Result {
 	s := scenarioOf(seed)
 	return newWorld(s.validators, hasHalts(seed)).run(s.play)
 }
@@ -145,12 +148,12 @@ func hasHalts(seed uint64) bool {
 	return *extra != "" || round%2 == 1
 }
 
-func (w *world) run(play func(*world)) result {
+func (w *world) run(play func(*world)) seeds.Result {
 	go collectGarbage()
 	play(w)
 	w.counts["simulated seconds"] = int(w.age().Seconds())
 	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
-	return result{hex.EncodeToString(w.trace.Sum(nil)), w.counts}
+	return seeds.Result{Trace: hex.EncodeToString(w.trace.Sum(nil)), Counts: w.counts}
 }
 
 // collectGarbage collects only while every other goroutine waits, so that the order in which they run
@@ -194,7 +197,7 @@ func (w *world) dial(address string) (net.Conn, error) {
 // note formats its line even when it is not printed, because formatting a map draws a random number.
 func (w *world) note(format string, args ...any) {
 	line := fmt.Sprintf("%8.3f %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
-	if *verbose {
+	if *seeds.Verbose {
 		fmt.Fprint(os.Stderr, line)
 	}
 }
@@ -225,18 +228,6 @@ func powerOf(machines []*machine) (power int64) {
 		power += m.power
 	}
 	return power
-}
-
-func chance(p float64) bool { return rand.Float64() < p }
-
-func oneOf[T any](options ...T) T { return options[rand.IntN(len(options))] }
-
-func between[N ~int | ~int64](low, high N) N { return low + rand.N(high-low+1) }
-
-func shuffled[T any](items []T) []T {
-	items = slices.Clone(items)
-	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
-	return items
 }
 
 // poll waits for a condition, and reports false if it does not come within the limit.

@@ -2,10 +2,14 @@ package main
 
 // sizeEdits let the adversary lower the sizes at which a block is sketched, and at which it goes
 // through relays. Its blocks are a few kilobytes, so honest validators would otherwise do neither.
-// They also have books saved often, since a seed is over in a few hundred blocks, and let a match take time.
+// They also have books saved often, since a seed is over in a few hundred blocks, let a match take time,
+// and show the checker every batch, by whichever message it travels.
 var sizeEdits = []edit{
 	{"internal/orders/replica/watcher.go", "\tresult := run(parent, in)\n", "\tSimulatedMatch(parent)\n\tresult := run(parent, in)\n"},
 	{"internal/orders/replica/watcher.go", "// A trial is a", "var SimulatedMatch = func(*ledger.State) {}\n\n// A trial is a"},
+	{"internal/core/lane/batch.go", "hashOf(b.digest, sig)\n", "hashOf(b.digest, sig)\n\tSimulatedBatch(b)\n"},
+	{"internal/core/lane/batch.go", "hashOf(b.digest, b.signature())\n", "hashOf(b.digest, b.signature())\n\tSimulatedBatch(b)\n"},
+	{"internal/core/lane/batch.go", "// Parse reads", "var SimulatedBatch = func(*Batch) {}\n\n// Parse reads"},
 	{"internal/orders/replica/disk.go", "periodBlocks     = 64", "periodBlocks     = 32"},
 	{"internal/consensus/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
 	{"internal/consensus/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -58,7 +59,7 @@ func (d *Draft) fillBatch(b *batch) {
 
 // fillEvidence adds true evidence of the liars' own double votes.
 func (d *Draft) fillEvidence(b *cmtproto.Block) {
-	for range oneOf(1, 1, len(d.keys), 128) {
+	for range dice.OneOf(1, 1, len(d.keys), 128) {
 		voter := d.anyLiar()
 		var votes [2]*types.Vote
 		for i := range votes {

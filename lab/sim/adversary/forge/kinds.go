@@ -14,6 +14,7 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
 // A Link is one of the connections between two validators.
@@ -206,6 +207,6 @@ func (m Message) Packets() []Packet {
 
 // Misroute addresses a packet's bytes as some other kind of message.
 func Misroute(p Packet) Packet {
-	other := oneOf(Kinds...)
+	other := dice.OneOf(Kinds...)
 	return Packet{other.link, other.id, p.Data}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -135,7 +136,7 @@ func (m *mutation) number(n uint64, bits int) uint64 {
 		{"more", n + 1 + rand.Uint64N(1000)},
 		{"small", rand.Uint64N(16)},
 		{"any", rand.Uint64() >> rand.IntN(64)},
-		{"extreme", oneOf(0, signedMax-1, signedMax, signedMax+1, math.MaxUint64)},
+		{"extreme", dice.OneOf(0, signedMax-1, signedMax, signedMax+1, math.MaxUint64)},
 	}
 	way := ways[m.choice.IntN(len(ways))]
 	m.path = append(m.path, way.name)
@@ -187,8 +188,6 @@ func randomBytes(n int) []byte {
 	}
 	return data
 }
-
-func oneOf[T any](options ...T) T { return options[rand.IntN(len(options))] }
 
 // findField returns the outermost integer field with that name, or an invalid value.
 func findField(pointer any, name string) reflect.Value {
