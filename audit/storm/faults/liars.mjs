@@ -2,7 +2,7 @@
 import fs from "node:fs";
 import path from "node:path";
 import { walletFromSeed } from "../wallet.mjs";
-import { H, keyFromSeed, uint } from "../wire.mjs";
+import { H, hex, keyFromSeed, uint } from "../wire.mjs";
 
 const words = (text) => text.trim().split(/\s+/);
 
@@ -15,24 +15,22 @@ export const SPOILED_TURNS = words(
 export const ALWAYS_ON = words(`vote_all vote_none drop_orders junk_gossip false_report fork_lane withhold_batches false_stamps
   false_prices false_witness absent_witness withhold_result false_loan bad_chunk beg_checkpoints drip_chunks relay_height twin`);
 
-// Liars work out each other's keys, and those of the accounts that trade for them, from the seed of their plot.
+// Liars work out the keys of the accounts that trade for them from the seed of their plot.
 const PLOT_SEED = 1;
 const secret = (role, number) => H(Buffer.from(`halyard-lab/${PLOT_SEED}/${role}/${number}`));
 
 // enlist turns validators that have yet to start into liars, which are honest until they are briefed.
 export function enlist(liars, labBinary, genesis) {
-  for (const liar of liars) {
-    const seed = secret("validator", liar.index);
-    // A liar has one key for its votes and its connections.
-    fs.writeFileSync(path.join(liar.home, "validator.key"), `${seed.toString("hex")}\n`);
-    fs.rmSync(path.join(liar.home, "node.key"));
-    delete genesis.validators[liar.index].node_key;
-    genesis.validators[liar.index].key = keyFromSeed(seed).key.toString("hex");
-    Object.assign(liar, { liar: true, binary: labBinary, words: () => ["liar", "--home", liar.home] });
-  }
+  for (const liar of liars) Object.assign(liar, { liar: true, binary: labBinary, words: () => ["liar", "--home", liar.home] });
   const natives = [1, 2].map((number) => keyFromSeed(secret("account", number)));
   const wallets = [3, 4].map((number) => walletFromSeed(secret("wallet", number)));
   genesis.accounts.unshift(...[...natives, ...wallets].map((a) => ({ address: `0x${a.address}`, collateral: "100000" })));
+}
+
+// privateKey reads a key file, and gives the key as Go has it: the seed, and then the public key.
+function privateKey(validator, name) {
+  const seed = hex(fs.readFileSync(path.join(validator.home, name), "utf8").trim());
+  return Buffer.concat([seed, keyFromSeed(seed).key]).toString("base64");
 }
 
 // brief tells each liar what to do from now on. With no behaviours, they are honest again.
@@ -44,7 +42,10 @@ export async function brief(liars, behaviours) {
     behaviours,
     delay_ns: 1.5e9,
   };
-  const body = JSON.stringify({ seed: PLOT_SEED, spells: behaviours.length ? [spell] : [] });
+  const keys = Object.fromEntries(
+    liars.map((v) => [v.index, { consensus: privateKey(v, "validator.key"), node: privateKey(v, "node.key") }]),
+  );
+  const body = JSON.stringify({ seed: PLOT_SEED, keys, spells: behaviours.length ? [spell] : [] });
   for (const liar of liars) {
     const answer = await fetch(`http://127.0.0.1:${liar.port + 1}/plot`, { method: "POST", body });
     if (!answer.ok) throw new Error(`liar ${liar.index} refused its plot: ${await answer.text()}`);

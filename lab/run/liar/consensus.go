@@ -151,7 +151,7 @@ func (c *consensus) back(p *cmtproto.Proposal, voters ...int) (votes []p2p.Envel
 				Type: kind, Height: p.Height, Round: p.Round, BlockID: p.BlockID, Timestamp: time.Now().UTC(),
 				ValidatorAddress: c.address(v), ValidatorIndex: index,
 			}
-			vote.Signature = ed25519.Sign(c.keyOf(v), types.VoteSignBytes(c.genesis.ChainID, vote))
+			vote.Signature = ed25519.Sign(c.plot.Load().keysOf(v).Consensus, types.VoteSignBytes(c.genesis.ChainID, vote))
 			votes = append(votes, p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote}})
 		}
 	}

@@ -169,7 +169,7 @@ func (t *turn) addFill(maker, taker envelope.Excerpt, size unit.Lots) (b *block.
 func (t *turn) certify(b *block.Block) [][]byte {
 	message := block.WitnessMessage(t.genesis.ChainID, b.Header.Hash())
 	for _, v := range t.coalition() {
-		b.Certificate = append(b.Certificate, block.Endorsement{Validator: unit.Validator(v), Signature: signature.Sign(t.keyOf(v), message)})
+		b.Certificate = append(b.Certificate, block.Endorsement{Validator: unit.Validator(v), Signature: signature.Sign(t.plot.Load().keysOf(v).Node, message)})
 	}
 	for _, e := range t.block.Certificate {
 		if !t.strong() && !t.isAccomplice(int(e.Validator)) {

@@ -10,7 +10,6 @@ package liar
 
 import (
 	"context"
-	"crypto/ed25519"
 	"io"
 	"log/slog"
 	"slices"
@@ -29,7 +28,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
-	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -78,7 +76,8 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 	running.Go(func() { l.relayFutureHeights(ctx) })
 
 	return node.Run(ctx, node.Config{
-		Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Record: home.Record(), Logger: l.logger,
+		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
+		Settings: home.Config, Dir: home.DataDir(), Record: home.Record(), Logger: l.logger,
 		Taps: node.Taps{
 			Control: l.tapControl, Orders: l.origin.tapOrders, Seal: l.origin.seal, Lanes: l.lanes.tap,
 			Consensus: l.consensus.tap, Monitor: l.tapMonitor, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
@@ -162,10 +161,6 @@ func (l *liar) strong() bool {
 		power += l.genesis.Validators[v].Power
 	}
 	return power >= l.genesis.Validators.OneHonest()
-}
-
-func (l *liar) keyOf(accomplice int) ed25519.PrivateKey {
-	return keyring.Validator(l.plot.Load().Seed, accomplice)
 }
 
 func (l *liar) count(b workload.Behaviour, n int) {

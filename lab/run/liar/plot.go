@@ -3,6 +3,7 @@ package liar
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 )
 
 // A Plot is all that the liars of a run agree on beforehand.
@@ -23,6 +25,22 @@ type Plot struct {
 	// the two accounts that trade for them.
 	Seed   int64   `json:"seed"`
 	Spells []Spell `json:"spells"`
+	// Keys has the liars' keys by index, on a network that the lab did not found from that seed.
+	Keys map[int]Keys `json:"keys,omitempty"`
+}
+
+// Keys are one validator's.
+type Keys struct {
+	Consensus ed25519.PrivateKey `json:"consensus"`
+	Node      ed25519.PrivateKey `json:"node"`
+}
+
+func (p *Plot) keysOf(liar int) Keys {
+	if keys, given := p.Keys[liar]; given {
+		return keys
+	}
+	key := keyring.Validator(p.Seed, liar)
+	return Keys{Consensus: key, Node: key}
 }
 
 // A Spell is one lie fault.

@@ -65,7 +65,7 @@ func (c *consensus) sendTwoEncodings(s *schism) {
 
 	other := *s.proposal
 	other.BlockID.PartSetHeader = header.ToProto()
-	other.Signature = ed25519.Sign(c.home.Key, types.ProposalSignBytes(c.genesis.ChainID, &other))
+	other.Signature = ed25519.Sign(c.home.ConsensusKey, types.ProposalSignBytes(c.genesis.ChainID, &other))
 
 	honest := c.honest()
 	f := (len(c.genesis.Validators) - 1) / 3
@@ -111,7 +111,7 @@ func (c *consensus) emptied(s *schism) (*cmtproto.Proposal, *types.PartSet, erro
 	}
 	p := *s.proposal
 	p.BlockID = (&types.BlockID{Hash: other.Hash(), PartSetHeader: parts.Header()}).ToProto()
-	p.Signature = ed25519.Sign(c.home.Key, types.ProposalSignBytes(c.genesis.ChainID, &p))
+	p.Signature = ed25519.Sign(c.home.ConsensusKey, types.ProposalSignBytes(c.genesis.ChainID, &p))
 	return &p, parts, nil
 }
 

@@ -36,7 +36,8 @@ func (l *liar) runTwin(ctx context.Context) {
 	settings, dir, logger := l.home.Config, filepath.Join(l.home.Dir, "twin"), l.logger.With("twin", true)
 	settings.Listen = config.Listen{API: anyPort, Admin: anyPort, Consensus: anyPort, Control: anyPort, Orders: anyPort}
 	defer os.RemoveAll(dir)
-	if err := node.Run(ctx, node.Config{Genesis: l.genesis, Key: l.home.Key, Settings: settings, Dir: dir, Logger: logger}); err != nil {
+	twin := node.Config{Genesis: l.genesis, Key: l.home.Key, ConsensusKey: l.home.ConsensusKey, Settings: settings, Dir: dir, Logger: logger}
+	if err := node.Run(ctx, twin); err != nil {
 		logger.Warn("the twin stopped", "err", err)
 	}
 }
