@@ -127,6 +127,7 @@ type (
 		Book                        block.BookSummary
 		HasBook, Voting, Witnessing bool
 		Version, API                []byte
+		NewestProtocol              uint64
 	}
 	statements struct {
 		Height  unit.Height
