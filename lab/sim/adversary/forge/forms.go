@@ -175,6 +175,7 @@ func (r *rest) Read(reader *wire.Reader) {
 type batch struct {
 	Header    lane.Header
 	Actions   uint64
+	Charter   uint32
 	Report    *block.Report
 	Envelopes []carried
 	Signature signature.Signature
@@ -188,9 +189,11 @@ type carried struct {
 
 func (m *batch) appendBody(b []byte) []byte {
 	b = wire.AppendUint(b, m.Actions)
-	b = wire.AppendBool(b, m.Report != nil)
-	if m.Report != nil {
-		b = m.Report.Append(b)
+	// One number holds twice the charter's, plus 1 if a report follows.
+	if opening := 2 * uint64(m.Charter); m.Report == nil {
+		b = wire.AppendUint(b, opening)
+	} else {
+		b = m.Report.Append(wire.AppendUint(b, opening+1))
 	}
 	for _, e := range m.Envelopes {
 		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
@@ -211,7 +214,9 @@ func digestOf(header *lane.Header, body unit.Hash) unit.Hash {
 func (m *batch) Read(r *wire.Reader) {
 	readFields(r, &m.Header)
 	m.Actions = wire.Uint[uint64](r)
-	if r.Bool() {
+	opening := wire.Uint[uint64](r)
+	m.Charter = uint32(opening / 2)
+	if opening%2 == 1 {
 		m.Report = new(block.Report)
 		m.Report.Read(r)
 	}
