@@ -32,8 +32,9 @@ func (c *Checker) readCut(h *block.Header, from, to block.Cut) {
 		}
 	}
 	lane.Verify(c.genesis, nil, batches)
+	inForce := c.Top().State.Charters().At(h.Height)
 	for _, b := range batches {
-		if b.Verdict == lane.Sound {
+		if b.Verdict == lane.Sound && b.Charter() <= inForce {
 			for _, e := range b.Contents.Envelopes {
 				c.readEnvelope(h, e)
 			}
