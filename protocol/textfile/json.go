@@ -50,6 +50,9 @@ func UnmarshalJSON(file []byte, into any, strictness Strictness) error {
 	if err != nil {
 		return err
 	}
+	if compact := jsontext.Value(bytes.Clone(text)); compact.Compact() == nil && bytes.Equal(compact, written) {
+		return nil // A program wrote the file, which may be too large to compare field by field.
+	}
 	var given, needed any
 	if err := errors.Join(json.Unmarshal(text, &given, options), json.Unmarshal(written, &needed, options)); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -177,5 +178,19 @@ func TestAHomeLoadsAsWindowsSavesIt(t *testing.T) {
 	}
 	if home.Genesis.Hash() != g.Hash() || home.Config.History.Keep.Duration != 7*24*time.Hour {
 		t.Errorf("it has the genesis %v, and keeps history for %v", home.Genesis.Hash(), home.Config.History.Keep)
+	}
+}
+
+func TestAFirstStartRefusesAGenesisThatLeavesOutAFee(t *testing.T) {
+	dir := t.TempDir()
+	g, configs := network()
+	err := Found(dir, g, configs)
+	path := filepath.Join(HomeOf(dir, 0), GenesisFile)
+	text, _ := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(path, regexp.MustCompile(`"maker_fee".*`).ReplaceAll(text, nil), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(HomeOf(dir, 0)); err == nil || !strings.Contains(err.Error(), "maker_fee: it is missing") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -66,6 +66,12 @@ func Load(dir string) (h *Home, err error) {
 	if _, err := LoadUpgrade(dir, h.Genesis); err != nil {
 		return nil, err
 	}
+	// A new network's genesis may have been edited in the home itself. Only the first release let one run with a slip.
+	if _, err := os.Stat(h.DataDir()); err != nil && !h.Genesis.IsProtocol1(1) {
+		if _, err := ReadNewGenesis(filepath.Join(dir, GenesisFile)); err != nil {
+			return nil, err
+		}
+	}
 	return h, nil
 }
 
