@@ -64,8 +64,10 @@ type head struct {
 	protocol genesis.Protocol // of the latest block, which decides the version of a checkpoint
 
 	arrivals uint64  // orders that ever arrived
-	begun    uint64  // arrivals when the latest block began
+	begun    uint64  // arrivals when the latest block's takers began, or in protocol 1 when that block did
 	horizon  unit.ID // IDs below it count as used, and are forgotten
+
+	impacts []block.Impact // see SwapImpacts
 
 	marks, deadlines timetable
 	deferred, sweeps worklist // see deferred.go
@@ -308,14 +310,6 @@ func (b *Book) Arrivals() uint64 { return b.arrivals }
 
 // ShardOf is the shard of an order's account.
 func (b *Book) ShardOf(h Handle) int { return int(b.orders.at(ref(h)).account % shard.Count) }
-
-// BeginBlock notes that a block begins. It returns the last Arrival from before the
-// previous block began, so orders up to that one have rested through all of it.
-func (b *Book) BeginBlock() (lastSeasoned uint64) {
-	lastSeasoned = b.begun
-	b.begun = b.arrivals
-	return lastSeasoned
-}
 
 // Remove takes an order that has arrived out of the book. Its ID stays used.
 func (b *Book) Remove(h Handle) {

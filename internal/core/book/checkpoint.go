@@ -114,7 +114,8 @@ const (
 	markFrame                // after all accounts
 	deadlineFrame            // after all marks
 	deferredFrame            // after all deadlines
-	endFrame
+	endFrame                 // last
+	impactFrame              // after all deferred work, from version 10 on
 
 	tiedToShift   = 2 // an order's position shares a byte with its labels
 	maxFrameBytes = MaxEvidence + 256
@@ -159,6 +160,9 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	}
 	for i := range c.head.deferred {
 		out.notes(deferredFrame, c.head.allDeferred(i))
+	}
+	for _, impact := range c.head.impacts {
+		out.end(impact.Append(out.begin(impactFrame)))
 	}
 	out.end(out.begin(endFrame))
 	err := out.w.Flush()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -145,6 +146,8 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 		if !knownScope || f.note.id.Time() < 0 {
 			r.Fail("a bad deadline")
 		}
+	case impactFrame:
+		d.readImpact(r)
 	case endFrame:
 	default:
 		r.Fail("a frame of kind %d", f.kind)
@@ -170,6 +173,17 @@ func (d *frameDecoder) readHead(r *wire.Reader) {
 	d.head.horizon = wire.Uint[unit.ID](r)
 	d.head.digest = wire.Uint[uint64](r)
 	d.head.history = wire.Uint[uint64](r)
+}
+
+func (d *frameDecoder) readImpact(r *wire.Reader) {
+	var impact block.Impact
+	impact.Read(r)
+	earlier := d.head.impacts
+	isInOrder := len(earlier) == 0 || earlier[len(earlier)-1].Market < impact.Market
+	if !isInOrder || d.head.protocol < genesis.Protocol2 {
+		r.Fail("an impact price is out of place")
+	}
+	d.head.impacts = append(earlier, impact)
 }
 
 func (d *frameDecoder) readAccount(r *wire.Reader) unit.Address {

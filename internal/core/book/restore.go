@@ -49,6 +49,7 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*B
 	b.protocol = decoder.head.protocol
 	b.arrivals = decoder.head.arrivals
 	b.begun = decoder.head.begun
+	b.impacts = decoder.head.impacts
 	b.horizon = decoder.head.horizon
 	b.history = decoder.head.history
 	b.Crew = restoringCrew

@@ -50,6 +50,7 @@ func TestExitsThatRestTogetherDoNotCountForFunding(t *testing.T) {
 
 	v := withBothExitsResting(t, 1, impactSize)
 	v.commit(v.sign("long", envelope.Action{Kind: envelope.Cancel, Target: v.openOrders("long")[0]}))
+	v.commit() // A price must hold for two blocks.
 	if r := v.commit(); len(r.Body.Impacts) == 0 {
 		t.Error("an exit of the whole impact size rests alone, and gives no sample")
 	}

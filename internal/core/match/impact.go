@@ -1,6 +1,7 @@
 package match
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
@@ -17,16 +18,44 @@ const (
 	impactParts = 512
 	// maxImpactTrials is how many orders the ledger is asked about.
 	maxImpactTrials = 2 * impactParts
-	// maxImpactOrders is how many orders are looked at, apart from those of the last block.
+	// maxImpactOrders is how many orders are looked at, apart from those that came among the last block's takers.
 	maxImpactOrders = 1 << 14
 )
 
-// impacts measures the book as the last block left it, for funding.
+// impacts gives the prices from which this block samples the funding premium.
 //
-// Only orders that rested through the whole of that block count. A cancel beats every
+// A price counts only as far as the block before measured it too. So takers could see it after one block and
+// reach it in the next, even if its maker replaced the order in between. A quote that is flashed for one block moves nothing.
+func (r *run) impacts() []block.Impact {
+	measured := r.measureImpacts()
+	if r.isProtocol1() {
+		return measured
+	}
+	var held []block.Impact
+	byMarket := func(i block.Impact, m unit.Market) int { return cmp.Compare(i.Market, m) }
+	for _, before := range r.book.SwapImpacts(measured) {
+		if i, found := slices.BinarySearchFunc(measured, before.Market, byMarket); found {
+			held = append(held, worseForTakers(before, measured[i]))
+		}
+	}
+	return held
+}
+
+// worseForTakers combines two measures of one market. A price of 0 means that there was none, which is the worst.
+func worseForTakers(x, y block.Impact) block.Impact {
+	worse := block.Impact{Market: x.Market, Bid: min(x.Bid, y.Bid)}
+	if x.Ask != 0 && y.Ask != 0 {
+		worse.Ask = max(x.Ask, y.Ask)
+	}
+	return worse
+}
+
+// measureImpacts measures the book as the last block left it, by market.
+//
+// Only orders that were open to all that block's takers count. A cancel beats every
 // fill of its block, so an order that came at the end of one block and is cancelled in
 // the next was never at risk.
-func (r *run) impacts() []block.Impact {
+func (r *run) measureImpacts() []block.Impact {
 	lastSeasoned := r.book.BeginBlock()
 	impacts := make([]block.Impact, len(r.genesis.Markets))
 	var measurements []func() // each only reads the book and the ledger, so they run side by side

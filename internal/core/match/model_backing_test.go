@@ -29,19 +29,18 @@ func (m *model) impacts() (impacts []block.Impact) {
 					cost += taken * unit.Lots(o.Price)
 				}
 			}
-			if left == 0 {
+			if left == 0 && !side.Accepts(m.draft.Price(market), resting[0].Price) {
 				prices[side] = unit.Ticks((cost + unit.Lots(side)*(size-1)) / size)
 			}
 		}
-		// The ledger drops a side that is no better than the index, unless the other side is.
-		if index := m.draft.Price(market); prices[unit.Buy] > index {
-			impacts = append(impacts, block.Impact{Market: market, Bid: prices[unit.Buy]})
-		} else if prices[unit.Sell] < index {
-			impacts = append(impacts, block.Impact{Market: market, Ask: prices[unit.Sell]})
+		before := m.measured[market]
+		m.measured[market] = prices
+		bid, ask := min(prices[unit.Buy], before[unit.Buy]), max(prices[unit.Sell], before[unit.Sell])
+		if index := m.draft.Price(market); bid > index {
+			impacts = append(impacts, block.Impact{Market: market, Bid: bid})
+		} else if ask < index && min(prices[unit.Sell], before[unit.Sell]) > 0 {
+			impacts = append(impacts, block.Impact{Market: market, Ask: ask})
 		}
-	}
-	for _, o := range m.orders {
-		o.seasoned = true
 	}
 	return impacts
 }

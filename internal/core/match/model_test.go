@@ -25,6 +25,8 @@ type model struct {
 
 	reopened unit.Time // the time of the last ordinary block that followed a cancel-only one, or a gap of over 1.5 s
 
+	measured [randomMarkets][2]unit.Ticks // the last block's impact prices, by side
+
 	// For one block.
 	Input
 	draft       *ledger.Draft
@@ -59,7 +61,7 @@ type model struct {
 type modelOrder struct {
 	envelope.Order
 	x        signed
-	seasoned bool // it was on its ladder when the last block began
+	seasoned bool // it was on its ladder when the last block's takers began
 	heard    bool // it has had its first outcome
 	filled   unit.Lots
 	armed    bool
@@ -177,6 +179,9 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	m.placeFirst(func(o *modelOrder) bool {
 		return cannotTrade(o) || o.TimeInForce == envelope.Limit && len(m.crossing(o.Market, o.Side, o.Price)) == 0
 	})
+	for _, o := range m.orders {
+		o.seasoned = true
+	}
 	m.reserveForTakers(m.queue)
 	for _, o := range m.queue {
 		m.place(o)

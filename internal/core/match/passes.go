@@ -49,6 +49,7 @@ func (r *run) place() {
 	if !r.isProtocol1() {
 		r.placeMakers(postOnlyPass)
 		r.placeMakers(limitPass)
+		r.book.BeginTakers()
 	}
 	r.reserveRoomForTakers()
 	for _, q := range r.queue {

@@ -116,7 +116,7 @@ func (g *game) playBlock() error {
 	ofHonest := g.honest.play()
 
 	// The referee's trial blocks come first, because each match undoes the one before.
-	evidence := g.referee.prepare(prices, ofHonest)
+	evidence := g.referee.prepare(prices, ofGang, ofHonest)
 	result := g.match(g.time, prices, slices.Concat(ofGang, ofHonest))
 	if _, err := g.state.Check(g.height, testkit.Certify(g.genesis, result.Header, result.Body)); err != nil {
 		return fmt.Errorf("a voter refuses the block: %w", err)

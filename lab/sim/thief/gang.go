@@ -21,6 +21,9 @@ type gang struct {
 
 	wallBuilder player // does nothing else
 
+	steerer     *player // if there is one, it only quotes on steeredSide
+	steeredSide unit.Side
+
 	// moves is what this game's gang does. A move that is listed several times is played more often.
 	moves []func(player)
 }
@@ -36,6 +39,8 @@ const (
 	firstSeedWithAmbushes = 60_000_000
 	// These have walls in front of stops, and positions that are closed at a loss.
 	firstSeedWithWalls = 80_000_000
+	// Of these, the odd ones have a member that tries to steer funding.
+	firstSeedWithSteering = 100_000_000
 )
 
 func newGang(g *game, seed uint64) *gang {
@@ -63,6 +68,10 @@ func newGang(g *game, seed uint64) *gang {
 	if g.hasWalls {
 		t.wallBuilder = g.open("wall builder", wallEquity)
 		t.owns[t.wallBuilder.address] = true
+	}
+	if seed >= firstSeedWithSteering && seed%2 == 1 {
+		t.steerer, t.steeredSide = new(g.open("steerer", 1_000_000*unit.USD)), g.side()
+		t.owns[t.steerer.address] = true
 	}
 	for _, p := range slices.Concat(t.members, t.crowd) {
 		t.owns[p.address] = true
@@ -109,6 +118,9 @@ func (t *gang) play() []*envelope.Envelope {
 	}
 	for range t.IntN(4) {
 		pick(t.dice, t.moves...)(t.someMember())
+	}
+	if t.steerer != nil {
+		t.steerFunding(*t.steerer, t.steeredSide)
 	}
 	return t.take()
 }

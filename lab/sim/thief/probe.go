@@ -143,6 +143,7 @@ func (r *referee) checkImpacts(impacts []block.Impact) {
 }
 
 func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice unit.Ticks) {
+	r.checkWasAtRisk(bookSide{market, side.Opposite()}, impactPrice)
 	index := r.state.Price(market)
 	size := max(1, unit.Lots(r.genesis.Rules.ImpactValue/r.value(market, index, 1)))
 	order := envelope.Order{Market: market, Side: side, Price: moved(index, direction(side)*0.5), Size: size}
@@ -152,8 +153,7 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 		return
 	}
 	r.report.Seen["probe of an impact price"]++
-	// The average is rounded down, so a seller is allowed one tick more.
-	if filled < size || !side.Accepts(impactPrice, average+unit.Ticks(max(-side.Signed(1), 0))) {
+	if !p.got(side, impactPrice) {
 		r.breach(FundingIsReal, "market %d has an impact price of %d, but %d of %d lots could %v, at %d",
 			market, impactPrice, filled, size, side, average)
 	}
@@ -162,10 +162,16 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 // A probe is how much of an order would fill in the next block, and at what average price.
 // That is not conclusive if the order was itself refused, or if funding changed the makers' equity.
 type probe struct {
-	trial      *match.Result
-	filled     unit.Lots
-	average    unit.Ticks
-	conclusive bool
+	trial        *match.Result
+	size, filled unit.Lots
+	average      unit.Ticks
+	conclusive   bool
+}
+
+// got reports whether the order filled in full, at an average no worse than a price.
+// The average is rounded down, so a seller is allowed one tick more.
+func (p probe) got(side unit.Side, price unit.Ticks) bool {
+	return p.filled == p.size && side.Accepts(price, p.average+unit.Ticks(max(-side.Signed(1), 0)))
 }
 
 // probe tries an order in the next block. Depth and impact prices describe the book that the last block
@@ -203,10 +209,15 @@ func (r *referee) probeAfter(order envelope.Order, delay unit.Time) probe {
 			prices[market] = r.state.Price(market)
 		}
 	}
+	return r.probeIn(order, time, prices, nil)
+}
+
+// probeIn tries an order ahead of a block's other envelopes.
+func (r *referee) probeIn(order envelope.Order, time unit.Time, prices []unit.Ticks, others []*envelope.Envelope) probe {
 	order.TimeInForce = envelope.IOC
 	order.Expiry = r.height
 	request := testkit.Sign(r.prober.key, unit.ID(time), testkit.Place(order))
-	trial := r.match(time, prices, []*envelope.Envelope{request})
+	trial := r.match(time, prices, append([]*envelope.Envelope{request}, others...))
 
 	var filled unit.Lots
 	var cost int64
@@ -219,5 +230,5 @@ func (r *referee) probeAfter(order envelope.Order, delay unit.Time) probe {
 	outcome, _ := lastOutcome(trial, r.prober.address, request.Nonce)
 	ranItsCourse := outcome.Status == block.Filled || outcome.Reason == refusal.NoLiquidity
 	fundingPaid := time >= r.state.Market(order.Market).NextFunding
-	return probe{trial, filled, unit.Ticks(cost / int64(max(filled, 1))), ranItsCourse && !fundingPaid}
+	return probe{trial, order.Size, filled, unit.Ticks(cost / int64(max(filled, 1))), ranItsCourse && !fundingPaid}
 }

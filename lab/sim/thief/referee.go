@@ -2,6 +2,7 @@ package thief
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -44,6 +45,8 @@ type referee struct {
 	indexes []pastIndexes
 	// reopened is the time of the last ordinary block that followed a cancel-only one, or a gap of over reopeningGap.
 	reopened unit.Time
+	// arbitrages are those that the last block would have allowed.
+	arbitrages map[bookSide]arbitrage
 	// lastHalt is the time of the newest block that came after a halt, or 0.
 	lastHalt unit.Time
 
@@ -66,7 +69,7 @@ type evidence struct {
 	urgent []envelope.Excerpt
 }
 
-func (r *referee) prepare(prices []unit.Ticks, ofHonest []*envelope.Envelope) evidence {
+func (r *referee) prepare(prices []unit.Ticks, ofGang, ofHonest []*envelope.Envelope) evidence {
 	if r.views == nil {
 		r.views = viewsOf(r.state)
 		r.lastSolvent = r.state
@@ -74,6 +77,7 @@ func (r *referee) prepare(prices []unit.Ticks, ofHonest []*envelope.Envelope) ev
 	r.checkDepth()
 	withoutGang := r.match(r.time, prices, ofHonest)
 	r.checkImpacts(withoutGang.Body.Impacts)
+	r.arbitrages = r.tryArbitrages(prices, slices.Concat(ofGang, ofHonest))
 	return evidence{stops: r.armedStops(), urgent: urgentActions(withoutGang)}
 }
 

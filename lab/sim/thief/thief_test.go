@@ -116,6 +116,13 @@ func TestGamesWithWalls(t *testing.T) {
 	}
 }
 
+func TestGamesInWhichTheGangSteersFunding(t *testing.T) {
+	seen := playGames(t, firstSeedWithSteering, 8)
+	if seen["arbitrage of an impact price"] == 0 {
+		t.Error("no impact price was tried by a block's first taker")
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		if envelope.Kind(number) == envelope.Decree {
