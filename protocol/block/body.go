@@ -59,8 +59,15 @@ type Body struct {
 }
 
 // Append encodes y.
-func (y *Body) Append(b []byte) []byte {
-	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Digests.joinTo(y.closedAndDecree()))
+func (y *Body) Append(b []byte) []byte { return y.AppendBack(y.AppendFront(b)) }
+
+// AppendFront encodes the start of y, which ends with its Digests.
+func (y *Body) AppendFront(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Digests.joinTo(y.closedAndDecree()))
+}
+
+// AppendBack encodes the rest, which is nearly all.
+func (y *Body) AppendBack(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendList(b, y.Actions), uint64(len(y.Wallets)))
 	for i := range y.Wallets {
 		b = append(b, y.Wallets[i][:]...)

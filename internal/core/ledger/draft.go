@@ -178,10 +178,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	r.Header.CancelOnly = d.mode.CancelOnly
 	var hashing sync.WaitGroup
 	var notesHash unit.Hash
-	hashing.Go(func() {
-		r.Body.Digests = digests()
-		r.hashBody()
-	})
+	hashing.Go(func() { r.hashBody(digests) })
 	hashing.Go(r.hashLists)
 	hashing.Go(func() { notesHash = r.encodeNotes(d.parent, digests) })
 	hashing.Go(func() {
@@ -257,15 +254,17 @@ func (s *State) Reset(height unit.Height) *Result {
 	r := &Result{State: &next, Header: block.Header{Reset: true}}
 	next.notesHash = r.encodeNotes(s, noDigests)
 	next.seal()
-	r.hashBody()
+	r.hashBody(noDigests)
 	r.hashLists()
 	return r.after(height, s)
 }
 
 // hashBody and hashLists fill in the part of the header that does not depend on the state.
-func (r *Result) hashBody() {
+func (r *Result) hashBody(digests func() block.BookDigests) {
 	const orderBytes, matchBytes = 256, 48 // about; only to spare regrowing
-	r.EncodedBody = r.Body.Append(make([]byte, 0, orderBytes*len(r.Body.Orders)+matchBytes*len(r.Body.Matches)))
+	back := r.Body.AppendBack(make([]byte, 0, orderBytes*len(r.Body.Orders)+matchBytes*len(r.Body.Matches)))
+	r.Body.Digests = digests() // It may have to wait, and so comes last.
+	r.EncodedBody = append(r.Body.AppendFront(nil), back...)
 	r.Header.Body = unit.Sum(r.EncodedBody)
 }
 

@@ -3,7 +3,10 @@ package match
 // This file encodes the results of a match that peers pass on, beside its statements. A block commits to their hashes.
 
 import (
-	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"bytes"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -34,7 +37,10 @@ func (e *Ending) Read(r *wire.Reader) {
 
 // EncodeEndings lists a block's endings. The terms are those of its outcomes, by sequence.
 func EncodeEndings(statements []block.Statement, terms []Terms) []byte {
-	var endings []Ending
+	return wire.AppendList(nil, endingsIn(statements, terms))
+}
+
+func endingsIn(statements []block.Statement, terms []Terms) (endings []Ending) {
 	for i := range statements {
 		statement := &statements[i]
 		for j := range statement.Outcomes {
@@ -47,7 +53,7 @@ func EncodeEndings(statements []block.Statement, terms []Terms) []byte {
 			}
 		}
 	}
-	return wire.AppendList(nil, endings)
+	return endings
 }
 
 // AppendTerms encodes the terms of a block's outcomes, and its changes of depth.
@@ -55,14 +61,25 @@ func AppendTerms(b []byte, terms []Terms, depth []block.Level) []byte {
 	return wire.AppendList(wire.AppendList(b, terms), depth)
 }
 
-// digestsOf hashes a result's endings, terms and depth.
-func (r *run) digestsOf(result *Result) (digests block.BookDigests) {
-	r.crew.Do(
-		func() {
-			r.encodedTerms = AppendTerms(grow.Reuse(r.encodedTerms), result.Terms, result.Depth)
-			digests.Terms = unit.Sum(r.encodedTerms)
-		},
-		func() { digests.Endings = unit.Sum(EncodeEndings(result.Statements, result.Terms)) },
-	)
-	return digests
+// digestsOf sets a result's EncodedTerms, and returns the hashes of those and of its endings.
+// Every vote waits for it, so the crew encodes both lists in stretches.
+func (r *run) digestsOf(result *Result) block.BookDigests {
+	var endings [shard.Count][]Ending
+	r.crew.Each(shard.Count, func(i int) {
+		encoded, terms := r.encodedTerms[i][:0], stretchOf(result.Terms, i)
+		for j := range terms {
+			encoded = terms[j].Append(encoded)
+		}
+		r.encodedTerms[i] = encoded
+		endings[i] = endingsIn(stretchOf(result.Statements, i), result.Terms)
+	})
+	parts := append([][]byte{wire.AppendUint(nil, uint64(len(result.Terms)))}, r.encodedTerms[:]...)
+	result.EncodedTerms = bytes.Join(append(parts, wire.AppendList(nil, result.Depth)), nil)
+	encodedEndings := wire.AppendList(nil, slices.Concat(endings[:]...))
+	return block.BookDigests{Terms: unit.Sum(result.EncodedTerms), Endings: unit.Sum(encodedEndings)}
+}
+
+// stretchOf is the i-th of shard.Count nearly equal parts of a list.
+func stretchOf[T any](list []T, i int) []T {
+	return list[i*len(list)/shard.Count : (i+1)*len(list)/shard.Count]
 }

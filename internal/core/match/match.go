@@ -57,6 +57,8 @@ type Result struct {
 	Statements []block.Statement
 	Terms      []Terms       // of each outcome, by its sequence
 	Depth      []block.Level // the levels that differ from the block before
+
+	EncodedTerms []byte // what AppendTerms gives for those two; nil in protocol 1
 }
 
 // Matcher holds the book and matches blocks against it.

@@ -65,7 +65,7 @@ type buffers struct {
 	steps     []step
 	forecasts []forecast // by demandIndex
 
-	encodedTerms []byte // see digestsOf
+	encodedTerms [shard.Count][]byte // see digestsOf
 
 	scratch
 }

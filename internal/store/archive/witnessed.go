@@ -98,7 +98,11 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 		return ErrTooManyWitnessed
 	}
 	book := &Book{Outcomes: Outcomes{Height: c.height, Statements: matched.Statements}, Terms: matched.Terms, Depth: matched.Depth}
-	encoded := wire.AppendBytes(wire.AppendBytes(nil, book.bytes()), book.appendRest(nil))
+	rest := matched.EncodedTerms
+	if rest == nil {
+		rest = book.appendRest(nil)
+	}
+	encoded := wire.AppendBytes(wire.AppendBytes(nil, book.bytes()), rest)
 	if err := a.bookStore.write(func(b *batch) { b.put(c.key(), encoded) }); err != nil {
 		return fmt.Errorf("archive: save the outcomes of a witnessed block: %w", err)
 	}
