@@ -41,8 +41,8 @@ var (
 // A Forwarder passes traders' envelopes to the upstreams, and keeps each cancel until a block has taken it.
 //
 // It spreads the accounts over all upstreams that are up, so that no lane carries a whole observer's load. An account
-// keeps to one upstream for as long as that is up, so its envelopes stay in order. When it moves to another, the orders
-// that no block has taken go there first (in_order.go). It is safe for concurrent use.
+// keeps to one upstream for as long as that is up, so its envelopes stay in order, except that those with a cancel go
+// first. Envelopes that are sent again may arrive after newer ones. It is safe for concurrent use.
 type Forwarder struct {
 	ups     *Upstreams
 	seed    maphash.Seed
@@ -64,6 +64,8 @@ type parcel struct {
 	resent  bool
 
 	isRemainder bool // it is sent again for its placements, and its cancels are tracked apart
+	// behindCancelsAt is the upstream in whose queue its account's cancels have been put ahead of it.
+	behindCancelsAt *upstream
 
 	// These are set only if later parcels must keep behind it.
 	inLineAt *upstream     // nil once a call to that one has failed
@@ -224,6 +226,7 @@ func (f *Forwarder) reroute(failed *upstream, lot []*parcel) {
 		p.avoid = append(p.avoid, failed)
 		p.tries++
 		p.inLineAt = nil
+		p.behindCancelsAt = nil
 	}
 	f.route(stranded)
 }
@@ -289,8 +292,9 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 			continue
 		}
 		began := time.Now()
-		if longer := f.tracker.withEarlierOrders(u, lot, unit.TimeOf(began)); len(longer) > len(lot) {
-			q.putBack(longer) // They may no longer fit in one call.
+		cancels, lot := f.tracker.withTheirCancels(u, lot)
+		if len(cancels) > 0 || len(lot) == 0 {
+			q.putBack(append(cancels, lot...)) // They may no longer fit in one call.
 			continue
 		}
 		err := f.send(ctx, u, lot)

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -79,6 +80,38 @@ func TestAnAccountsOrdersStayInOrderWhenItsUpstreamFails(t *testing.T) {
 		defer received.mu.Unlock()
 		if want := []unit.ID{13, 11, 12, 14}; !slices.Equal(received.nonces, want) {
 			t.Errorf("the spare received %v, want %v", received.nonces, want)
+		}
+	})
+}
+
+// The orders fill several calls, and none waits for the verdict on the last.
+func TestAHealthyConnectionKeepsItsOrder(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, _ := receivedByFirst(t, 3, 0, placement)
+		received := new(recorder)
+		for _, u := range f.ups.all {
+			u.client = &http.Client{Transport: received}
+		}
+		go f.Run(t.Context())
+		var want []unit.ID
+		var awaits []func() []error
+		for i := range 3 * gate.MaxEnvelopes {
+			nonce := unit.ID(100_000 - i) // Nonces need not rise.
+			want = append(want, nonce)
+			awaits = append(awaits, f.Forward([]*envelope.Envelope{parcelOf(nonce, placement).Envelope}))
+			if i%100 == 0 && i > 2*gate.MaxEnvelopes {
+				time.Sleep(ordersGap / 3)
+			}
+		}
+		for _, await := range awaits {
+			if verdict := await()[0]; verdict != nil {
+				t.Fatal(verdict)
+			}
+		}
+		received.mu.Lock()
+		defer received.mu.Unlock()
+		if !slices.Equal(received.nonces, want) {
+			t.Errorf("the upstreams received %v", received.nonces)
 		}
 	})
 }

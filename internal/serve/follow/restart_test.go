@@ -1,19 +1,14 @@
 package follow
 
 import (
-	"context"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -63,64 +58,6 @@ func TestAnOrderIsSentAgainIfItsUpstreamIsRestartedBetweenTwoPolls(t *testing.T)
 		f.ups.poll(t.Context(), first)
 		if first.standing() == down {
 			t.Errorf("the upstream is still taken to be down: %v", first.trouble)
-		}
-	})
-}
-
-// An admittingNode is a current Source that receives every envelope, and reports each one's nonce.
-type admittingNode struct {
-	currentNode
-	admitted chan unit.ID
-}
-
-func (n admittingNode) Admit(_ context.Context, lot []gate.Forwarded) (all []error) {
-	for _, forwarded := range lot {
-		e, err := envelope.Decode(forwarded.Raw)
-		if err == nil {
-			n.admitted <- e.Nonce
-		}
-		all = append(all, err)
-	}
-	return all
-}
-
-// An ordersLink is a statusLink that also carries orders.
-type ordersLink struct{ statusLink }
-
-func (l ordersLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path != "/orders" {
-		return l.statusLink.RoundTrip(r)
-	}
-	request, err := io.ReadAll(r.Body)
-	if err != nil {
-		return nil, err
-	}
-	w := patientRecorder{httptest.NewRecorder()}
-	err = l.server.takeOrders(&call{ctx: r.Context(), from: newDownstream(unit.Key{}, true), request: request, w: w})
-	return w.Result(), err
-}
-
-func TestANewOrderDoesNotOvertakeOneThatARestartedUpstreamHasLost(t *testing.T) {
-	if knownbug.Open(t, 257, "is first given the order 2000") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		f, lost := receivedByFirst(t, 1, 1, placement)
-		only := f.ups.all[0]
-		restart(only)
-		f.ups.poll(t.Context(), only)
-
-		node := admittingNode{admitted: make(chan unit.ID, 100)}
-		server := NewServer(ServerConfig{Genesis: testkit.Genesis(1, 1), Source: node})
-		only.client = &http.Client{Transport: ordersLink{statusLink{server}}}
-		go f.Run(t.Context())
-		f.Forward([]*envelope.Envelope{parcelOf(2000, placement).Envelope})
-		for range 4 {
-			time.Sleep(statusEvery)
-			f.ups.poll(t.Context(), only)
-		}
-		if first := <-node.admitted; first != lost[0] {
-			t.Errorf("the upstream has lost the order %v, and is first given the order %v", lost[0], first)
 		}
 	})
 }

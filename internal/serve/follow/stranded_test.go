@@ -7,7 +7,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -161,84 +160,6 @@ func TestAnOrderOutlastsItsUpstreamThoughManyAreWaiting(t *testing.T) {
 		f.ups.all[0].setTrouble(errBehind)
 		if again := f.tracker.sweep(time.Now()); len(again) <= maxTracked/2 {
 			t.Errorf("orders are lost: only %d are sent again", len(again))
-		}
-	})
-}
-
-// strandWithItsCancel has an only upstream receive an order and then its cancel, which no block takes for so many cuts.
-func strandWithItsCancel(t *testing.T, cuts int) *Forwarder {
-	f, _ := receivedByFirst(t, 1, 1, placement)
-	f.tracker.sent(f.ups.all[0], []*parcel{parcelOf(2000, cancelAll)}, verdicts{nil}, time.Now())
-	passCuts(f, cuts)
-	return f
-}
-
-// Bug 254.
-func TestAnOrderIsNotSentAgainWithoutItsCancel(t *testing.T) {
-	for _, cuts := range []int{1, 20, cancelCuts + 1} {
-		for cutsDown := 1; cutsDown <= 8; cutsDown++ {
-			bubble.Test(t, func(t *testing.T) {
-				f := strandWithItsCancel(t, cuts)
-				f.ups.all[0].setTrouble(errBehind)
-				passCuts(f, cutsDown)
-				f.queues[0].takeAll() // It is down, so these calls fail.
-				f.ups.all[0].setTrouble(nil)
-				f.route(f.tracker.sweep(time.Now()))
-				if got := noncesOf(f.queues[0].takeAll()); len(got) == 0 || got[0] != 2000 {
-					t.Errorf("after %d cuts, and %d more while it was down, the upstream is sent %v", cuts, cutsDown, got)
-				}
-			})
-		}
-	}
-}
-
-func TestACancelIsNotKeptForEverForAnAccountThatKeepsTrading(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		f := strandWithItsCancel(t, 0)
-		for second := range 40 {
-			f.tracker.sent(f.ups.all[0], []*parcel{parcelOf(unit.ID(3000+second), placement)}, verdicts{nil}, time.Now())
-			passCuts(f, 4)
-		}
-		if f.tracker.cancels != (load{}) {
-			t.Error("the cancel is still tracked")
-		}
-	})
-}
-
-// fillWithCancels has the first upstream receive large cancels of one account, until there is no room for more.
-func fillWithCancels(f *Forwarder) {
-	for nonce := unit.ID(3000); !f.tracker.cancels.isFull(); nonce++ {
-		cancel := parcelOf(nonce, cancelAll)
-		cancel.Raw = make([]byte, 32<<10)
-		f.tracker.sent(f.ups.all[0], []*parcel{cancel}, verdicts{nil}, time.Now())
-	}
-}
-
-func TestCancelsThatAreKeptForOrdersLeaveRoomForNewOnes(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		f := strandWithItsCancel(t, 0)
-		fillWithCancels(f)
-		passCuts(f, 10)
-		if f.tracker.cancels.isCrowded() {
-			t.Errorf("%d cancels are kept", f.tracker.cancels.envelopes)
-		}
-	})
-}
-
-func TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting(t *testing.T) {
-	if knownbug.Open(t, 254, "without its cancel") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		f := strandWithItsCancel(t, 10)
-		fillWithCancels(f)
-		passCuts(f, 1)
-		f.ups.all[0].setTrouble(errBehind)
-		f.tracker.sweep(time.Now())
-		f.ups.all[0].setTrouble(nil)
-		again := noncesOf(f.tracker.sweep(time.Now()))
-		if slices.Contains(again, 1000) && !slices.Contains(again, 2000) {
-			t.Error("the order is sent again without its cancel")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/bits"
@@ -61,8 +62,9 @@ type tracker struct {
 	orders  orderRoom   // and the rest
 	records [][2]record // by upstream, and then by class
 
-	arrivals  uint64                    // how many envelopes have been added
-	lastOrder map[unit.Address]*tracked // the newest promised order of each account that has one
+	arrivals uint64                 // how many envelopes have been added
+	promised map[unit.Address]int   // how many promised orders each account has, if any
+	givenUp  map[unit.Address]reach // of the cancels that have been given up since dropEndangered
 
 	allWereDown bool // the upstreams, at the last sweep
 }
@@ -107,7 +109,6 @@ type tracked struct {
 	// These are set only if it is not tracked for the sake of a cancel.
 	claim    claim
 	received unit.Time // when it was called received, or 0 if it is only a sample
-	place
 }
 
 // isPromised reports whether x is an order that has been called received, and so must be kept for heldFor.
@@ -157,11 +158,12 @@ type record struct {
 
 func newTracker(ups *Upstreams) *tracker {
 	return &tracker{
-		ups:       ups,
-		tracked:   map[envelopeKey]*tracked{},
-		orders:    newOrderRoom(),
-		records:   make([][2]record, len(ups.all)),
-		lastOrder: map[unit.Address]*tracked{},
+		ups:      ups,
+		tracked:  map[envelopeKey]*tracked{},
+		orders:   newOrderRoom(),
+		records:  make([][2]record, len(ups.all)),
+		promised: map[unit.Address]int{},
+		givenUp:  map[unit.Address]reach{},
 	}
 }
 
@@ -225,7 +227,6 @@ func (t *tracker) keepOrder(x *tracked, u *upstream, verdict error) bool {
 	}
 	if hasIt(verdict) && t.orders.admits(x.claim) {
 		x.received = x.sent
-		x.offeredTo = []*upstream{u}
 	}
 	if x.isPromised() || x.sampledAt != nil {
 		t.add(x)
@@ -290,6 +291,7 @@ func (t *tracker) keepCancel(x *tracked) bool {
 		x.continueFrom(earlier)
 	}
 	if t.cancels.isFull() {
+		t.noteGivenUp(x, t.arrivals)
 		return false
 	}
 	t.add(x)
@@ -304,7 +306,7 @@ func (t *tracker) add(x *tracked) {
 		x.arrival = t.arrivals
 	}
 	if x.isPromised() {
-		t.link(x)
+		t.promised[x.Account]++
 	}
 	if x.keepsCancel() {
 		t.cancels = t.cancels.plus(load{1, len(x.Raw)})
@@ -317,7 +319,10 @@ func (t *tracker) remove(key envelopeKey) {
 	x := t.tracked[key]
 	delete(t.tracked, key)
 	if x.isPromised() {
-		t.unlink(x)
+		t.promised[x.Account]--
+		if t.promised[x.Account] == 0 {
+			delete(t.promised, x.Account)
+		}
 	}
 	if x.keepsCancel() {
 		t.cancels = t.cancels.plus(load{-1, -len(x.Raw)})
@@ -333,13 +338,20 @@ func (t *tracker) dropRemainder(e *envelope.Envelope) {
 	}
 }
 
-// resendInOrder returns parcels of those envelopes, in the order in which they came.
+// resendInOrder returns parcels of those envelopes, in the order in which they came. It leaves out any whose cancel has been given up.
 func (t *tracker) resendInOrder(due []*tracked, now unit.Time) (again []*parcel) {
+	t.dropEndangered()
 	sortByArrival(due)
 	for _, x := range due {
-		again = append(again, t.resend(x, now))
+		if t.tracked[keyOfPart(x.Envelope, x.isRemainder)] == x {
+			again = append(again, t.resend(x, now))
+		}
 	}
 	return again
+}
+
+func sortByArrival(list []*tracked) {
+	slices.SortFunc(list, func(a, b *tracked) int { return cmp.Compare(a.arrival, b.arrival) })
 }
 
 // resend returns a parcel of x for an upstream that does not have it. Those that have refused it come last.
@@ -372,10 +384,10 @@ func (t *tracker) isOwedToAnother(x *tracked) bool {
 	return x.keepsCancel() && len(x.holders) < len(t.ups.all)
 }
 
-// mayEndAKeptOrder reports whether x has a cancel that must be kept, lest an order be sent again without it.
+// mayEndAKeptOrder reports whether x has a cancel that should be kept, since an order would have to be given up with it.
 // Such cancels have only half of the room, so that they cannot crowd out new ones.
 func (t *tracker) mayEndAKeptOrder(x *tracked, now unit.Time) bool {
-	hasOrders := t.lastOrder[x.Account] != nil
+	hasOrders := t.promised[x.Account] > 0
 	return x.keepsCancel() && hasOrders && now-x.cancelCame <= heldFor && !t.cancels.isCrowded()
 }
 
@@ -417,7 +429,7 @@ func (t *tracker) took(cutTime unit.Time, envelopes []*envelope.Envelope) []*par
 		switch {
 		case isHopeless && !t.mayEndAKeptOrder(x, cutTime):
 			t.noteLost(x)
-			t.remove(key)
+			t.giveUp(key)
 		case isLost: // Its cancels are kept for the upstreams that are down, or that may go down.
 			t.noteLost(x)
 			x.dropPlacements()
@@ -451,14 +463,13 @@ func (t *tracker) sweep(clock time.Time) []*parcel {
 		x.cancelCame = min(x.cancelCame, now)
 		wasHeld := len(x.holders) > 0
 		x.holders = slices.DeleteFunc(x.holders, func(u *upstream) bool { return isDown[u.index] })
-		x.offeredTo = slices.DeleteFunc(x.offeredTo, func(u *upstream) bool { return isDown[u.index] })
 		isHeld := len(x.holders) > 0
 		isOld := now-x.sent > trackFor
 		isSpare := isHeld && isOld || len(x.holders) > 1 // A sole holder may be a liar, so the others are tried first.
 		needsHolder := !isHeld && (x.keepsCancel() || x.isPromised())
 		switch {
 		case x.isStale(now), x.keepsCancel() && cancelsAreCrowded && isSpare:
-			t.remove(key)
+			t.giveUp(key)
 		case !anyUp && x.isPromised(): // It waits for the first upstream that comes back, even the one that had it.
 			x.sampledAt = nil
 		case wasHeld && !isHeld:
@@ -539,6 +550,7 @@ func (t *tracker) inherit(earlier *tracker) {
 	defer earlier.mu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	earlier.dropEndangered()
 	all := slices.Collect(maps.Values(earlier.tracked))
 	sortByArrival(all)
 	for _, old := range all {
