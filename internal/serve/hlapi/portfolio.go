@@ -27,7 +27,7 @@ type performance struct {
 	Values  [][2]any `json:"accountValueHistory"`
 	Profits [][2]any `json:"pnlHistory"`
 	Volume  dollars  `json:"vlm"`
-	// Missed is Halyard's own: the milliseconds of the period for which this node was away. Profits and Volume leave them out.
+	// Missed is Halyard's own: the milliseconds of the period of which this node cannot tell. Profits and Volume leave them out.
 	Missed int64 `json:"missedMs,omitempty"`
 }
 
@@ -52,13 +52,19 @@ func (s *Server) valuations(ctx context.Context, r request) ([]history.Valuation
 }
 
 // performanceSince counts from the last valuation at or before start, or from nothing if there is none.
+// But if this node was away at the start, it counts from the first valuation since, and names the time before that as missed.
 func performanceSince(start unit.Time, valuations []history.Valuation) performance {
 	p := performance{Values: [][2]any{}, Profits: [][2]any{}}
 	if len(valuations) == 0 {
 		return p
 	}
 	var opening history.Valuation
-	if earlier := sort.Search(len(valuations), func(i int) bool { return valuations[i].Time > start }); earlier > 0 {
+	earlier := sort.Search(len(valuations), func(i int) bool { return valuations[i].Time > start })
+	wasAway := earlier < len(valuations) && valuations[earlier].UnsampledFrom != 0 && valuations[earlier].UnsampledFrom < start
+	if wasAway {
+		earlier++
+	}
+	if earlier > 0 {
 		valuations = valuations[earlier-1:]
 		opening = valuations[0]
 	}
@@ -76,6 +82,9 @@ func performanceSince(start unit.Time, valuations []history.Valuation) performan
 	p.Volume = dollars(last.Volume - opening.Volume)
 	first := valuations[0]
 	missedBeforeFirst := min(first.Missed, max(first.Time-start, 0)) // at most
+	if wasAway {
+		missedBeforeFirst = first.Time - start
+	}
 	p.Missed = millis(last.Missed - first.Missed + missedBeforeFirst)
 	return p
 }

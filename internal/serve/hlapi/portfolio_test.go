@@ -35,3 +35,20 @@ func TestAPeriodCountsFromItsStart(t *testing.T) {
 		t.Errorf("all time has %d points, and ends with %v", n, all.Values[n-1])
 	}
 }
+
+func TestAPeriodThatBeganWhileTheNodeWasAwayNamesWhatItLeavesOut(t *testing.T) {
+	valuations := []history.Valuation{
+		{Time: hour, Equity: 10},
+		{Time: 5 * hour, Equity: 30, UnsampledFrom: 2 * hour},
+		{Time: 6 * hour, Equity: 37},
+	}
+	for start, want := range map[unit.Time]struct {
+		profit dollars
+		missed unit.Time
+	}{0: {37, 0}, hour + minute: {27, 0}, 3 * hour: {7, 2 * hour}, 5 * hour: {7, 0}} {
+		got := performanceSince(start, valuations)
+		if got.Profits[len(got.Profits)-1][1] != want.profit || got.Missed != millis(want.missed) {
+			t.Errorf("the period from %d is %+v, want %+v", start, got, want)
+		}
+	}
+}

@@ -33,6 +33,23 @@ func (t FundingTotals) plus(more FundingTotals) FundingTotals {
 	return sum
 }
 
+func (t FundingTotals) append(b []byte) []byte {
+	for _, market := range slices.Sorted(maps.Keys(t)) {
+		b = wire.AppendInt(wire.AppendUint(b, market), t[market])
+	}
+	return b
+}
+
+// readFundingTotals reads to the end.
+func readFundingTotals(r *wire.Reader) FundingTotals {
+	totals := FundingTotals{}
+	for len(r.Rest()) > 0 && r.Err() == nil {
+		market := wire.Uint[unit.Market](r)
+		totals[market] = wire.Int[unit.Micros](r)
+	}
+	return totals
+}
+
 // paymentOf is one holder's part in a payment of funding.
 func paymentOf(holder *ledger.Holder, paid []ledger.FundingPaid) FundingTotals {
 	payment := FundingTotals{}
@@ -48,7 +65,7 @@ func lastFundingDue(state *ledger.State) unit.Time {
 }
 
 // FundingOfAllTime gives an account's totals from genesis up to a ledger. It reports false
-// if this node has missed a payment, or is not at that ledger's last one. It never waits.
+// if this node may lack a payment, or is not at that ledger's last one. It never waits.
 func (x *Index) FundingOfAllTime(account unit.Address, upTo *ledger.State) (FundingTotals, bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -58,11 +75,19 @@ func (x *Index) FundingOfAllTime(account unit.Address, upTo *ledger.State) (Fund
 	s := x.values
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.state == nil || s.missedFunding || lastFundingDue(s.state) != lastFundingDue(upTo) {
+	missesPayment := s.missedFunding && slices.ContainsFunc(s.absences, absence.isOpen)
+	if s.state == nil || missesPayment || lastFundingDue(s.state) != lastFundingDue(upTo) {
 		return nil, false
 	}
-	stored, err := s.storedFunding(account)
-	return stored.plus(s.flows[account].funding), err == nil
+	totals, err := s.storedFunding(account)
+	for i := 0; i < len(s.absences) && err == nil; i++ {
+		var correction flow
+		correction, _, err = s.correction(i, account)
+		if !s.absences[i].isOpen() {
+			totals = totals.plus(correction.funding)
+		}
+	}
+	return totals.plus(s.flows[account].funding), err == nil
 }
 
 func fundingKey(account unit.Address) []byte { return append(metaKey("funding/"), account[:]...) }
@@ -73,11 +98,8 @@ func (s *sampler) storedFunding(account unit.Address) (FundingTotals, error) {
 	if err != nil {
 		return nil, err
 	}
-	totals, r := FundingTotals{}, wire.NewReader(value)
-	for len(r.Rest()) > 0 && r.Err() == nil {
-		market := wire.Uint[unit.Market](r)
-		totals[market] = wire.Int[unit.Micros](r)
-	}
+	r := wire.NewReader(value)
+	totals := readFundingTotals(r)
 	if r.Close() != nil {
 		return nil, fmt.Errorf("%w: a total of funding is %w", errUnfit, r.Err())
 	}
@@ -94,12 +116,7 @@ func (s *sampler) putFunding(b *kv.Batch, flows map[unit.Address]flow) error {
 		if err != nil {
 			return err
 		}
-		totals := stored.plus(f.funding)
-		var value []byte
-		for _, market := range slices.Sorted(maps.Keys(totals)) {
-			value = wire.AppendInt(wire.AppendUint(value, market), totals[market])
-		}
-		if err := b.Set(fundingKey(account), value, nil); err != nil {
+		if err := b.Set(fundingKey(account), stored.plus(f.funding).append(nil), nil); err != nil {
 			return err
 		}
 	}

@@ -54,8 +54,10 @@ type Options struct {
 	OpenOrders func(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
 	// AwaitLedger gives the newest committed ledger, once that has reached a height. Without it there are no Valuations.
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
-	Logger      *slog.Logger
-	FS          vfs.FS // nil means the real disk
+	// IsFetching reports whether the archive may yet get blocks that it lacks. It may be nil.
+	IsFetching func() bool
+	Logger     *slog.Logger
+	FS         vfs.FS // nil means the real disk
 }
 
 // Index is one validator's history.

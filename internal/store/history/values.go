@@ -11,7 +11,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -25,6 +24,17 @@ const (
 	pausePerAccount = 30 * unit.Millisecond
 )
 
+// pauseFor is a round span. A sample is due at each multiple of it, so that nodes value the accounts at the same blocks.
+func pauseFor(accounts int) unit.Time {
+	least := pausePerAccount * unit.Time(accounts)
+	for _, pause := range []unit.Time{shortestPause, 20 * unit.Second, minute, 5 * minute} {
+		if pause >= least {
+			return pause
+		}
+	}
+	return truncate(least-1, 10*minute) + 10*minute
+}
+
 // valueGrains say which samples are kept: the last of each span, for as long as its table is.
 var valueGrains = []grain{{dayValues, day}, {tenMinuteValues, 10 * minute}, {recentValues, shortestPause}}
 
@@ -33,35 +43,36 @@ type Valuation struct {
 	Time   unit.Time
 	Equity unit.Micros
 	// Inflow is deposits and transfers in, less withdrawals and transfers out. What genesis gave
-	// the account, and any change while this node was away, count as inflow too.
+	// the account, and any change in the time that is Missed, count as inflow too.
 	Inflow unit.Micros
 	Volume unit.Micros // the value of its fills
-	Missed unit.Time   // for how long this node has been away in all, which Profit and Volume leave out
+	Missed unit.Time   // the length of this node's absences whose blocks it has not got since; Profit and Volume leave them out
+	// UnsampledFrom is set in the first valuation after an absence that has been made good. It is when that began.
+	// The totals take in the absence, but this node cannot tell what they were during it.
+	UnsampledFrom unit.Time
 }
 
 // Profit is all that trading, fees and funding have brought, whether realised or not.
 func (v *Valuation) Profit() unit.Micros { return wide.Of(v.Equity).Sub(wide.Of(v.Inflow)).Micros() }
 
-// A flow is what one account has moved, traded and paid in funding since the last sample.
-type flow struct {
-	inflow, volume wide.Int
-	funding        FundingTotals
-}
-
 // A sampler values every account from time to time. Unlike a stream it needs the ledger, of
 // which only the newest is kept, so valuations cannot be made again. One goroutine changes it.
 //
 // A node that jumps over blocks lacks their transfers, and so cannot tell a deposit from a
-// profit. It counts no profit from the sample before such a gap to the one after it.
+// profit. It counts no profit from the sample before such a gap to the one after it, until it has
+// fetched those blocks: see absences.go.
 type sampler struct {
 	index   *Index
 	reached *watch.Value[unit.Height]
 
 	mu sync.RWMutex
 	lastSample
-	state  *ledger.State // nil until the first block
-	height unit.Height   // of state
-	flows  map[unit.Address]flow
+	state  *ledger.State         // nil until the first block
+	height unit.Height           // of state
+	flows  map[unit.Address]flow // since the last sample
+
+	absences []absence // oldest first
+	counting bool      // some absence is open, and its blocks are expected
 }
 
 // lastSample is stored in one write with the sample. After a restart, the flows since its height are read again.
@@ -75,7 +86,11 @@ type lastSample struct {
 	missedFunding bool // a payment of funding lay in a gap
 }
 
-func lastValuationKey(account unit.Address) []byte { return append(metaKey("value/"), account[:]...) }
+const lastValuationPrefix = "value/"
+
+func lastValuationKey(account unit.Address) []byte {
+	return append(metaKey(lastValuationPrefix), account[:]...)
+}
 
 func (s *sampler) load() error {
 	s.mu.Lock()
@@ -91,17 +106,23 @@ func (s *sampler) load() error {
 	}
 	s.state, s.height, s.flows = nil, s.sampled, map[unit.Address]flow{}
 	s.reached.Store(0)
-	return err
+	return cmp.Or(err, s.loadAbsences())
 }
 
 // follow returns only an error.
 func (s *sampler) follow(ctx context.Context) error {
+	if err := s.listOldAbsences(); err != nil {
+		return err
+	}
 	for wanted := max(s.height, 1); ; wanted = s.height + 1 {
 		state, height, err := s.index.options.AwaitLedger(ctx, wanted)
 		if err != nil {
 			return err
 		}
 		if err := s.advance(ctx, state, height); err != nil {
+			return err
+		}
+		if err := s.countMissed(ctx); err != nil {
 			return err
 		}
 		s.reached.Store(height)
@@ -136,35 +157,11 @@ func (s *sampler) advance(ctx context.Context, state *ledger.State, height unit.
 func (s *sampler) flowsUpTo(ctx context.Context, height unit.Height) (flows map[unit.Address]flow, whole bool, err error) {
 	flows = map[unit.Address]flow{}
 	for h := s.height + 1; h <= height; h++ {
-		b, err := s.index.Block(ctx, h)
-		if notKept(err) || (err == nil && !b.Detailed()) {
-			return nil, false, nil
-		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if found, err := s.addFlowsOf(ctx, h, flows); !found {
 			return nil, false, err
 		}
-		for i := range b.record.Fills {
-			f := &b.record.Fills[i]
-			traded := flow{volume: wide.Product(f.Size, margin.LotValue(&s.index.genesis.Markets[f.Market], f.Price))}
-			addFlow(flows, f.Maker.Account, traded)
-			addFlow(flows, f.Taker.Account, traded)
-		}
-		for _, t := range b.Transfers() {
-			addFlow(flows, t.To, flow{inflow: wide.Of(t.Amount)})
-			addFlow(flows, t.From, flow{inflow: wide.Of(-t.Amount)})
-		}
-		for i := range b.notes.Holders {
-			holder := &b.notes.Holders[i]
-			addFlow(flows, holder.Account, flow{funding: paymentOf(holder, b.notes.Funding)})
-		}
 	}
-	delete(flows, unit.Address{}) // the other end of deposits and withdrawals
 	return flows, true, nil
-}
-
-func addFlow(flows map[unit.Address]flow, account unit.Address, f flow) {
-	sum := flows[account]
-	flows[account] = flow{sum.inflow.Add(f.inflow), sum.volume.Add(f.volume), sum.funding.plus(f.funding)}
 }
 
 // sample stores a valuation of every account in s.state, and of those that have been emptied since the last.
@@ -198,9 +195,7 @@ func (s *sampler) begin(ctx context.Context, state *ledger.State, height unit.He
 	if !whole {
 		return s.resume(state, height)
 	}
-	for _, opening := range s.index.genesis.Accounts {
-		addFlow(flows, opening.Address, flow{inflow: wide.Of(opening.Collateral)})
-	}
+	s.addOpeningBalances(flows)
 	return s.store(state, height, lastSample{}, flows, func(account unit.Address) (Valuation, error) {
 		total := flows[account]
 		return Valuation{Time: state.Time(), Equity: state.Equity(account), Inflow: total.inflow.Micros(), Volume: total.volume.Micros()}, nil
@@ -237,7 +232,8 @@ func (s *sampler) store(
 ) error {
 	accounts := accountsOf(state, flows)
 	next.sampled, next.time = height, state.Time()
-	next.nextDue = next.time + max(shortestPause, pausePerAccount*unit.Time(len(accounts)))
+	pause := pauseFor(len(accounts))
+	next.nextDue = truncate(next.time, pause) + pause
 	b := s.index.db.NewBatch()
 	defer b.Close()
 	for _, account := range accounts {
@@ -252,13 +248,28 @@ func (s *sampler) store(
 	if err := b.Set(metaKey("sample"), next.Append(nil), nil); err != nil {
 		return err
 	}
-	// A query must find each flow either in the last valuation or in s.flows, and not in both.
+	absences := s.absences
+	if next.missed > s.missed {
+		var err error
+		if absences, err = s.putAbsenceUpTo(b, state, next); err != nil {
+			return err
+		}
+	}
+	return s.commit(b, func() {
+		s.counting = s.counting || len(absences) > len(s.absences)
+		s.lastSample, s.state, s.height, s.flows = next, state, height, map[unit.Address]flow{}
+		s.absences = absences
+	})
+}
+
+// commit stores a batch and makes the matching change in memory, so that a query sees both or neither.
+func (s *sampler) commit(b *kv.Batch, change func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := b.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	s.lastSample, s.state, s.height, s.flows = next, state, height, map[unit.Address]flow{}
+	change()
 	return nil
 }
 
@@ -281,12 +292,18 @@ func (s *sampler) last(account unit.Address) (Valuation, error) {
 	return decodeValuation(stored)
 }
 
-// present values an account in s.state. The caller is the sampler's goroutine, or holds its lock.
-func (s *sampler) present(account unit.Address) (Valuation, error) {
-	last, err := s.last(account)
+// atLastSample brings an account's newest stored valuation up to the last sample.
+func (s *sampler) atLastSample(last Valuation) Valuation {
 	if last.Time < s.resumed { // it did not exist when the last gap ended
 		last.revalue(0)
 	}
+	return last
+}
+
+// present values an account in s.state, without corrections. The caller is the sampler's goroutine, or holds its lock.
+func (s *sampler) present(account unit.Address) (Valuation, error) {
+	last, err := s.last(account)
+	last = s.atLastSample(last)
 	since := s.flows[account]
 	return Valuation{
 		Time: s.state.Time(), Equity: s.state.Equity(account), Missed: s.missed,
@@ -303,12 +320,22 @@ func (x *Index) AwaitValuations(ctx context.Context, height unit.Height) error {
 
 // Valuations lists all that are kept of an account, oldest first, and then one of the newest
 // block. The older they are, the further apart. An account that never had anything has none.
+// It refuses while the blocks of an absence are being fetched and counted.
 func (x *Index) Valuations(ctx context.Context, account unit.Address) (all []Valuation, err error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = x.AwaitValuations(waiting, x.archive.Height()) // the last valuation's time says how far it came
 	err = x.fills.read(ctx, 0, nil, func(v *view) error {
-		now, err := x.values.lockedPresent(account)
+		s := x.values
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		if s.state == nil {
+			return errUnavailable
+		}
+		if s.counting {
+			return errStillCounting
+		}
+		now, err := s.present(account)
 		for _, g := range valueGrains {
 			walkErr := v.walk(series{g.kind, account}, window{to: now.Time, oldest: true}, func(value []byte) bool {
 				past, malformed := decodeValuation(value)
@@ -321,9 +348,12 @@ func (x *Index) Valuations(ctx context.Context, account unit.Address) (all []Val
 			err = cmp.Or(err, walkErr)
 		}
 		slices.SortFunc(all, func(a, b Valuation) int { return cmp.Compare(a.Time, b.Time) })
-		all = slices.Compact(all)
-		if len(all) > 0 || now != (Valuation{Time: now.Time, Missed: now.Missed}) {
-			all = append(all, now)
+		if err != nil {
+			return err
+		}
+		all, err = s.corrected(account, append(slices.Compact(all), now))
+		if len(all) == 1 && all[0] == (Valuation{Time: all[0].Time, Missed: all[0].Missed}) {
+			all = nil
 		}
 		return err
 	})
@@ -337,16 +367,21 @@ func (x *Index) Valuation(account unit.Address) (Valuation, error) {
 	if x.isUnavailable() {
 		return Valuation{}, errUnavailable
 	}
-	return x.values.lockedPresent(account)
-}
-
-func (s *sampler) lockedPresent(account unit.Address) (Valuation, error) {
+	s := x.values
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.state == nil {
 		return Valuation{}, errUnavailable
 	}
-	return s.present(account)
+	now, err := s.present(account)
+	if err != nil {
+		return Valuation{}, err
+	}
+	corrected, err := s.corrected(account, []Valuation{now})
+	if err != nil {
+		return Valuation{}, err
+	}
+	return corrected[0], nil
 }
 
 // Append encodes l.

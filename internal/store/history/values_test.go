@@ -56,6 +56,7 @@ func (v *validator) valuesAreTrue(gapAfter, gapTo unit.Time) []Valuation {
 	for _, account := range []unit.Address{ana, ana.Subaccount(1), testkit.Address("rash")} {
 		truth, got := c.valuations(account, gapAfter, gapTo), must(v.Valuations(t.Context(), account))
 		for i, valuation := range got {
+			valuation.UnsampledFrom = 0 // It is about the node, and not the account.
 			if valuation != truth[valuation.Time] || (i > 0 && valuation.Time <= got[i-1].Time) {
 				t.Fatalf("valuation %d of %v is\n%+v, not\n%+v", i, account, valuation, truth[valuation.Time])
 			}
