@@ -10,7 +10,7 @@ things stood when it was written; [docs/](../docs/architecture.md) says how they
 | Consensus | [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
 | The book | [its layout](book-layout.md), [order ids](order-ids.md), [funding and fast makers](funding-and-fast-makers.md), [the setting signed last](last-setting-stands.md), [makers before takers](makers-before-takers.md), [exits](exits.md), [TWAP orders](twap.md), [bounds on matching](matching-bounds.md), [sharing a block](sharing-a-block.md), [real depth and funding](real-depth.md), [outcomes that name their envelope](outcome-fingerprints.md), [the speed of matching](matching-speed.md), [matching on several cores](parallel-matching.md), [winning back what new rules cost](winning-back-the-peak.md), [placements on several cores](parallel-placements.md), [cheaper fills](cheaper-fills.md), [giving way to a match](giving-way-to-a-match.md) |
 | The ledger | [its state](ledger-state.md), [records of orders, and the price of a gigabyte](order-records.md), [liquidation](liquidation.md), [the rules of risk](risk-rules.md), [where prices come from](prices.md), [what each theft gained](attack-gains.md), [a second review of the money](second-money-review.md), [a third](third-money-review.md) and [a fourth](fourth-money-review.md), [stops in a reopening book](reopening.md) |
-| Coming back | [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md) |
+| Coming back | [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [what a block commits to](block-digests.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md) |
 | Speed and overload | [the baseline](baseline.md), [what a validator costs](validator-cost.md), [cheaper signatures](signatures.md), [twice the peak, and what still misses](twice-the-peak.md), [earlier figures](earlier-performance.md), [large blocks](large-blocks.md), [faults at the full rate](faults-at-the-peak.md), [past the limit](overload.md), [one budget of work](work-budget.md), [keeping blocks short](short-blocks.md), [carrying copies once](copies.md), [useful cancels without a book, and short halts](cancels-without-a-book.md), [takers at the cap, and liquidations in cancel-only blocks](takers-and-liquidations-at-the-limit.md) |
 | The API | [admission](api-admission.md), [streams](api-streams.md), [a session for each bot](sessions.md), [observers](observers.md), [history](history-index.md), [answers that were wrong](wrong-answers.md) |
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [a crowd of them](crowd-benchmark.md) |
@@ -244,7 +244,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 219 | [An old `data/damaged-*` folder made a start delete `data/engine`](bug-219-old-damaged-folder-deletes-the-engine.md) | fixed |
 | 220 | [On a chain over three hours old, a new disk did not list old finished orders](bug-220-new-disk-withholds-finished-orders.md) | fixed |
 | 221 | [Fetched finished orders wait until unfilled ones of their age are pruned](bug-221-finished-orders-wait-for-pruning.md) | fixed |
-| 222 | [Finished orders that few validators keep are lost when those replace their disks](bug-222-finished-orders-need-a-third.md) | **partly fixed** |
+| 222 | [Finished orders that few validators keep are lost when those replace their disks](bug-222-finished-orders-need-a-third.md) | fixed |
 | 223 | [On hosts that are short of processors, the defences against liars kept a network slow](bug-223-starved-hosts-collapse.md) | fixed |
 | 224 | [A repeat of a modification of a stop got a plain refusal, though its cancel had run](bug-224-repeat-of-a-modified-exit.md) | fixed |
 | 225 | [Ccxt showed the cut of a reduce-only order as a fill](bug-225-cut-shown-as-a-fill.md) | fixed |
@@ -264,11 +264,11 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 239 | [Restoring an archive took away the blocks that a validator had jumped over](bug-239-restore-takes-jumped-blocks.md) | fixed |
 | 240 | [After an archive was restored, trading never resumed while one validator stayed down](bug-240-restored-books-wait-for-ever.md) | fixed |
 | 241 | [An observer lost received orders if the upstream to which it sent them again refused once](bug-241-refused-resend-is-lost.md) | fixed |
-| 242 | [An observer sent an account's envelopes again in random order](bug-242-resent-out-of-order.md) | **partly fixed** |
+| 242 | [An observer sent an account's envelopes again in random order](bug-242-resent-out-of-order.md) | fixed |
 | 243 | [The guide restored a running validator's copy without its newest blocks](bug-243-copy-restored-without-its-newest-blocks.md) | fixed |
 | 244 | [The guide's copy of a linked `data/` held only the link](bug-244-copy-holds-only-a-link.md) | fixed |
 | 245 | [A rollback that was run again brought the bad binary back](bug-245-repeated-rollback-undoes-itself.md) | fixed |
-| 246 | [After a restore from a running validator's copy, the book was reset though one validator held all of it](bug-246-copy-of-the-book-needs-transactions.md) | **partly fixed** |
+| 246 | [After a restore from a running validator's copy, the book was reset though one validator held all of it](bug-246-copy-of-the-book-needs-transactions.md) | fixed |
 | 247 | [The depth of a skipped block was never fetched if the block had no outcomes](bug-247-depth-of-a-quiet-block.md) | fixed |
 | 248 | [A repeat of a request that had taken effect got a plain `rate_limited`](bug-248-repeat-refused-for-rate.md) | fixed |
 | 249 | [After a save that failed in part, the Exits dialog worked from the old orders](bug-249-exits-dialog-stale.md) | fixed |
@@ -276,12 +276,15 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 251 | [A transfer to a subaccount's subaccount lost the money](bug-251-subaccount-of-a-subaccount.md) | fixed |
 | 252 | [After a crash loop in a halt, cancels were called received and then waited a block for each restart](bug-252-crash-loop-delays-cancels.md) | **partly fixed** |
 | 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | **partly fixed** |
-| 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | **partly fixed** |
+| 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | fixed |
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |
 | 256 | [On a starved host, dials piled up until none could finish](bug-256-dials-pile-up.md) | fixed |
-| 257 | [A new order overtakes those that a quickly restarted upstream has lost](bug-257-order-overtakes-after-a-quick-restart.md) | **open** |
+| 257 | [A new order overtakes those that a quickly restarted upstream has lost](bug-257-order-overtakes-after-a-quick-restart.md) | fixed |
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |
 | 332 | [Slips on the screen cost money](bug-332-slips-on-the-screen.md) | fixed |
 | 271 | [One flipped bit in a log silently dropped synced writes](bug-271-flipped-bit-in-a-log.md) | fixed |
+| 280 | [One restart made an observer refuse order history](bug-280-observer-refuses-order-history.md) | fixed |
+| 281 | [A restored archive's older records were served unchecked](bug-281-restored-records-unchecked.md) | fixed |
+| 282 | [An account's profit differed at a node that had been away](bug-282-profit-differs-by-node.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 222: finished orders that few validators keep are lost when those replace their disks
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -12,12 +12,12 @@ Every trade survived, but of 73 old finished orders that had a fill, no node lis
 No header commits to an order's terms. So a block's finished orders are believed only once over a third of the power has given the same hash, and are given up if too few have them.
 A validator that pruned them forgot their hash too, and so could not vouch for the copy that another still had.
 
-## Fix
+## The first fix
 
 A validator keeps the hash of each block's finished orders for ever (`EndingsHash` in `archive/endings.go`), and gives it after it has pruned them.
 A new disk still needs the same hash from over a third of the power, but one peer with the orders themselves is now enough. No message has changed.
 
-## What is still open
+## What that left open
 
 A disk knows only the hashes of the finished orders that it has held since this fix. So if validators with two thirds of the power, counting the one that asks, have pruned a block's
 finished orders and have also replaced their disks since, too few can vouch. `status` then warns until the next start, and a copy of `data/` saves them.
@@ -27,9 +27,13 @@ finished orders and have also replaced their disks since, too few can vouch. `st
   how an order ended or left one out. The outcomes that the header commits to have been pruned, and so have the batches from which the book could be run again.
 - **Having every new disk fetch all hashes** was not built. It would make the case rarer. But at 256 hashes to a page, ten pages a second and 21 peers for each,
   a year's blocks would take about twelve days, even for a validator that keeps one day's.
-- **Having each header commit to them** would close it. That changes the protocol and the work of every block, and was not built.
+- **Having each header commit to them** would close it. That changes the protocol and the work of every block, and was not built then.
 
-## Cost
+## The second fix
+
+From protocol 2 [a block commits to its finished orders](block-digests.md), so one peer is enough, for an observer too. Blocks of protocol 1 cannot be changed, and are still vouched for as above.
+
+## Cost of the first fix
 
 Every node keeps 41 more bytes for each block that its book has followed, and never prunes them. That is about 14 MB a day at the default interval.
 A new disk now waits for a peer that is down if enough others vouch for finished orders that only it may have, as it already did for blocks.
@@ -37,9 +41,9 @@ A new disk now waits for a peer that is down if enough others vouch for finished
 ## Tests
 
 `TestFinishedOrdersThatPruningPeersVouchForAreFetched` in `internal/catchup/recovery` fails without the fix. With the tester's script, 74 of 74 finished orders were listed after both disks had been replaced.
-`TestFinishedOrdersThatOnePeerKeepsAreFetched` is the expected failure, and `TestFinishedOrdersThatTooFewVouchForAreReported` tests the warning's source.
+`TestFinishedOrdersThatOnePeerKeepsAreFetched` fails without the second, and `TestFinishedOrdersThatTooFewVouchForAreReported` tests the warning's source.
 
-## Attempts to break the fix
+## Attempts to break the first fix
 
 A tester of fixes ran four real validators, with blocks 50 ms apart. Two kept 64 blocks, and were killed and restarted after they had pruned 40 finished orders.
 The other two then lost their disks in turn, and jumped to a recent ledger. Each was killed twice more as it recovered, and the only peer with the orders was paused for 8 s meanwhile.

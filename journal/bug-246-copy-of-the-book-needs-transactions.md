@@ -1,6 +1,6 @@
 # Bug 246: after a restore from a running validator's copy, the book was reset though one validator held all of it
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -12,7 +12,7 @@ About 70 s later it logged `could not write a copy of the book`, and consented t
 
 The writer and the reader of [a copy](../docs/recovery.md#too-few-books) took each block's header and cut from its transactions. Nobody had those of the blocks between the engine's newest and the archive's.
 
-## Fix
+## The first fix
 
 Where a block's transactions are missing, both now use its *step*: the header, cut and usage that the archive keeps for replaying a saved book.
 Each takes it from its own archive, so a donor still chooses nothing. The batches must link the cuts, and each match must give its block's header.
@@ -23,13 +23,20 @@ A restored archive is checked only by its newest ledger. So the reader now also 
 
 No format or message changes. A block without transactions costs one more read of the archive, which was not measured.
 
-## What is still open
+## What that left open
 
 An archive has the steps of only its last 2,048 blocks that are not empty, and none of a block that it got from a peer. A copy still cannot be used across a block of which a validator has neither the transactions nor the step.
 That takes a second loss of disks before the next anchor, or an anchor that is more than 2,048 such blocks old. The first has been shown on real processes, below, and breaks P92. The second is known only by reading.
 
-A fix needs peers to pass on steps, which is a new kind of item in the protocol. A header commits to a block's whole body and not to its step, so a false step would show only once it had been matched. That has not been tried.
-`TestACopyIsOfUseToAnAskerThatLacksAStep` in `internal/catchup/recovery` is the expected failure.
+A fix needs peers to pass on steps, which is a new kind of item in the protocol. A header commits to a block's whole body and not to its step, so a false step would show only once it had been matched.
+
+## The second fix
+
+From protocol 2 [a block's record proves its step](block-digests.md), and a copy carries its steps. The asker keeps those that it lacked, so it can be a donor in its turn.
+It asks for a copy only once it has every record since the anchor. Records come after the whole blocks below them, and a donor is tried only twice.
+
+`TestACopyIsOfUseToAnAskerThatLacksAStep` shows it, and the test in `internal/node` now loses three disks a second time.
+The donor must still have each step or its block's transactions. So a torn restore with an anchor over 2,048 blocks old gives no copy, and nor does a second loss across torn blocks of protocol 1.
 
 ## Tests
 
@@ -37,7 +44,7 @@ A fix needs peers to pass on steps, which is a new kind of item in the protocol.
 `TestFalseStepsGiveNoBook` fails without the check of the last ledger. `TestTheStepOfOneBlockIsFoundInMemoryAndOnDisk` is in `internal/store/archive`.
 In the tester's script, 20 of 20 orders now rest after 12 s.
 
-## Attempts to break the fix
+## Attempts to break the first fix
 
 A tester who did not write it ran four validators as processes, with default settings.
 

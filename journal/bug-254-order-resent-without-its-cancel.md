@@ -1,6 +1,6 @@
 # Bug 254: an observer sent an order again without its cancel
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -15,30 +15,39 @@ If the cut healed instead, all were cancelled. The fixes of [bug 226](bug-226-or
 The observer gave a cancel up 2 s after every upstream had received it, but kept the order for 35 s.
 A cancel that it still had could come late too. While all upstreams were down it was tried every 3 s, whereas the order went at once to the first that came back.
 
-## Fix
+## The first fix
 
 While the observer keeps any order of an account, it keeps that account's cancels for 35 s as well (`mayEndAKeptOrder` in `follow/tracker.go`).
 When an upstream comes back after all were down, it is sent the cancels along with the orders (`sweep`).
 
-## What is still open
+## What that left open
 
 Cancels are kept so only while under half of their room is in use, which is 32,768 envelopes or 16 MiB. Beyond that they are given up as before.
 Validators do not carry cancels that end nothing in an overload. To keep all of those would fill the room, and new cancels would then be neither kept nor called received.
-The observer could instead drop the orders that such a cancel ends. That has not been tried.
 
-## Cost
+## The second fix
+
+A cancel that is given up takes along the orders that it may end (`follow/cancels_first.go`). Going by arrival alone, as first planned, left three other ways to the same harm:
+
+- A cancel goes first in the queue, so its order can be received after it. Orders are therefore also covered by their nonces, up to the cancel's own or the highest ID that it names.
+- A cancel for which there was no room was never tracked, and an order could already be waiting to be sent again.
+- The cancel could be with one upstream while the order was sent to another. Now the account's cancels are put ahead of the order just before the call.
+
+Each has a test in `cancels_first_test.go`. The price is that a crowded observer may give up orders that the cancel would not have ended. They are lost only if their upstream then fails, and P81 says so.
+
+## Cost of the first fix
 
 In an overload, the observer may keep up to half of its room for cancels in use for longer, and sends those again if an upstream goes down. That was not measured.
 
 ## Tests
 
 `TestAnOrderIsNotSentAgainWithoutItsCancel` in `internal/serve/follow` fails without either part of the fix. Two tests beside it fail without the bounds on time and on room.
-`TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting` is the expected failure.
+`TestAnOrderIsNotSentAgainWithoutItsCancelThoughManyCancelsAreWaiting` fails without the second fix.
 The script was run again with the seller, and the observer noticed the restart in eight runs. In each, all 64 orders were cancelled and none filled. For the runs in which it did not notice, see [bug 255](bug-255-quick-restart-of-an-upstream.md).
 
 The tester who found this wrote the fix.
 
-## Attempts to break the fix
+## Attempts to break the first fix
 
 A tester who did not write it saw the test fail without either part, and ran the script four more times, with no seller. In every run, all 64 accounts that cancelled had no open order, and the other 16 had theirs.
 

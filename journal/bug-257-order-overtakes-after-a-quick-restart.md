@@ -1,6 +1,6 @@
 # Bug 257: a new order overtakes those that a quickly restarted upstream has lost
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -16,11 +16,12 @@ The pause only makes sure that no poll falls within the restart. Bug 255 shows t
 Only the answer to a poll carries `Halyard-Run`. Until the next poll, the observer takes the upstream to have the earlier orders, and so sends the new one alone (`follow/in_order.go`).
 Before the fix of bug 255 the earlier orders were lost, so this is what remains of that bug.
 
-## What could fix it
+## What could have kept the order
 
 A call with orders could name the run that the observer last saw, and an upstream in another run could refuse the whole call. The observer would then count it as down, and send everything in order.
 That changes the link at both ends, and the bug was found too late to try it.
 
-## Tests
+## Fix
 
-`TestANewOrderDoesNotOvertakeOneThatARestartedUpstreamHasLost` in `internal/serve/follow` is the expected failure.
+That would have closed one more of many ways to lose the order. As for [bug 242](bug-242-resent-out-of-order.md#the-second-fix), the harm was removed instead: [the setting signed last stands](last-setting-stands.md).
+A new order can still overtake a lost one, which is then placed after it, and the guide says so. The expected failure tested the transport, and has given way to the tests of that rule.

@@ -21,6 +21,7 @@ func (n *node) openHistory() (err error) {
 	options := n.historyOptions()
 	options.OpenOrders = n.replica.UnfinishedOrders
 	options.AwaitLedger = n.awaitLedger
+	options.IsFetching = func() bool { return n.backfill.Status().IsUnfinished(0) }
 	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
 		n.opened = append(n.opened, n.history.Close)
 	}
@@ -47,6 +48,7 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 	}
 	a, err := archive.Open(data.path(archiveDir), archive.Options{
 		KeepOutcomes: cfg.Settings.KeepOutcomes.Duration, KeepBlocks: cfg.Settings.KeepBlocks, Logger: cfg.Logger,
+		Verify: cfg.decisions(),
 	})
 	if err != nil {
 		return 0, fmt.Errorf("%w (is the validator still running?)", err)

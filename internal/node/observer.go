@@ -32,6 +32,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/serve/hlapi"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -116,19 +117,28 @@ func (o *observer) assemble() error {
 	}
 	o.forwarder = forwarder
 
+	saved, err := o.openSavedBook()
+	if err != nil {
+		return err
+	}
 	lanes := follow.LanesConfig{
-		Genesis: o.Genesis, Upstreams: o.upstreams, Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
+		Genesis: o.Genesis, Upstreams: o.upstreams, Cuts: saved.Cuts, Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
 	}
 	if o.followPort != nil { // or else nobody can ask for them
 		lanes.RetainBytes = o.Settings.Gossip.RetainMiB << 20
 		lanes.RetainFor = o.Settings.Gossip.RetainFor.Duration
 	}
 	o.lanes = follow.NewLanes(lanes)
+	o.opened = append(o.opened, o.lanes.Close)
+	disk, err := o.recallBook(saved, height, state)
+	if err != nil {
+		return err
+	}
 	o.census = census.New(census.Config{
 		Validators: len(o.Genesis.Validators), Control: o.peers, Blocks: o.archive,
 		Judge: func(unit.Validator) (lied, passedOver bool) { return false, false }, // it sees none of their messages
 	})
-	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Dir: o.Dir, Logger: o.Logger}
+	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Disk: disk, Dir: o.Dir, Logger: o.Logger}
 	o.replica = replica.New(book, height, state)
 	o.follower = follow.NewFollower(follow.FollowerConfig{
 		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Head: o.voter.Head, Replica: o.replica,
@@ -148,6 +158,19 @@ func (o *observer) assemble() error {
 		Logger: o.Logger,
 	})
 	return nil
+}
+
+// recallBook is node.recallBook for an observer.
+func (o *observer) recallBook(saved *savedbook.Store, height unit.Height, state *ledger.State) (*replica.Disk, error) {
+	label, steps, err := o.stepsSinceSaved(saved, height, state)
+	if label != nil {
+		from := label.Cut
+		for _, s := range steps {
+			o.lanes.Committed(s.Header.Height, from, s.Cut, s.Usage)
+			from = s.Cut
+		}
+	}
+	return &replica.Disk{Store: saved, Since: steps, SaveCut: o.lanes.SaveCut, SyncOutcomes: o.archive.SyncBooks}, err
 }
 
 func (o *observer) run(ctx context.Context) error {

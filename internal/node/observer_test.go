@@ -212,6 +212,7 @@ func (n *observedNetwork) observe(t *testing.T, l *liar, jumpAfter uint64) (haly
 		Head: cmp.Or(l.head, n.lender.voter.Head), Previews: cmp.Or(l.previews, watch.New[*follow.Preview](nil)),
 		Admission:  func() follow.Admission { return follow.Admission{Keys: []unit.Key{signature.KeyOf(cfg.Key)}} },
 		BookHeight: func() unit.Height { return n.lender.replica.Position.Load().Height },
+		SoughtTo:   n.lender.archive.Height,
 	})
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)

@@ -12,7 +12,7 @@ import (
 )
 
 // proveLast is the engine's ProveLast. The archive may have come from anybody, and a quorum may have been given the
-// same copy. So its ledger is believed only if the validators' own commit proves it.
+// same copy. So its ledger is believed only if the validators' own commit proves it, and likewise all else in it.
 func (n *node) proveLast() (commit []byte, txs int, err error) {
 	head := n.voter.Head.Load()
 	record, err := n.archive.Block(head.Height)
@@ -27,10 +27,24 @@ func (n *node) proveLast() (commit []byte, txs int, err error) {
 	if err := checkLedger(commits, record, head.State.Root()); err != nil {
 		return nil, 0, fmt.Errorf("%w: %w", archive.ErrDamaged, err)
 	}
+	if err := n.archive.Distrust(); err != nil {
+		return nil, 0, err
+	}
 	if record.Empty() {
 		return record.Commit, 0, nil
 	}
 	return record.Commit, block.TxCount, nil
+}
+
+// decisions is the archive's Verify.
+func (c *Config) decisions() func(commit []byte) (archive.Decision, error) {
+	commits := engine.NewCommits(c.Genesis.ChainID, c.engineValidators())
+	return func(commit []byte) (archive.Decision, error) {
+		d, txsRoot, err := commits.Verify(commit)
+		return archive.Decision{
+			Height: unit.Height(d.Height), Proposer: unit.Validator(d.Proposer), Time: unit.TimeOf(d.Time), TxsRoot: txsRoot,
+		}, err
+	}
 }
 
 // checkLedger returns nil if a record is that of a committed block, after which the ledger has that root.

@@ -342,17 +342,7 @@ func TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator(t *testing.T) 
 	n.ready(0)
 	n.do(0, "ana", comebackQuote(), "resting")
 
-	n.setUp("a halt in which the book has followed the last block", func() bool {
-		n.stop(1, 2, 3)
-		time.Sleep(2 * time.Second)
-		status := n.status(0)
-		hasFollowed := status != nil && status.BookHeight == status.Height
-		if !hasFollowed { // The others have stopped before they passed on that block's batches.
-			n.start(1, 2, 3)
-			n.ready(all...)
-		}
-		return hasFollowed
-	})
+	n.haltBesideTheFirst()
 	want := n.status(0).GetBookOrders()
 	n.stop(0)
 	copied := n.configs[0].Dir
@@ -367,10 +357,35 @@ func TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator(t *testing.T) 
 	}
 
 	n.start(all...)
-	n.ready(all...)
-	for _, v := range all {
-		if orders := n.status(v).GetBookOrders(); orders != want || orders == 0 {
-			t.Errorf("validator %d's book has %d orders, want %d", v, orders, want)
+	requireBooks := func() {
+		n.ready(all...)
+		for _, v := range all {
+			if orders := n.status(v).GetBookOrders(); orders != want || orders == 0 {
+				t.Fatalf("validator %d's book has %d orders, want %d", v, orders, want)
+			}
 		}
 	}
+	requireBooks()
+
+	// Three lose their disks again before the next anchor. They can fetch those blocks' records, but not their transactions.
+	n.pass(0, 25)
+	n.haltBesideTheFirst()
+	n.wipe(1, 2, 3)
+	n.start(1, 2, 3)
+	requireBooks()
+}
+
+// haltBesideTheFirst stops the other validators.
+func (n *comebackNetwork) haltBesideTheFirst() {
+	n.setUp("a halt in which the book has followed the last block", func() bool {
+		n.stop(1, 2, 3)
+		time.Sleep(2 * time.Second)
+		status := n.status(0)
+		hasFollowed := status != nil && status.BookHeight == status.Height
+		if !hasFollowed { // The others have stopped before they passed on that block's batches.
+			n.start(1, 2, 3)
+			n.ready(0, 1, 2, 3)
+		}
+		return hasFollowed
+	})
 }

@@ -52,6 +52,7 @@ func (n *node) serveObservers(
 		Genesis: n.Genesis, Key: n.Key, Admission: admission.Load, Source: source, Previews: previews,
 		Archive: n.archive, Head: n.voter.Head, Logger: n.Logger,
 		BookHeight: func() unit.Height { return n.replica.Position.Load().Height },
+		SoughtTo:   func() unit.Height { return n.backfill.Status().LookedTo },
 	})
 	n.followServer.Store(server)
 	group.Go(func() error { return server.Serve(ctx, n.followPort) })

@@ -62,7 +62,7 @@ func (m *certified) validAsAnchor(g *genesis.Genesis) bool {
 type Cuts interface {
 	KeepAfterAnchor(height unit.Height)
 	Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error
-	Load(height unit.Height) []*lane.Batch
+	LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error)
 }
 
 // An AnchorFolder holds the anchor, and the next one while it is being signed. Nothing in it is trusted:

@@ -34,9 +34,9 @@ type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 // Backfill fetches all that this node should keep and has missed, newest first and in the background, and serves
 // the same to others. That is every part of the blocks that a jump passed over, and what its book has skipped.
 //
-// Most parts are proved by their block's commit, so any one peer will do as their source. The terms of orders come
-// from the book, and no header commits to them. As with the book itself, they are believed once validators with over
-// a third of the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
+// A block's commit proves each of its parts, so any one peer will do as their source. The exceptions are the terms and
+// endings of a block of protocol 1. As with the book itself, those are believed once validators with over a third of
+// the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
 type Backfill struct {
 	*pager
 	// Salvage, if set, fills gaps from this node's own disk. It runs before any peer is asked, or is told what is here.
@@ -59,7 +59,7 @@ type BackfillStatus struct {
 	Fetching []Lack      // Some peer may have these.
 	Gone     []Lack      // Every peer has said that it lacks these.
 	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
-	// too few peers have them. It is 0 if there has been none since the start.
+	// no peer has them, or too few vouch for them. It is 0 if there has been none since the start.
 	Unvouched unit.Height
 }
 
@@ -101,11 +101,7 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 	b := &Backfill{pager: newPager(cfg, a, txs, peers), peers: peers, loaded: cfg.Head.Load(), status: watch.New(BackfillStatus{})}
 	b.askAgainAfter = askAgainAfter
 	b.restsUntil = make([]time.Time, peers)
-	isObserver := int(cfg.Self) >= peers
 	for _, part := range searchOrder {
-		if isObserver && needsVouching(part) {
-			continue
-		}
 		b.searches = append(b.searches, &search{
 			part: part, turn: rand.IntN(peers),
 			answers: map[uint64]map[unit.Validator]unit.Hash{}, asked: map[unit.Validator]bool{},
@@ -116,12 +112,14 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 }
 
 func comesFromTheBook(part archive.Part) bool {
-	return part == archive.Statements || needsVouching(part)
+	return part == archive.Statements || isCheckedByHash(part)
 }
 
-func needsVouching(part archive.Part) bool { return part == archive.Terms || part == archive.Endings }
+func isCheckedByHash(part archive.Part) bool { return part == archive.Terms || part == archive.Endings }
 
 func neverGivenUp(part archive.Part) bool { return part == archive.Receipts || part == archive.Blocks }
+
+func (b *Backfill) isObserver() bool { return int(b.Self) >= b.peers }
 
 // Status is safe for concurrent use.
 func (b *Backfill) Status() BackfillStatus { return b.status.Load() }
@@ -317,7 +315,7 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 			s.next = s.soughtTo
 		case need == lacksItem && !b.hopeless(s, s.next):
 			return true, nil
-		case need == lacksItem:
+		case need == lacksItem && b.couldCheck(s, s.next):
 			s.givenUp = max(s.givenUp, s.next)
 			s.next--
 		default:
@@ -412,8 +410,8 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	if !found {
 		return watch.Sleep(ctx, pageGap)
 	}
-	_, vouched := b.vouchedHash(s, s.next)
-	g := getPage{Part: s.part, Hashes: needsVouching(s.part) && !vouched, From: s.soughtTo + 1, To: s.next}
+	_, hashIsKnown := b.trueHash(s, s.next)
+	g := getPage{Part: s.part, Hashes: isCheckedByHash(s.part) && !hashIsKnown, From: s.soughtTo + 1, To: s.next}
 	began := time.Now()
 	items, answered := b.fetch(ctx, peer, g)
 	b.restIfSlow(peer, began, time.Now())
@@ -463,89 +461,4 @@ func (b *Backfill) restIfSlow(peer unit.Validator, began, ended time.Time) {
 	if took := ended.Sub(began); took > slowPage {
 		b.restsUntil[peer] = ended.Add(took * time.Duration(max(b.peers-2, 0)))
 	}
-}
-
-// hear notes the hash that a peer has given for an item. Anything else means that it lacks the item.
-func (s *search) hear(peer unit.Validator, number uint64, answer []byte) {
-	if neverGivenUp(s.part) && number != s.next {
-		return
-	}
-	if s.answers[number] == nil {
-		s.answers[number] = map[unit.Validator]unit.Hash{}
-	}
-	var hash unit.Hash
-	if len(answer) == len(hash) {
-		hash = unit.Hash(answer)
-	}
-	s.answers[number][peer] = hash
-}
-
-// hearOfLack notes that a peer lacks an item. One that has pruned a block's endings still vouches for their hash.
-func (s *search) hearOfLack(peer unit.Validator, number uint64) {
-	if s.part != archive.Endings {
-		s.hear(peer, number, nil)
-		return
-	}
-	if s.lackers[number] == nil {
-		s.lackers[number] = map[unit.Validator]bool{}
-	}
-	s.lackers[number][peer] = true
-}
-
-// mayAnyGive reports whether some peer may have the item with that hash.
-func (b *Backfill) mayAnyGive(s *search, number uint64, hash unit.Hash) bool {
-	for peer := range unit.Validator(b.peers) {
-		answer, heard := s.answers[number][peer]
-		lacksIt := s.lackers[number][peer] || heard && answer != hash
-		if peer != b.Self && !lacksIt {
-			return true
-		}
-	}
-	return false
-}
-
-// vouchedHash is the hash of an item that an honest validator is known to have given.
-func (b *Backfill) vouchedHash(s *search, number uint64) (unit.Hash, bool) {
-	if !needsVouching(s.part) {
-		return unit.Hash{}, false
-	}
-	hash, power := b.likeliest(s.answers[number])
-	return hash, power >= b.Genesis.Validators.OneHonest()
-}
-
-// likeliest returns the hash that the most power has given.
-func (b *Backfill) likeliest(answers map[unit.Validator]unit.Hash) (best unit.Hash, most int64) {
-	powers := map[unit.Hash]int64{}
-	for peer, hash := range answers {
-		if hash == (unit.Hash{}) {
-			continue
-		}
-		powers[hash] += b.Genesis.Validators[peer].Power
-		if powers[hash] > most {
-			best, most = hash, powers[hash]
-		}
-	}
-	return best, most
-}
-
-// hopeless reports whether an item cannot be had, whatever the peers that have not answered would say.
-func (b *Backfill) hopeless(s *search, number uint64) bool {
-	if hash, vouched := b.vouchedHash(s, number); vouched {
-		return !b.mayAnyGive(s, number, hash)
-	}
-	answers := s.answers[number]
-	var unheard []unit.Validator
-	for peer := range unit.Validator(b.peers) {
-		if _, heard := answers[peer]; !heard && peer != b.Self {
-			unheard = append(unheard, peer)
-		}
-	}
-	if !needsVouching(s.part) {
-		return len(unheard) == 0
-	}
-	_, power := b.likeliest(answers)
-	for _, peer := range unheard {
-		power += b.Genesis.Validators[peer].Power
-	}
-	return power < b.Genesis.Validators.OneHonest()
 }

@@ -123,12 +123,15 @@ func (b *Backfill) storeFromBooks(s *search, top uint64, items page) (lie error)
 		if err != nil {
 			return err
 		}
-		hash, vouched := b.vouchedHash(s, number)
-		if len(item) == 0 || need != lacksItem || needsVouching(s.part) && !vouched {
+		if len(item) == 0 || need != lacksItem {
 			continue
 		}
-		if vouched && unit.Sum(item) != hash {
-			lie = falseItem(number, errors.New("it is not what the others have"))
+		hash, hashIsKnown := b.trueHash(s, number)
+		if isCheckedByHash(s.part) && !hashIsKnown {
+			continue
+		}
+		if hashIsKnown && unit.Sum(item) != hash {
+			lie = falseItem(number, errors.New("it has another hash"))
 			break
 		}
 		if s.part == archive.Endings {

@@ -22,7 +22,7 @@ func (p *past) publishQuietBook(a *archive.Archive, depth []block.Level) {
 
 // Bug 247.
 func TestTheDepthOfABlockWithNoOutcomesIsFetchedBesideALiar(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newProtocol1Past(t, archive.Options{})
 	want := []block.Level{{Side: unit.Sell, Price: 100_000, Size: 1}}
 	p.publishQuietBook(p.Archive, want)
 	p.lie(0)
@@ -49,7 +49,7 @@ func TestTheDepthOfABlockWithNoOutcomesIsFetchedBesideALiar(t *testing.T) {
 
 // Bug 247. The search for depth has passed the block by the time that it comes.
 func TestABlockWithNoOutcomesThatComesLateGetsItsDepth(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newProtocol1Past(t, archive.Options{})
 	lacking := p.without(quietBlock)
 	p.publishQuietBook(lacking, nil)
 	p.deny(0)

@@ -19,10 +19,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // pastBlocks is the length of the chain that a newcomer has jumped over.
@@ -38,9 +38,19 @@ type past struct {
 	newcomer *archive.Archive
 }
 
-func newPast(t *testing.T, options archive.Options) *past {
+func newPast(t *testing.T, options archive.Options) *past { return newUpgradedPast(t, options, 0) }
+
+// newProtocol1Past has only blocks that commit to no terms or finished orders.
+func newProtocol1Past(t *testing.T, options archive.Options) *past {
+	return newUpgradedPast(t, options, 2*pastBlocks)
+}
+
+// newUpgradedPast has blocks of protocol 2 from that height on.
+func newUpgradedPast(t *testing.T, options archive.Options, upgrade unit.Height) *past {
 	t.Parallel()
-	p := &past{Chain: solo.New(t, testkit.Genesis(1, 1, "ana", "ben")), t: t, net: meshtest.New(t, 4), peers: map[int]*mesh.Mesh{}}
+	g := testkit.Genesis(1, 1, "ana", "ben")
+	g.Upgrade.Height = upgrade
+	p := &past{Chain: solo.New(t, g), t: t, net: meshtest.New(t, 4), peers: map[int]*mesh.Mesh{}}
 	for range pastBlocks {
 		state, height := p.Ledger()
 		p.Pass(unit.Second)
@@ -206,7 +216,7 @@ func (p *past) mustHave(from uint64, parts ...archive.Part) {
 }
 
 func TestANewcomerGetsEveryPartOfThePastBesideALiar(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newUpgradedPast(t, archive.Options{}, pastBlocks/2)
 	p.lie(0)
 	p.serve(1, p.Archive, p.Txs)
 	p.serve(2, p.Archive, p.Txs)
@@ -219,7 +229,7 @@ func TestANewcomerGetsEveryPartOfThePastBesideALiar(t *testing.T) {
 
 // One honest copy is enough for what a commit proves. The backfill is unfinished while a peer that is down may have more.
 func TestWhatNoCommitProvesIsNotTakenFromOnePeer(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newProtocol1Past(t, archive.Options{})
 	p.lie(0)
 	p.serve(1, p.Archive, p.Txs)
 	b := p.fill()
@@ -238,7 +248,7 @@ func TestWhatNoCommitProvesIsNotTakenFromOnePeer(t *testing.T) {
 // A peer's book trails under load, and while it is replayed after a restart. With the liar's denial, that peer's
 // "I lack it" would leave too few to vouch, and the newcomer would never ask again.
 func TestNothingIsGivenUpBecauseAPeersBookTrails(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newProtocol1Past(t, archive.Options{})
 	p.deny(0)
 	p.serve(1, p.Archive, p.Txs)
 	trailing := p.open(archive.Options{FS: vfs.NewMem()})
@@ -313,7 +323,7 @@ func (p *past) servePruned(v int) {
 func TestFinishedOrdersThatPruningPeersVouchForAreFetched(t *testing.T) {
 	for first := range 3 {
 		t.Run("", func(t *testing.T) {
-			p := newPast(t, archive.Options{KeepOutcomes: time.Millisecond})
+			p := newProtocol1Past(t, archive.Options{KeepOutcomes: time.Millisecond})
 			p.serve(0, p.Archive, p.Txs)
 			p.servePruned(1)
 			p.deny(2)
@@ -330,7 +340,7 @@ func TestFinishedOrdersThatPruningPeersVouchForAreFetched(t *testing.T) {
 }
 
 func TestFinishedOrdersThatAllVouchForAndNoneHasAreGivenUp(t *testing.T) {
-	p := newPast(t, archive.Options{KeepOutcomes: time.Millisecond})
+	p := newProtocol1Past(t, archive.Options{KeepOutcomes: time.Millisecond})
 	m := p.net.Listen(0)
 	m.Handle(mesh.KindGetPage, mesh.Decoded(func(from unit.Validator, g *getPage) {
 		items := pageOf(p.Archive, p.Txs, g)
@@ -348,26 +358,79 @@ func TestFinishedOrdersThatAllVouchForAndNoneHasAreGivenUp(t *testing.T) {
 	}
 }
 
-// The part of bug 222 that is open: the other peers have new disks too, and so know no hashes.
+// Bug 222. The other peers have new disks too, and so know no hashes.
 func TestFinishedOrdersThatOnePeerKeepsAreFetched(t *testing.T) {
-	if knownbug.Open(t, 222, "of the .*, it lacks") {
-		return
-	}
 	p := newPast(t, archive.Options{})
 	p.withOneKeeper()
-	p.mustHave(2, archive.Endings)
+	p.mustHave(2, archive.Terms, archive.Endings)
+}
+
+// The liar is asked first for each part. The terms of the older blocks are no longer kept, so their endings come alone.
+func TestOnePeerIsEnoughBesideALiar(t *testing.T) {
+	for name, peers := range map[string]int{"for a validator": 4, "for an observer": 3} {
+		t.Run(name, func(t *testing.T) {
+			p := newPast(t, archive.Options{KeepOutcomes: (3 * unit.Second).Duration()})
+			p.lie(0)
+			p.deny(1)
+			p.serve(2, p.Archive, p.Txs)
+			p.awaitAllSought(p.fillFrom(peers))
+			p.mustHave(pastBlocks, archive.Terms)
+			p.mustHave(2, archive.Endings)
+		})
+	}
+}
+
+// fillFrom is fill with every search beginning at the first peer. With three peers, the newcomer is an observer.
+func (p *past) fillFrom(peers int) *Backfill {
+	m := p.net.Listen(3)
+	b := NewBackfill(p.config(3, m), p.newcomer, p.newcomerTxs, peers)
+	for _, s := range b.searches {
+		s.turn = peers - 1
+	}
+	p.run(b, m)
+	return b
+}
+
+// An observer's upstreams have no voting power, however many of them agree.
+func TestAnObserverTakesOnlyWhatItsBlocksCommitTo(t *testing.T) {
+	const upgrade = pastBlocks / 2
+	p := newUpgradedPast(t, archive.Options{}, upgrade)
+	for v := range 3 {
+		p.serve(v, p.Archive, p.Txs)
+	}
+	p.awaitAllSought(p.fillFrom(3))
+	p.mustHave(2, archive.Statements)
+	p.mustHave(upgrade, archive.Terms, archive.Endings)
+	if p.has(archive.Terms, upgrade-1) || p.has(archive.Endings, upgrade-1) {
+		t.Error("it took its upstreams' word")
+	}
+}
+
+func TestAnObserverIsNotToldThatAnItemIsLackingWhileItsUpstreamSeeksIt(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	p.newcomer.PublishBook(pastBlocks+2, nil, nil, nil)
+	question := getPage{Part: archive.Endings, From: 1, To: pastBlocks}
+	for soughtTo, want := range map[unit.Height]int{0: 0, pastBlocks - 1: 0, pastBlocks: pastBlocks} {
+		answer, err := wire.Decode[piece](AnswerGetPage(p.newcomer, p.newcomerTxs, soughtTo, question.Append(nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if denials, err := wire.Decode[page](answer.Bytes); err != nil || len(*denials) != want {
+			t.Errorf("having sought up to %d, it answers %v, want %d denials: %v", soughtTo, denials, want, err)
+		}
+	}
 }
 
 // Bug 222. The operator must learn of it before that peer's disk is replaced too.
 func TestFinishedOrdersThatTooFewVouchForAreReported(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newProtocol1Past(t, archive.Options{})
 	if got, want := p.withOneKeeper().Unvouched, unit.Height(pastBlocks+1); got != want {
 		t.Errorf("the newest block whose finished orders it has given up is %d, want %d", got, want)
 	}
 }
 
 func TestNoFinishedOrdersAreReportedIfEnoughVouchForThem(t *testing.T) {
-	p := newPast(t, archive.Options{})
+	p := newProtocol1Past(t, archive.Options{})
 	p.deny(0)
 	p.serve(1, p.Archive, p.Txs)
 	p.serve(2, p.Archive, p.Txs)

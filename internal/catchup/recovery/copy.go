@@ -1,8 +1,8 @@
 package recovery
 
 // This file writes and reads a copy, which is a book in a form that needs nobody's word: an anchor, and the batches of
-// every block since. Its reader checks the anchor's signatures, and matches those blocks again. It takes their cuts
-// from its own chain, so a donor chooses nothing, and each match must give the block's header.
+// every block since. Its reader checks the anchor's signatures, and matches those blocks again. Its own chain gives
+// or proves their cuts, so a donor chooses nothing, and each match must give the block's header.
 
 import (
 	"bufio"
@@ -10,9 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"os"
-	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -27,7 +25,7 @@ import (
 )
 
 // A copy is a series of sections, each after its length: the certificate, the ledger, the book unless it is
-// empty, and then the batches of each block that has a cut. These bound the sections.
+// empty, the steps, and then the batches of each block that has a cut. These bound the sections.
 const (
 	maxCertificateBytes = 128 << 10
 	maxLedgerBytes      = maxLedgerChunks * chunkBytes
@@ -43,55 +41,7 @@ const (
 	maxCopyBlocks = 16384
 )
 
-var errNoBlock = errors.New("a block is not here")
-
-// A Blocks gives the transactions of a block of this validator's own chain.
-type Blocks func(unit.Height) ([][]byte, error)
-
-// stepsBetween yields the steps of the blocks after from and up to to that are not empty.
-func (c Config) stepsBetween(from, to unit.Height) iter.Seq2[*archive.Step, error] {
-	return func(yield func(*archive.Step, error) bool) {
-		for height := from + 1; height <= to; height++ {
-			step, err := c.stepAt(height)
-			if step == nil && err == nil {
-				continue
-			}
-			if !yield(step, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-// stepAt gives the header, cut and usage of a block of this validator's own chain, or nil if the block is empty.
-func (c Config) stepAt(height unit.Height) (*archive.Step, error) {
-	step, err := c.Blocks.stepAt(height)
-	// After a restore from an archive, nobody may have the transactions of the newest blocks.
-	if errors.Is(err, errNoBlock) && c.SavedStep != nil {
-		saved, savedErr := c.SavedStep(height)
-		if savedErr != nil {
-			return nil, fmt.Errorf("%w; %w", err, savedErr)
-		}
-		step, err = saved, nil
-	}
-	if step != nil && step.Header.Reset {
-		return nil, fmt.Errorf("block %d has reset the book since the anchor", height)
-	}
-	return step, err
-}
-
-// stepAt takes a step from a block's transactions. They do not name the proposer, which a copy does not need.
-func (txsOf Blocks) stepAt(height unit.Height) (*archive.Step, error) {
-	txs, err := txsOf(height)
-	if err != nil {
-		return nil, fmt.Errorf("%w: block %d: %w", errNoBlock, height, err)
-	}
-	b, err := block.Decode(txs)
-	if b == nil || err != nil {
-		return nil, err
-	}
-	return &archive.Step{Header: b.Header, Cut: b.Body.Cut, Usage: b.Body.Usage}, nil
-}
+var errOldAnchor = errors.New("its anchor is older than any that an honest validator keeps")
 
 // rootAfter is the root that the ledger had after the block of that height.
 func (c Config) rootAfter(height unit.Height, head voter.Head) (unit.Hash, error) {
@@ -122,18 +72,21 @@ func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) erro
 			return err
 		}
 	}
+	if err := cfg.writeSteps(w, anchor.Height, head.Height); err != nil {
+		return err
+	}
 	from := state.Cut()
 	for step, err := range cfg.stepsBetween(anchor.Height, head.Height) {
 		if err != nil {
 			return err
 		}
-		raws := pick(cfg.Anchors.cuts.Load(step.Header.Height), from, step.Cut)
-		if _, err := lane.Link(from, step.Cut, raws); err != nil {
+		batches, err := cfg.Anchors.cuts.LoadBetween(step.Header.Height, from, step.Cut)
+		if err != nil {
 			return fmt.Errorf("block %d: %w", step.Header.Height, err)
 		}
 		var section []byte
-		for _, raw := range raws {
-			section = wire.AppendBytes(section, raw)
+		for _, b := range batches {
+			section = wire.AppendBytes(section, b.Raw)
 		}
 		if err := writeSection(w, section); err != nil {
 			return err
@@ -141,21 +94,6 @@ func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) erro
 		from = step.Cut
 	}
 	return nil
-}
-
-// pick is those of the batches that lie between two cuts, by origin and then by number.
-func pick(batches []*lane.Batch, from, to block.Cut) (raws [][]byte) {
-	byHash := map[unit.Hash]*lane.Batch{}
-	for _, b := range batches {
-		byHash[b.Hash] = b
-	}
-	for origin, tip := range slices.Backward(to) {
-		for b := byHash[tip.Hash]; b != nil && from[origin].Before(b.Tip()); b = byHash[b.Parent().Hash] {
-			raws = append(raws, b.Raw)
-		}
-	}
-	slices.Reverse(raws)
-	return raws
 }
 
 func writeSection(w io.Writer, section []byte) error {
@@ -204,7 +142,7 @@ func readSection(r *bufio.Reader, limit int64) ([]byte, error) {
 }
 
 // readCopy gives the book after the head, and keeps the copy's anchor and batches as this validator's own. It is safe on
-// hostile bytes, and fails at the first section that is false.
+// hostile bytes, and fails at the first section that is false. The copy must have come through a spool, which takes its steps out.
 func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, error) {
 	r := &copyReader{bufio.NewReader(from), cfg}
 	anchor, anchorState, err := r.anchor(head)

@@ -164,10 +164,14 @@ func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited b
 	return awaited
 }
 
-// hasBlocksAfter looks only at the oldest, since blocks that were jumped over are fetched newest first.
+// hasBlocksAfter reports whether this validator can check a copy with that anchor. A block's record is enough for that.
 func (s *copySeeker) hasBlocksAfter(anchor unit.Height, head voter.Head) bool {
 	if anchor == head.Height {
 		return true
+	}
+	if s.SavedSteps != nil {
+		hasAll, err := s.SavedSteps.HasRecordsAfter(anchor)
+		return hasAll && err == nil
 	}
 	_, err := s.stepAt(anchor + 1)
 	return !errors.Is(err, errNoBlock)

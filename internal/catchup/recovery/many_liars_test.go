@@ -130,9 +130,10 @@ func (s *siege) copyOf(book []byte, batches ...[]byte) *shelf {
 		endorsement := signature.Sign(testkit.ValidatorKey(v), anchor.signedAsAnchor(s.cfg.Genesis.ChainID))
 		anchor.Signers = append(anchor.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: endorsement})
 	}
+	var endOfSteps []byte
 	holding := newShelf(s.cfg, mesh.KindCopyChunk)
 	item, err := holding.write(siegeHead, func(w io.Writer) (err error) {
-		for _, section := range append([][]byte{anchor.Append(nil), s.anchorLedger.Bytes(), book}, batches...) {
+		for _, section := range append([][]byte{anchor.Append(nil), s.anchorLedger.Bytes(), book, endOfSteps}, batches...) {
 			err = errors.Join(err, writeSection(w, section))
 		}
 		return err

@@ -5,6 +5,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -63,22 +64,28 @@ func (p *pager) onGetPage(from unit.Validator, g *getPage) {
 	if !p.serving.Load() || began.Before(p.notBefore[from]) || p.Orders.Queued(int(from)) > pieceBytes {
 		return
 	}
-	answer := pieceOf(p.archive, p.txs, g)
+	answer := pieceOf(g, pageOf(p.archive, p.txs, g))
 	p.notBefore[from] = began.Add(max(pageGap/2, 2*time.Since(began)))
 	p.Orders.Send(int(from), mesh.KindPage, answer)
 }
 
 // AnswerGetPage answers an observer's message of mesh.KindGetPage. It returns nil if that is malformed.
-func AnswerGetPage(a *archive.Archive, txs archive.TxsSource, request []byte) []byte {
+// This node's own backfill has sought every part up to soughtTo.
+func AnswerGetPage(a *archive.Archive, txs archive.TxsSource, soughtTo unit.Height, request []byte) []byte {
 	g, err := wire.Decode[getPage](request)
 	if err != nil {
 		return nil
 	}
-	return pieceOf(a, txs, g)
+	items := pageOf(a, txs, g)
+	// An observer may have no other upstream, and would give up for good an item that this node is about to fetch.
+	lacking := slices.IndexFunc(items, func(item []byte) bool { return item == nil })
+	if comesFromTheBook(g.Part) && lacking >= 0 && g.To-uint64(lacking) > uint64(soughtTo) {
+		items = items[:lacking]
+	}
+	return pieceOf(g, items)
 }
 
-func pieceOf(a *archive.Archive, txs archive.TxsSource, g *getPage) []byte {
-	items := pageOf(a, txs, g)
+func pieceOf(g *getPage, items page) []byte {
 	whole := items.Append(nil)
 	rest := whole[min(g.Offset, uint64(len(whole))):]
 	answer := piece{getPage: *g, More: len(rest) > pieceBytes, Bytes: rest[:min(len(rest), pieceBytes)]}

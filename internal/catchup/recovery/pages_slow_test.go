@@ -23,7 +23,7 @@ func TestABlockLargerThanAMessageComesInPieces(t *testing.T) {
 	if len(items) != 1 || !bytes.Equal(items[0], want) {
 		t.Errorf("the page has %d items, or not the block", len(items))
 	}
-	if _, err := wire.Decode[piece](pieceOf(p.Archive, large, &g)); err != nil {
+	if _, err := wire.Decode[piece](pieceOf(&g, pageOf(p.Archive, large, &g))); err != nil {
 		t.Errorf("a piece is over its limit: %v", err)
 	}
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
-	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,8 +45,8 @@ type Config struct {
 	Anchors *AnchorFolder
 	Blocks  Blocks
 	Abstain func(bool) // stops this validator witnessing, or lets it go on
-	// SavedStep stands in for a block whose transactions are not here; see archive.Archive.Step. It may be nil.
-	SavedStep func(unit.Height) (*archive.Step, error)
+
+	SavedSteps SavedSteps // may be nil
 
 	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
 }

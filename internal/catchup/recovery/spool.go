@@ -97,6 +97,9 @@ func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(
 	if err != nil {
 		return nil, err
 	}
+	if err := r.takeSteps(anchor.Height, head.Height, expect); err != nil {
+		return nil, err
+	}
 	if err := s.checkAge(anchor.Height, head.Height); err != nil {
 		return nil, err
 	}
@@ -142,7 +145,7 @@ func (s *spool) checkAge(anchor, head unit.Height) error {
 		count.after--
 	}
 	if count.blocks > maxCopyBlocks && anchor <= count.after {
-		return errors.New("its anchor is older than any that an honest validator keeps")
+		return errOldAnchor
 	}
 	return nil
 }

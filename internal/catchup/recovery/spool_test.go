@@ -32,7 +32,7 @@ func TestLiarsCannotFillTheDiskWithTheBatchesOfOldBlocks(t *testing.T) {
 		if err := writeSection(&given, empty.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
-		emptySections := make([]byte, 1+emptyAfter-anchor) // one for the ledger, and one for each block
+		emptySections := make([]byte, 2+emptyAfter-anchor) // one for the ledger, one to end the steps, and one for each block
 		given.Write(emptySections)
 		own, err := newScratch(s.cfg.Dir)
 		if err != nil {

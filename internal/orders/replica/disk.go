@@ -44,7 +44,7 @@ const (
 	maxPeriods = 2
 )
 
-// Disk is what a validator's book needs in order to outlive the process.
+// Disk is what a book needs in order to outlive the process.
 type Disk struct {
 	Store *savedbook.Store
 	// Since is the blocks that were not empty, from the store's checkpoint to the ledger that New is given.

@@ -43,7 +43,7 @@ type Config struct {
 	Lanes Lanes
 	// Publish receives what each followed block did to the book, in order.
 	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
-	Disk    *Disk  // nil if the book is not to outlive the process, as an observer's need not
+	Disk    *Disk  // nil if the book is not to outlive the process
 	Dir     string // for a checkpoint on its way in
 	Logger  *slog.Logger
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -34,6 +35,7 @@ const (
 type LanesConfig struct {
 	Genesis   *genesis.Genesis
 	Upstreams *Upstreams
+	Cuts      *cutlog.Log // of the saved book
 	// Batches that the book has followed are kept for downstreams, within both of these.
 	RetainBytes int
 	RetainFor   time.Duration
@@ -47,6 +49,8 @@ type LanesConfig struct {
 type Lanes struct {
 	cfg     LanesConfig
 	changed *watch.Value[struct{}] // is stored to after each change to the fields below
+
+	lastSave func() error // waits for the last cut that SaveCut was given
 
 	mu       sync.Mutex
 	inputs   []*input // of committed blocks that moved the cut, oldest first
@@ -74,7 +78,9 @@ func (in *input) spans(from, to block.Cut) bool {
 }
 
 // NewLanes holds no batches.
-func NewLanes(cfg LanesConfig) *Lanes { return &Lanes{cfg: cfg, changed: watch.New(struct{}{})} }
+func NewLanes(cfg LanesConfig) *Lanes {
+	return &Lanes{cfg: cfg, changed: watch.New(struct{}{}), lastSave: func() error { return nil }}
+}
 
 // change makes a change, and wakes all who wait for one.
 func (l *Lanes) change(f func()) {
@@ -85,8 +91,9 @@ func (l *Lanes) change(f func()) {
 	l.changed.Store(struct{}{})
 }
 
-// Committed notes a block that moved the cut. Usage is its witnesses' word on each lane.
+// Committed notes the next block. Usage is its witnesses' word on each lane.
 func (l *Lanes) Committed(height unit.Height, from, to block.Cut, usage []block.Usage) {
+	l.cfg.Cuts.Committed(height, to, height) // No other node counts on this one for batches.
 	if slices.Equal(from, to) {
 		return
 	}
@@ -200,9 +207,12 @@ func (l *Lanes) Run(ctx context.Context) error {
 	}
 }
 
-// fetch asks one upstream after another, for as long as the book needs the batches.
+// fetch tries the disk, and then asks one upstream after another, for as long as the book needs the batches.
 func (l *Lanes) fetch(ctx context.Context, in *input) {
 	defer l.change(func() { in.fetching = false })
+	if l.loadSaved(in) {
+		return
+	}
 	ups := l.cfg.Upstreams
 	dropped := map[*upstream]bool{} // those that say that they no longer keep them
 	wait := fetchWait
@@ -260,13 +270,21 @@ func (l *Lanes) needs(in *input) bool {
 
 // Batches is those of a committed block, if they are here. None has been verified.
 func (l *Lanes) Batches(height unit.Height) ([]lane.Checked, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	in := l.at(height)
-	if in == nil || in.batches == nil {
+	batches := l.held(height)
+	if batches == nil {
 		return nil, lane.ErrNotHeld
 	}
-	return vouched(in.batches), nil
+	return vouched(batches), nil
+}
+
+// held is the batches of a committed block, or nil if they are not in memory.
+func (l *Lanes) held(height unit.Height) []*lane.Batch {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if in := l.at(height); in != nil {
+		return in.batches
+	}
+	return nil
 }
 
 func vouched(batches []*lane.Batch) []lane.Checked {

@@ -67,6 +67,8 @@ type ServerConfig struct {
 	Head      *watch.Value[voter.Head]
 	// BookHeight is the last block that the node's book has followed.
 	BookHeight func() unit.Height
+	// SoughtTo is the height up to which the node has fetched all that it can of what it missed.
+	SoughtTo func() unit.Height
 	// Previews is the newest preview, or nil.
 	Previews *watch.Value[*Preview]
 	Logger   *slog.Logger
@@ -374,7 +376,7 @@ func (s *Server) answerAsk(c *call) error {
 		case mesh.KindWant, mesh.KindGet:
 			answer = s.Source.AnswerBook(c.ctx, kind, c.request)
 		case mesh.KindGetPage:
-			answer = recovery.AnswerGetPage(s.Archive, s.Source.Txs, c.request)
+			answer = recovery.AnswerGetPage(s.Archive, s.Source.Txs, s.SoughtTo(), c.request)
 		}
 		if answer == nil {
 			return nil, errNotYet

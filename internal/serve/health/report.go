@@ -293,7 +293,7 @@ func (r *Report) warnings() (all []string) {
 	for _, lack := range r.Backfill.Gone {
 		warn(true, "no peer has some of the %s that this node would keep; the newest is number %d", lack.Part, lack.Number)
 	}
-	warn(r.Backfill.Unvouched > 0, "too few peers vouch for some finished orders, so this node goes without them; "+
+	warn(r.Backfill.Unvouched > 0, "some finished orders cannot be had from the peers, so this node goes without them; "+
 		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all

@@ -71,8 +71,10 @@ type Options struct {
 	// because a validator's consensus engine already stores them. Turn it on for a node with no engine, such as an
 	// observer. See journal/observers.md.
 	KeepTxs bool // and those blocks' transactions too; see Txs
-	Logger  *slog.Logger
-	FS      vfs.FS // nil means the real disk
+	// Verify checks a commit. Without it, nothing is checked after Distrust.
+	Verify func(commit []byte) (Decision, error)
+	Logger *slog.Logger
+	FS     vfs.FS // nil means the real disk
 }
 
 // Archive is one validator's records.
@@ -81,6 +83,8 @@ type Archive struct {
 	keepBlocks   unit.Height
 	keepTxs      bool
 	logger       *slog.Logger
+	verify       func(commit []byte) (Decision, error)
+	distrustedTo atomic.Uint64 // see Distrust
 
 	ledgerStore, bookStore *store
 	blocks                 *shelf[*Record]
@@ -109,6 +113,7 @@ func Open(dir string, options Options) (*Archive, error) {
 		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
 		keepBlocks:   unit.Height(options.KeepBlocks),
 		keepTxs:      options.KeepTxs,
+		verify:       options.Verify,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		unwritten:    make(chan unwritten, unwrittenBooks),
 		sought:       watch.New(func(unit.Height) bool { return false }),
@@ -131,7 +136,7 @@ func Open(dir string, options Options) (*Archive, error) {
 	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
 	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)
-	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore)); err != nil {
+	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore), a.guardReads()); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
 	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
@@ -176,6 +181,9 @@ const (
 	endingsSpace   = 'e' // + height
 	vouchSpace     = 'v' // + height: the hash of its endings; never pruned
 	witnessedSpace = 'd' // + height + the header's hash
+
+	// In both.
+	asideSpace = 'q' // + the key of a false item that came in a restored copy
 )
 
 // numbered makes a key that sorts by n.

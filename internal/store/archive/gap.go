@@ -84,6 +84,26 @@ func (a *Archive) WholeFrom(books bool) (unit.Height, error) {
 	return max(from, cmp.Or(oldest, a.Height()+1)), errors.Join(blockErr, gapErr, bookErr)
 }
 
+// HasRecordsAfter reports whether the record of every block above a height is here, with or without its transactions.
+func (a *Archive) HasRecordsAfter(h unit.Height) (bool, error) {
+	for top := a.Height(); top > h; {
+		gap, _, err := a.GapUpTo(top)
+		if err != nil {
+			return false, err
+		}
+		if gap.To <= h {
+			break
+		}
+		lacking, err := a.LackingRecord(uint64(max(gap.From, h+1)), uint64(gap.To))
+		if err != nil || lacking != 0 {
+			return false, err
+		}
+		top = gap.From - 1
+	}
+	oldest, err := a.Encoded(h + 1) // Pruning leaves no gap.
+	return oldest != nil || h >= a.Height(), err
+}
+
 // Fill stores records of a gap, whose heights go down one by one. What is left above and below them stays a gap.
 // The caller must have verified them.
 func (a *Archive) Fill(gap Gap, records []*Record) error {

@@ -3,12 +3,6 @@ package archive
 // The books' store may be ahead of the ledger's at a start, after a crash or a restore. Its outcomes are nearly always
 // those of the blocks that come next. But if the network has given those blocks up, other blocks have their heights.
 
-import (
-	"math"
-
-	"github.com/halyard-exchange/halyard/protocol/block"
-)
-
 // dropOutcomesOfAnother is called before a block is shown. If the outcomes that were stored for its height before
 // the start are not its own, it drops those and all later ones.
 func (a *Archive) dropOutcomesOfAnother(r *Record) error {
@@ -40,15 +34,7 @@ func (a *Archive) storedOutcomesAgree(r *Record) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if encoded == nil {
-			continue
-		}
-		stored := new(Outcomes)
-		if stored.read(encoded, math.MaxInt32) != nil {
-			return false, nil
-		}
-		bothAreEmpty := len(stored.Statements) == 0 && r.Header.Statements.Count == 0
-		if !bothAreEmpty && block.ListOf(stored.StatementTree()) != r.Header.Statements {
+		if encoded != nil && !r.hasStatements(encoded) {
 			return false, nil
 		}
 	}

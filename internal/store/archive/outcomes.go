@@ -12,8 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Outcomes is the part of a Book that the block's header commits to, and so the
-// only part that may come from a peer. It is immutable.
+// Outcomes is the part of a Book that can be proved to a client. It is immutable.
 type Outcomes struct {
 	Height     unit.Height
 	Statements []block.Statement

@@ -20,7 +20,7 @@ import (
 // A Part is one kind of item that a node keeps of the past. Items are numbered by height, except for receipts.
 type Part uint8
 
-// The parts. No header commits to Terms or Endings. A block's commit proves the others.
+// The parts. A block's commit proves them all, except for the Terms and Endings of a block of protocol 1.
 const (
 	Receipts   Part = iota // by the number of a withdrawal: its block's record, without the fills
 	Blocks                 // a record, with the block's transactions and notes
@@ -116,6 +116,31 @@ func DecodeBlock(part Part, h unit.Height, item []byte) (*Record, error) {
 	}
 	record.txs = [][]byte{record.RawHeader, body, certificate}
 	return record, nil
+}
+
+// Digest is the hash that a block gives for its item of Terms or Endings. It reports false
+// if the block's record is not here, or if the block commits to no such item.
+func (a *Archive) Digest(part Part, h unit.Height) (digest unit.Hash, isCommitted bool, err error) {
+	digests, err := a.digests(h)
+	if digests == nil {
+		return digest, false, err
+	}
+	if part == Terms {
+		return digests.Terms, true, nil
+	}
+	return digests.Endings, true, nil
+}
+
+func (a *Archive) digests(h unit.Height) (*ledger.Digests, error) {
+	proven, err := a.provenNotes(h)
+	if proven == nil {
+		return nil, err
+	}
+	decoded := decodeNotes(h, proven)
+	if decoded.err != nil {
+		return nil, decoded.err
+	}
+	return decoded.notes.Digests, nil
 }
 
 // FillReceipts stores receipts. The caller must have verified them.

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -21,9 +22,10 @@ const (
 // restoredKey holds the height that the archive had when it was last put in the place of another.
 var restoredKey = []byte{metaSpace, 'x'}
 
-// NoteRestore records that this archive has just replaced the validator's own. Any of its blocks may then lack its transactions.
+// NoteRestore records that this archive has just replaced the validator's own. Any of its blocks may then
+// lack its transactions, or be false.
 func (a *Archive) NoteRestore() error {
-	if err := a.DoubtTxsFrom(1); err != nil {
+	if err := errors.Join(a.DoubtTxsFrom(1), a.Distrust()); err != nil {
 		return err
 	}
 	return a.ledgerStore.write(func(b *batch) { b.put(restoredKey, binary.AppendUvarint(nil, uint64(a.Height()))) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -56,7 +57,7 @@ func (r *Record) putStep(b *batch) {
 }
 
 // Step returns the step of a block whose record is here, or nil if that block is empty.
-// It fails for a block that this archive got from a peer, and for one whose step is too old to be kept.
+// It fails for a block that this archive got from a peer, until FillStep, and for one whose step is too old to be kept.
 func (a *Archive) Step(h unit.Height) (*Step, error) {
 	record, err := a.Block(h)
 	if err != nil {
@@ -77,6 +78,25 @@ func (a *Archive) Step(h unit.Height) (*Step, error) {
 		return nil, fmt.Errorf("archive: the step of block %d: %w", h, err)
 	}
 	return step, nil
+}
+
+// FillStep stores a peer's step of a block whose record is here. It fails unless that record proves the step.
+func (a *Archive) FillStep(step *Step) error {
+	h := step.Header.Height
+	record, err := a.Block(h)
+	if err != nil {
+		return err
+	}
+	digests, err := a.digests(h)
+	if err != nil {
+		return err
+	}
+	if digests == nil || step.Header != record.Header || ledger.StepDigest(step.Cut, step.Usage) != digests.Step {
+		return fmt.Errorf("archive: the record of block %d does not prove that step", h)
+	}
+	proven := *step
+	proven.Proposer = record.Proposer
+	return a.ledgerStore.write(func(b *batch) { b.put(numbered(stepSpace, h), proven.Append(nil)) })
 }
 
 // StepsBetween lists the saved steps after a height. It reports whether they are whole: that is, whether they lead

@@ -21,6 +21,9 @@ type store struct {
 	closed bool
 
 	found atomic.Pointer[error] // damage, perhaps by a compaction or a client's read
+
+	// admits, if it is set, says whether get may return a value. See restored.go.
+	admits func(s *store, key, value []byte) (bool, error)
 }
 
 func openStore(dir string, options kv.Options) (s *store, err error) {
@@ -65,8 +68,19 @@ func (s *store) use(f func(*kv.DB) error) error {
 	return nameDamage(f(s.db))
 }
 
-// get returns nil if the key is absent.
-func (s *store) get(key []byte) (value []byte, err error) {
+// get returns nil if the key is absent, or its value is not admitted.
+func (s *store) get(key []byte) ([]byte, error) {
+	value, err := s.getUnchecked(key)
+	if value == nil || err != nil || s.admits == nil {
+		return value, err
+	}
+	if admitted, err := s.admits(s, key, value); !admitted {
+		return nil, err
+	}
+	return value, nil
+}
+
+func (s *store) getUnchecked(key []byte) (value []byte, err error) {
 	err = s.use(func(db *kv.DB) error {
 		value, err = db.Get(key)
 		return err

@@ -25,15 +25,20 @@ func (a *Archive) Txs(r *Record) ([][]byte, error) {
 	if value == nil {
 		return nil, ErrNoTxs
 	}
+	txs, err := decodeTxs(value)
+	if err != nil {
+		return nil, fmt.Errorf("archive: the transactions of block %d: %w", r.Height, err)
+	}
+	return txs, nil
+}
+
+func decodeTxs(value []byte) ([][]byte, error) {
 	txs := make([][]byte, block.TxCount)
 	reader := wire.NewReader(value)
 	for i := range txs {
 		txs[i] = reader.Bytes(block.MaxBytes)
 	}
-	if err := reader.Close(); err != nil {
-		return nil, fmt.Errorf("archive: the transactions of block %d: %w", r.Height, err)
-	}
-	return txs, nil
+	return txs, reader.Close()
 }
 
 func (r *Record) putTxs(b *batch) {

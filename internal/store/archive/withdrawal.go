@@ -43,7 +43,15 @@ func (a *Archive) WithdrawalNumber(account unit.Address, id unit.ID) (uint64, er
 	if record, index := a.unsavedWithdrawal(wanted); record != nil {
 		return record.Withdrawals[index].Number, nil
 	}
-	return a.lookUp(withdrawalIDKey(account, id))
+	number, err := a.lookUp(withdrawalIDKey(account, id))
+	if err != nil || a.distrustedTo.Load() == 0 {
+		return number, err
+	}
+	record, index, err := a.Withdrawal(number)
+	if err == nil && !wanted(record.Withdrawals[index]) {
+		err = fmt.Errorf("archive: withdrawal %d is not the one that the index gives it for", number)
+	}
+	return number, err
 }
 
 // unsavedWithdrawal searches the blocks that readers can see but that are not
@@ -71,6 +79,9 @@ func (a *Archive) readReceipt(h unit.Height) (*Record, error) {
 	encoded, err := a.ledgerStore.get(numbered(receiptSpace, h))
 	if err != nil {
 		return nil, err
+	}
+	if encoded == nil {
+		return nil, &NotKeptError{Height: h, KeptFrom: h + 1}
 	}
 	return DecodeRecord(h, encoded)
 }

@@ -1,0 +1,35 @@
+# Bug 282: an account's profit differed at a node that had been away
+
+**Status: fixed.**
+
+## How it showed
+
+In a review of the screen, one validator was down for three minutes. An account's profit was then −$318 there and −$622 elsewhere, for good.
+
+## Cause
+
+Profit is equity less inflow. A node that jumped over blocks lacked their transfers, so it took the whole change of equity for inflow. It later fetched those blocks, but never counted them.
+
+## Fix
+
+The index lists each absence, and counts its blocks as they come (`history/absences.go`). That gives each account a correction, which is added to later valuations as they are read.
+Until then `portfolio` is refused. An index of the first release does not list its absences, so it counts all its blocks again from genesis. Samples now fall on round times, so that a day's profit starts from the same block everywhere.
+
+| Option | Why not |
+|---|---|
+| Keep each account's inflow in the ledger | The ledger forgets an emptied account, so a trader who lost everything would show no loss. A table that never forgets could be filled for nothing. Accounts of protocol 1 would have no figure |
+| Stop sampling until the blocks have come | The node would have no points for those hours either, and none ever again if a block is lost |
+| Rewrite the stored samples | That is a write for every account and sample, and must survive a crash half-way |
+| Work out the equity at past blocks | The notes do not hold everything that changes a balance, so it would not be exact |
+
+## Limits
+
+A period that begins during an absence counts from its end. An absence with a block that cannot be had, or is older than `keep_blocks`, is not made good. The answer has `missedMs` in both cases.
+
+## Cost
+
+After each new block a node counts up to 512 missed ones. A question costs one more read for each absence that the node has ever had. Neither was measured.
+
+## Tests
+
+They are in `internal/store/history/absences_test.go`.
