@@ -74,12 +74,15 @@ function onlyFills(j) {
 
 // A cancelled order says what ended it: a cancel, a replacement or a dead-man switch that its account had signed.
 function reasons(j) {
-  const [NONE, REPLACED, DEAD_MAN] = [0, 26, 27];
+  const [NONE, ORDER_CLOSED, REPLACED, DEAD_MAN] = [0, 25, 26, 27];
   const actions = [...j.actions.values()];
   const withSwitch = new Set(actions.filter((a) => a.kind === "cancel_after").map((a) => a.account));
   for (const order of actions.filter((a) => a.end?.status === "cancelled")) {
     const possible = [NONE];
     if (j.cancelsOf(order).some((a) => a.replaces)) possible.push(REPLACED);
+    // A wallet's request may name an order that no block has had yet.
+    const isNamedByWallet = j.cancelsOf(order).some((a) => j.record.requests[a.request].body);
+    if (isNamedByWallet && !order.outcomes.some((o) => o.envelope)) possible.push(ORDER_CLOSED);
     if (withSwitch.has(order.account)) possible.push(DEAD_MAN);
     const { reason, height } = order.end;
     j.check(
