@@ -3,7 +3,6 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -77,7 +76,7 @@ type holding struct {
 // used up its rate can still close. That order does not rest, so it takes none of the memory that the rate bounds.
 func (r *run) passesBeyondRate(p *placement) bool {
 	t, o := p.trader, &p.order
-	if r.draft.Protocol() < genesis.Protocol2 || !o.ClosesAtOnce() {
+	if r.isProtocol1() || !o.ClosesAtOnce() {
 		return false
 	}
 	position := holding{t, o.Market}

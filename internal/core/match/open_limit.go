@@ -7,7 +7,6 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // request is the EIP-712 request that the order was signed in, or nil.
@@ -23,7 +22,7 @@ func (p *placement) weight() int { return 1 + int(bulkOf(p.request())) }
 
 // placesOf is how many places a trader's open orders take.
 func (r *run) placesOf(t *trader) int {
-	if r.draft.Protocol() < genesis.Protocol2 {
+	if r.isProtocol1() {
 		return t.Weight()
 	}
 	return t.Places()
@@ -32,7 +31,7 @@ func (r *run) placesOf(t *trader) int {
 // placesFor is how many more they would take with p among them.
 func (r *run) placesFor(p *placement) int {
 	bulk := bulkOf(p.request())
-	if bulk == 0 || r.draft.Protocol() < genesis.Protocol2 {
+	if bulk == 0 || r.isProtocol1() {
 		return p.weight()
 	}
 	return p.trader.PlacesFor([]byte(p.request().Encoding()), bulk) // with which the order's evidence begins
@@ -40,7 +39,7 @@ func (r *run) placesFor(p *placement) int {
 
 // countFreedPlaces is book.CountFreedPlaces by the block's protocol.
 func (r *run) countFreedPlaces(t *trader) func(book.Handle) int {
-	if r.draft.Protocol() >= genesis.Protocol2 {
+	if !r.isProtocol1() {
 		return r.book.CountFreedPlaces(t.Account)
 	}
 	return func(h book.Handle) int {

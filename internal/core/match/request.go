@@ -5,7 +5,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -109,7 +108,7 @@ func (r *run) replaceNamed(p *placement, name unit.ClientID, c claim) refusal.Co
 func (r *run) listedReplacement(t *trader, name unit.ClientID, limit unit.ID) (unit.ID, bool) {
 	id := t.desk.lastNamed[naming{t, name}]
 	i, isListed := t.desk.replacing[subject{t, id}]
-	if !isListed || id >= limit || r.draft.Protocol() < genesis.Protocol2 {
+	if !isListed || id >= limit || r.isProtocol1() {
 		return 0, false
 	}
 	_, isCancelled := r.overtaken(t, id, &t.desk.placements[i].order)

@@ -8,7 +8,6 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -16,7 +15,7 @@ import (
 // cancelUnknown reports whether e is a request whose target neither this block nor an earlier one has had.
 // It then uses that ID up, in case the order is on its way after all. The outcome's reason says that no order was found.
 func (r *run) cancelUnknown(t *trader, e *envelope.Envelope, target unit.ID) bool {
-	if e.Request == nil || r.draft.Protocol() < genesis.Protocol2 {
+	if e.Request == nil || r.isProtocol1() {
 		return false
 	}
 	isKnown := t.Find(target) != 0 || r.book.Used(t.Account, target) || r.isInBlock(t, target)
