@@ -1,6 +1,6 @@
 # Bug 253: a validator let an account's later envelopes overtake one that it held
 
-**Status: partly fixed.**
+**Status: closed.** The promise of order that could not be kept has been withdrawn: see the last section.
 
 ## How it showed
 
@@ -13,13 +13,13 @@ One upstream was cut off for 7 s, and then its batches arrived. For 2 to 6 accou
 After the failover, two lanes had carried the same envelopes. A validator takes that as a sign that the trader [sends copies](copies.md), and holds the account's next envelope for about 450 ms, on trial,
 to see whether the other lane carries that one too. Meanwhile it carried the account's later envelopes.
 
-## Fix
+## The first fix
 
 A trial is now cut short when the account's next envelope without a cancel comes, and the two are carried in order (`admission/standby.go`). That counts as a failed trial, so the pause before the next doubles.
 
 A busy account would never pass such a trial. So if another lane turns out to carry the very envelope whose trial was cut short, the copies are evidently going on, and that account's trials run to their end as before.
 
-## What is still open
+## What that left
 
 A held envelope can still be overtaken in these cases.
 
@@ -55,3 +55,14 @@ In the run that was read in detail, it began after the second cut, and an envelo
 This fits the first case that is still open, and `TestASecondFailoverKeepsAnAccountsEnvelopesInOrder` now shows it.
 
 Liars, traders who send copies, and overloads were not tried on real nodes.
+
+## The decision
+
+No transport can keep an order across a failover, since the lane that the trader left may commit its envelopes before or after the new lane's. So cutting trials short mended one case of many, and was removed. Its code is in db3998e8.
+[The API](../docs/api.md#submitting) now promises order only to an account that uses one healthy validator, and tells a bot to wait for an outcome on which its next action depends. No numbered promise spoke of order.
+The lasting harm was to settings, and the book now lets the one that was signed last stand.
+
+Removing the code alone would have left a trap. One copy made a validator hold the account's next envelope, even minutes later, on a connection that had long been healthy. So a trial now begins only within 5 s of the last copy.
+The cost is that an account that sends copies less often than that has them all carried. And an envelope that is sent within 5 s of a failover's copies can again be overtaken, for about half a second.
+
+The three expected failures and the first fix's test gave way to the tests in `admission/order_test.go`. `TestAFailoverThatIsOverLeavesLaterEnvelopesInOrder` fails without the bound of 5 s.

@@ -27,8 +27,6 @@ const (
 	onTrial   marks = 1 << 8 // it is held, to learn whether another lane gets the account's envelopes
 	keptEarly marks = 1 << 9 // its cancels are kept until their orders appear
 
-	trialCutShort marks = 1 << 10 // it was on trial until the account's next envelope came
-
 	heldMarks = onStandby | onStandby<<1 | onTrial
 
 	// An entry keeps its marks in the bits of the fingerprint that its bucket already implies.

@@ -140,9 +140,6 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	if way.entersTheLane() && q.Appraise(e) != EndsNothing {
 		q.trouble.noteUsefulCancel(e, now)
 	}
-	if way == ordinary && !e.HasCancel() {
-		q.cutTrialShort(e.Account, now)
-	}
 	if !q.isFitForTrial(w, way, now) {
 		q.enter(w, way, now)
 		return verdict

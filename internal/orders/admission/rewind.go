@@ -50,7 +50,7 @@ func (q *Queue) rewind(now unit.Time) {
 		limit(&s.unheard[i].since)
 	}
 	for _, a := range s.accounts {
-		limit(&a.seenAt, &a.nextTrial, &a.trial.since)
+		limit(&a.seenAt, &a.nextTrial)
 	}
 	clear(s.lags)
 }

@@ -7,9 +7,8 @@ package admission
 // If another lane carries that one too, the trader evidently sends there, and this validator becomes
 // the account's standby. A liar who only echoes this lane cannot pass the trial.
 //
-// One copy may only mean that the trader has failed over. So at first a trial is cut short when the account's
-// next envelope comes, and the two are carried in order. Trials run to their end only once another lane has
-// carried the envelope of one that was cut short, which shows that the copies go on.
+// A held envelope can be overtaken by its account's later ones. So an account's envelopes are sure to keep their
+// order only while no other lane carries any of them.
 //
 // Who stands by does not depend on who was first, or on how fast the network is. And a standby waits for as
 // long as the other lane's batches are taking to get here. So a slow network does not make more copies.
@@ -55,9 +54,6 @@ type standby struct {
 	unheard     []hold
 	uncommitted fifo[waiting] // those that have been heard in another lane
 
-	// released has the envelopes in unheard whose trials were cut short. They are no longer held.
-	released map[*envelope.Envelope]bool
-
 	accounts map[unit.Address]*sharedAccount
 	sweptAt  unit.Time
 
@@ -83,11 +79,6 @@ type sharedAccount struct {
 
 	trialPause unit.Time
 	nextTrial  unit.Time
-
-	// trial is the envelope that is held while the role is inTrial.
-	trial waiting
-	// keepsCopying says that another lane has carried an envelope whose trial was cut short.
-	keepsCopying bool
 }
 
 // A role is what this validator does with an account's envelopes.
@@ -102,7 +93,6 @@ const (
 
 func newStandby() standby {
 	return standby{
-		released: map[*envelope.Envelope]bool{},
 		accounts: map[unit.Address]*sharedAccount{},
 		lags:     map[unit.Validator]unit.Time{},
 	}
@@ -128,17 +118,10 @@ func (s *standby) noteDuplicate(account unit.Address, by unit.Validator, now uni
 		a = new(sharedAccount)
 		s.accounts[account] = a
 	}
-	if a != nil && a.role == carrying {
+	if a != nil && (a.role == carrying || a.role == awaitingTrial) {
 		a.role = awaitingTrial
 		a.primary = by
 		a.seenAt = now
-	}
-}
-
-// noteCopyingGoesOn follows the news that another lane carries an envelope whose trial was cut short.
-func (s *standby) noteCopyingGoesOn(account unit.Address) {
-	if a := s.accounts[account]; a != nil {
-		a.keepsCopying = true
 	}
 }
 
@@ -150,7 +133,6 @@ func (s *standby) noteProof(account unit.Address, by unit.Validator, wasOnTrial 
 	}
 	if wasOnTrial {
 		a.role = standingBy
-		a.trial = waiting{}
 		a.trialPause /= 2
 	}
 	if a.role == standingBy {
@@ -166,7 +148,6 @@ func (s *standby) giveUp(account unit.Address, now unit.Time) {
 		return
 	}
 	a.role = carrying
-	a.trial = waiting{}
 	a.trialPause = min(max(2*a.trialPause, leastTrialPause), mostTrialPause)
 	a.nextTrial = now + a.trialPause
 }
@@ -180,7 +161,8 @@ func (q *Queue) isFitForTrial(w waiting, way route, now unit.Time) bool {
 	if a == nil || a.role != awaitingTrial || now < a.nextTrial || !q.standby.hasRoom(w) {
 		return false
 	}
-	if q.copies.marksOf(w.Envelope).any(heard) {
+	copyingHasStopped := now-a.seenAt > patience // as it does after a failover
+	if copyingHasStopped || q.copies.marksOf(w.Envelope).any(heard) {
 		return false
 	}
 	if q.pace.networkIsFull(q.terms) || q.closed(now) != nil {
@@ -191,27 +173,9 @@ func (q *Queue) isFitForTrial(w waiting, way route, now unit.Time) bool {
 
 func (q *Queue) beginTrial(w waiting) {
 	w.isTrial = true
-	a := q.standby.accounts[w.Account]
-	a.role = inTrial
-	a.trial = w
+	q.standby.accounts[w.Account].role = inTrial
 	q.copies.mark(w.Envelope, onTrial)
 	q.hold(w)
-}
-
-// cutTrialShort takes over the envelope that an account has on trial, so that its next one does not overtake it.
-// It spares the trial of an account that keeps sending copies, because a busy one would never pass.
-func (q *Queue) cutTrialShort(account unit.Address, now unit.Time) {
-	s := &q.standby
-	a := s.accounts[account]
-	if a == nil || a.role != inTrial || a.keepsCopying {
-		return
-	}
-	w := a.trial
-	s.giveUp(account, now)
-	s.released[w.Envelope] = true
-	q.endHold(w)
-	q.copies.mark(w.Envelope, trialCutShort)
-	q.takeOver(w, now)
 }
 
 func (q *Queue) hold(w waiting) {
@@ -254,9 +218,6 @@ func (q *Queue) Heard(origin unit.Validator, stamp unit.Time, envelopes []*envel
 	q.copies.fetch(envelopes)
 	for _, e := range envelopes {
 		before := q.copies.advance(e, heard)
-		if before.any(trialCutShort) {
-			s.noteCopyingGoesOn(e.Account)
-		}
 		switch {
 		case before.any(carried) && outranks(origin, q.self, e.Account):
 			s.noteDuplicate(e.Account, origin, now)
@@ -339,10 +300,6 @@ func (q *Queue) reviewByFetched(now unit.Time) {
 // reviewUnheard decides on a held envelope that the other lane should have carried by now.
 func (q *Queue) reviewUnheard(w waiting, now unit.Time) {
 	s := &q.standby
-	if s.released[w.Envelope] {
-		delete(s.released, w.Envelope)
-		return
-	}
 	known := q.copies.marksOf(w.Envelope)
 	if known.any((heard | committed).of(w.Envelope)) {
 		q.awaitCommit(w, now)
