@@ -29,6 +29,11 @@ var (
 		"the cancels were received, but there is no room for the rest of the envelope: "+
 			"send the same bytes again in a second, or to another validator; do not sign the rest again, since it may yet be placed")
 
+	// ErrCancelsShelved is no refusal. The lane keeps the cancels, and carries them if the earlier one turns out to have failed.
+	ErrCancelsShelved = refusal.Errorf(refusal.UnknownOutcome,
+		"this validator is short of room, and has lately passed on a like cancel of the account's; "+
+			"it has kept these cancels and nothing else of the envelope, but they may commit late, so send it to another too")
+
 	errStalled = refusal.Errorf(refusal.Overloaded,
 		"blocks are not taking what this validator has passed on, so it takes only cancels of open orders until one does")
 
@@ -133,7 +138,7 @@ func (q *Queue) Check(e *envelope.Envelope, now unit.Time) error {
 	return nil
 }
 
-// Offer takes a verified envelope, or refuses it. With ErrPlacementsShed it has taken the cancels.
+// Offer takes a verified envelope, or refuses it. With ErrPlacementsShed or ErrCancelsShelved it has taken the cancels.
 func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	w := waiting{Envelope: e, since: now}
 	way, verdict := q.route(w, now)

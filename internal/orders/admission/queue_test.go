@@ -94,7 +94,8 @@ func (r *rig) envelope(from int, actions ...envelope.Action) *envelope.Envelope 
 func (r *rig) offer(e *envelope.Envelope) error {
 	early := r.Check(e, r.now)
 	err := r.Offer(e, r.now)
-	if taken := err == nil || errors.Is(err, ErrPlacementsShed); early != nil && early != err || !taken && early == nil {
+	taken := err == nil || errors.Is(err, ErrPlacementsShed) || errors.Is(err, ErrCancelsShelved)
+	if early != nil && early != err || !taken && early == nil {
 		r.Fatalf("Check said %v, and Offer %v", early, err)
 	}
 	r.drain()
@@ -232,7 +233,8 @@ func TestOnlyCancelsOfOpenOrdersPassAFullQueue(t *testing.T) {
 		{"of all, by an account with orders", r.envelope(1, envelope.Action{Kind: envelope.CancelAll}), true},
 		{"of all, by an account with none", r.envelope(4, envelope.Action{Kind: envelope.CancelAll}), false},
 	} {
-		if err := r.offer(c.e); err != nil || r.hasCarried(c.e) != c.passes {
+		want := map[string]error{"of that order again": ErrCancelsShelved}[c.what]
+		if err := r.offer(c.e); err != want || r.hasCarried(c.e) != c.passes {
 			t.Errorf("a cancel %s got %v; carried at once: %t", c.what, err, r.hasCarried(c.e))
 		}
 	}

@@ -3,6 +3,8 @@ package admission
 // This file decides what becomes of an envelope. It changes nothing but the lane's clocks.
 
 import (
+	"math"
+
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -47,7 +49,9 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 	case known.any((carried | onStandby).of(w.Envelope)):
 		return redundant, errHasIt
 	}
-	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
+	// A cancel that can lapse is not held on a guess. It might lapse meanwhile, and leave the next one to be shelved after its answer.
+	canWait := !w.HasCancel() || !w.Lapsed(math.MaxInt64)
+	othersCarryIt := known.any(heard.of(w.Envelope)) || canWait && q.standby.standsBy(w.Account)
 	if othersCarryIt && q.standby.hasRoom(w) {
 		return held, nil
 	}
@@ -126,16 +130,24 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 	if !w.HasCancel() {
 		return refused, reason
 	}
-	hasTheCancels := q.copies.marksOf(w.Envelope).any(carried | committed | onStandby | keptEarly)
+	known := q.copies.marksOf(w.Envelope)
+	isOnItsWay, isShelved := known.any(carried|committed|onStandby), known.any(keptEarly)
+	// The sender is not told to rely on a cancel that stays on the shelf while its order may be open.
+	isNeeded := !isOnItsWay && q.isUseful(w.Envelope)
+	hasTheCancels := isOnItsWay || isShelved
 	switch {
+	case isShelved && isNeeded:
+		return redundant, ErrCancelsShelved
 	case hasTheCancels && w.OnlyCancels():
 		return redundant, errHasIt
 	case hasTheCancels:
 		return redundant, ErrPlacementsShed
-	case q.hasSpareRoomFor(w) && q.isUseful(w.Envelope):
+	case isNeeded && q.hasSpareRoomFor(w):
 		return ordinaryCancelsOnly, shedVerdict(w)
 	case !q.early.hasRoom(w):
 		return refused, reason
+	case isNeeded:
+		return early, ErrCancelsShelved
 	}
 	return early, shedVerdict(w)
 }

@@ -1,9 +1,9 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -108,16 +108,43 @@ func TestOneOpenOrderMakesFewWideCancelsUrgent(t *testing.T) {
 	}
 }
 
-func TestALaneShortOfCreditCarriesACancelThatFollowsALapsedOne(t *testing.T) {
-	if knownbug.Open(t, 147, "the second was not carried") {
-		return
+// The first cancel has claimed the order, and then comes to nothing.
+func TestACancelThatIsShelvedWhileItsOrderIsOpenIsNotCalledReceived(t *testing.T) {
+	for why, sign := range map[string]func(*rig) *envelope.Envelope{
+		"it lapses":          func(r *rig) *envelope.Envelope { return r.lapsing(1, cancel(7)) },
+		"its key is revoked": func(r *rig) *envelope.Envelope { return r.envelope(1, cancel(7)) },
+		"its key is revoked, and it has an order": func(r *rig) *envelope.Envelope { return r.envelope(1, cancel(7), place) },
+	} {
+		r := newRig(t)
+		r.rest(1, 7)
+		r.haltWithRoom(rate)
+		_ = r.offer(sign(r))
+		r.wait(2 * unit.Second)
+		second := sign(r)
+		for _, copy := range []string{"the second cancel", "a copy of it"} {
+			if verdict := r.offer(second); !r.hasCarried(second) && !errors.Is(verdict, ErrCancelsShelved) {
+				t.Errorf("%s: %s is not carried, and gets %v", why, copy, verdict)
+			}
+		}
+		r.halted = false
+		r.wait(inFlightTime + 3*unit.Second)
+		r.rest(2, 8)
+		r.wait(unit.Second)
+		if !r.hasCarried(second) {
+			t.Errorf("%s: the second cancel is not carried even after the first one's claim has ended", why)
+		}
 	}
+}
+
+func TestAStandbyDoesNotHoldACancelThatCanLapse(t *testing.T) {
 	r := newRig(t)
+	r.standBy()
 	r.rest(1, 7)
 	r.haltWithRoom(rate)
-	_ = r.offer(r.lapsing(1, cancel(7)))
-	r.wait(2 * unit.Second)
-	if e := r.lapsing(1, cancel(7)); r.offer(e) != nil || !r.hasCarried(e) {
-		t.Error("the first cancel has lapsed, and the second was not carried")
+	if first := r.lapsing(1, cancel(7)); r.offer(first) != nil || !r.hasCarried(first) {
+		t.Error("the first cancel was not carried")
+	}
+	if verdict := r.offer(r.lapsing(1, cancel(7))); !errors.Is(verdict, ErrCancelsShelved) {
+		t.Errorf("the second gets %v", verdict)
 	}
 }

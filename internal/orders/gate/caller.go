@@ -77,13 +77,13 @@ func (c *caller) settle(candidate candidate) {
 	if isForged {
 		c.hasForged.Store(true)
 	}
-	if TookCancels(*candidate.verdict) {
+	if keptCancels(*candidate.verdict) {
 		c.good.Add(1)
 	}
 	if !candidate.doubted && !isForged {
 		credit++
 	}
-	if TookCancels(*candidate.verdict) && c.earned.Load() < maxCredit {
+	if keptCancels(*candidate.verdict) && c.earned.Load() < maxCredit {
 		credit++
 	}
 	c.earned.Add(credit)

@@ -11,7 +11,9 @@
 package gate
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -193,6 +195,11 @@ func TookCancels(verdict error) bool {
 	return verdict == nil || refusal.CodeOf(verdict) == refusal.PlacementsShed
 }
 
+// keptCancels is TookCancels, and also holds if the lane has the cancels but cannot say when it will carry them.
+func keptCancels(verdict error) bool {
+	return TookCancels(verdict) || errors.Is(verdict, admission.ErrCancelsShelved)
+}
+
 func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	state := v.state
 	from := callerOf(ctx)
@@ -304,7 +311,7 @@ func (g *Gate) publish(c candidate, v view) error {
 		return err
 	}
 	err = g.node.Publish(c.Envelope)
-	if !TookCancels(err) {
+	if !keptCancels(err) {
 		return err
 	}
 	if err != nil || c.CancelsOnly {
@@ -312,7 +319,7 @@ func (g *Gate) publish(c candidate, v view) error {
 		c.Envelope = c.WithoutPlacements()
 		allowance.spend(c, now)
 		g.charged.add(c.key())
-		return admission.ErrPlacementsShed
+		return cmp.Or(err, error(admission.ErrPlacementsShed))
 	}
 	milestone.Admitted.Passed(c.Nonce.Time())
 	allowance.spend(c, now)

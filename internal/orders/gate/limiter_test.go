@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -35,4 +36,21 @@ func TestAnAccountOverItsRateCanCloseAPositionButNotFlood(t *testing.T) {
 		equal(t, "a close", send(unit.Sell, envelope.IOC, true), "received")
 	}
 	equal(t, "one too many", send(unit.Sell, envelope.IOC, true), "rate_limited")
+}
+
+// A shelvingValidator keeps every cancel without carrying it.
+type shelvingValidator struct{ *validator }
+
+func (shelvingValidator) Publish(*envelope.Envelope) error { return admission.ErrCancelsShelved }
+
+func TestAShelvedCancelIsChargedOnceAndNeverCalledAReplay(t *testing.T) {
+	v := shelvingValidator{newValidator(traders())}
+	g, from := New(v), connection(t)
+	first := v.sign("poor", cancelAll).Raw
+	equal(t, "a cancel", admit(from, g, first), "unknown_outcome")
+	allowance, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
+	allowance.cancels = rate.NewLimiter(0, 1)
+	equal(t, "its copy", admit(from, g, first), "unknown_outcome")
+	equal(t, "the last within the rate", admit(from, g, v.sign("poor", cancelAll).Raw), "unknown_outcome")
+	equal(t, "one more", admit(from, g, v.sign("poor", cancelAll).Raw), "rate_limited")
 }

@@ -55,7 +55,7 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 	passed := g.siftLocked([]candidate{c}, g.checkNew)
 	passed = sift(passed, func(c candidate) error { return v.check(c, now) })
 	g.siftLocked(passed, func(c candidate) error { return g.publish(c, v) })
-	if TookCancels(verdict) {
+	if keptCancels(verdict) {
 		callerOf(ctx).settle(c)
 	}
 	awaitUpstream := g.forward([]candidate{c})
