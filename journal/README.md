@@ -274,7 +274,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 249 | [After a save that failed in part, the Exits dialog worked from the old orders](bug-249-exits-dialog-stale.md) | fixed |
 | 250 | [Cancelling on the screen hid a partial fill in Activity](bug-250-cancel-hid-a-fill.md) | fixed |
 | 251 | [A transfer to a subaccount's subaccount lost the money](bug-251-subaccount-of-a-subaccount.md) | fixed |
-| 252 | [After a crash loop in a halt, cancels were called received and then waited a block for each restart](bug-252-crash-loop-delays-cancels.md) | **partly fixed** |
+| 252 | [After a crash loop in a halt, cancels were called received and then waited a block for each restart](bug-252-crash-loop-delays-cancels.md) | fixed |
 | 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | closed |
 | 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | fixed |
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |

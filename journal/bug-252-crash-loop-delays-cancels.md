@@ -1,6 +1,6 @@
 # Bug 252: after a crash loop in a halt, cancels were called received and then waited a block for each restart
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A taker that was signed 2.0 to 8.9 s later filled the quote, in 5 runs of 11. Th
 Each run of a validator begins a new incarnation of its lane. A block reads only one incarnation of a lane, and cuts take them oldest first.
 So a new cancel waited one block for each uncommitted incarnation that peers held. The validator did not know of those, and said `received`.
 
-## Fix
+## The first fix
 
 Before it sends the first batch of an incarnation, a validator writes that incarnation's number to `data/incarnation`. Its next run reads the number.
 While the ledger has reached neither that incarnation nor the present one, whole incarnations may be waiting (`internal/orders/gossip/restarts.go`).
@@ -34,7 +34,7 @@ The lane is as slow as it was: a trader who ignores `unknown_outcome` can still 
 A validator that is restarted before any batch of its last run has committed gives that answer until the ledger gets there, which in a halt is not before the halt ends.
 The first batch of each run waits for one small file to be synced. That wait was not measured.
 
-## What is left
+## What that left
 
 A validator that has lost the number answers as it did before the fix. That happens if its `data/` is wiped or put back from a copy after such a loop, or if the file is garbled or could not be written.
 `TestAValidatorKnowsThatItsLaneWaitsThoughItsDataIsReplaced` in `internal/node` is the expected failure.
@@ -70,3 +70,12 @@ The three tests of the fix fail with it undone. It changed no existing test.
 
 A real change of the clock, a full disk, a disk that hangs, liars, load and cancels through an observer were not tried.
 By reading, a clock that is set back into the middle of the loop could end the doubt early: the ledger reaches this run, and then goes on to the later incarnations of earlier runs. The three runs did not show that.
+
+## The second fix: no file
+
+`data/incarnation` is gone; its code is in db3998e8. After every start, cancels are in doubt until a block has read this run's incarnation. That rests on committed blocks alone, so no state of the disk can defeat it.
+
+That alone would have answered the first cancels after each ordinary start `unknown_outcome`. The shipped clients send such a cancel again, and Hyperliquid's API waits for its block, but a bot on the bare API would have seen it.
+So the gate publishes the cancel at once, and holds the answer until the lane is read. All answers share one deadline, a second after the first. A second for each would have slowed a stream to one request a second for the whole of a halt.
+
+The cost is that a validator which is restarted even once in a halt answers `unknown_outcome` until the halt ends. The expected failure now passes, unchanged.

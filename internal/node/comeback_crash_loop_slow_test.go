@@ -6,7 +6,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -26,9 +25,6 @@ func TestAValidatorKnowsThatItsLaneWaitsAfterASecondRestartInAHalt(t *testing.T)
 	}
 	n.start(0)
 	run := <-runs
-	if run.WaitsBehindRestarts() {
-		t.Error("one restart has put the validator's cancels in doubt")
-	}
 	n.setUp("a batch to be sealed", func() bool { return run.Stats().Sealed > 0 })
 	n.stop(0)
 
@@ -44,11 +40,8 @@ func TestAValidatorKnowsThatItsLaneWaitsAfterASecondRestartInAHalt(t *testing.T)
 	n.do(0, "ana", envelope.Action{Kind: envelope.Cancel, Target: unit.ID(quote.Id)}, "cancelled")
 }
 
-// Only data/ tells a validator of its earlier runs, though their batches wait at its peers.
+// Nothing tells a wiped validator of its earlier runs, though their batches wait at its peers.
 func TestAValidatorKnowsThatItsLaneWaitsThoughItsDataIsReplaced(t *testing.T) {
-	if knownbug.Open(t, 252, "does not know that its cancels may be late") {
-		return
-	}
 	n := newComebackNetwork(t)
 	n.start(0, 1, 2, 3)
 	n.ready(0, 1, 2, 3)

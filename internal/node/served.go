@@ -73,6 +73,10 @@ var _ gate.Restarter = served{}
 
 func (s served) WaitsBehindRestarts() bool { return s.gossip.WaitsBehindRestarts() }
 
+func (s served) AwaitThisRun(ctx context.Context) { s.gossip.AwaitThisRun(ctx) }
+
+var _ gate.Restarter = served{}
+
 func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 
 func (s shared) Evidence() *conduct.Evidence { return s.evidence }

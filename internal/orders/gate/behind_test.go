@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
@@ -67,8 +68,11 @@ func TestCopiesOfAShedEnvelopeDoNotSpendAnAccountsAllowance(t *testing.T) {
 // A restartedValidator is current, but its lane may wait behind its earlier runs.
 type restartedValidator struct {
 	*validator
-	waits bool
+	waits      bool
+	isReadSoon bool // a block reads the lane while the gate waits
 }
+
+func (v *restartedValidator) AwaitThisRun(context.Context) { v.waits = !v.isReadSoon }
 
 func (v *restartedValidator) WaitsBehindRestarts() bool { return v.waits }
 
@@ -85,4 +89,9 @@ func TestCancelsThatWaitBehindRestartsAreCarriedButNotCalledReceived(t *testing.
 
 	v.waits = false
 	equal(t, "a cancel once the wait is over", admit(from, g, v.sign("ana", cancelAll).Raw), "received")
+}
+
+func TestACancelJustAfterAnOrdinaryStartIsReceived(t *testing.T) {
+	v := &restartedValidator{validator: newValidator(traders()), waits: true, isReadSoon: true}
+	equal(t, "a cancel", admit(connection(t), New(v), v.sign("ana", cancelAll).Raw), "received")
 }

@@ -63,6 +63,9 @@ type Gate struct {
 	forwarder  Forwarder // nil on a validator
 	keeper     Keeper    // nil on an observer
 	appraiser  Appraiser // nil on an observer
+	restarter  Restarter // nil on an observer
+
+	endOfGrace func() time.Time // startGrace after it is first called
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -80,10 +83,14 @@ func New(node Node) *Gate {
 	forwarder, _ := node.(Forwarder)
 	keeper, _ := node.(Keeper)
 	appraiser, _ := node.(Appraiser)
+	restarter, _ := node.(Restarter)
 	return &Gate{
 		forwarder: forwarder,
 		keeper:    keeper,
 		appraiser: appraiser,
+		restarter: restarter,
+
+		endOfGrace: sync.OnceValue(func() time.Time { return time.Now().Add(startGrace) }),
 
 		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
@@ -219,7 +226,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 		candidates = append(candidates, c)
 	}
 	var late []candidate
-	if v.laneIsLate {
+	if v.laneIsLate && !v.closed { // A closed gate doubts every cancel, and at once.
 		late = slices.Clone(candidates)
 	}
 	// Replays come before the ledger's checks, which a first copy that has since
@@ -251,7 +258,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	}
 	awaitUpstreams := g.forward(staked)
 	awaitUpstreams()
-	doubtLateCancels(late)
+	g.doubtLateCancels(ctx, late)
 	return verdicts
 }
 

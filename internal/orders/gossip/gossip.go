@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -82,9 +83,6 @@ type Config struct {
 	CPU func() cputime.Reading
 	// RestoredTo is the newest block of the last archive that the operator restored from a copy, or 0; see Forgotten.
 	RestoredTo unit.Height
-	// LastIncarnation is what an earlier run last gave to SaveIncarnation, or 0. Both are optional; see restarts.go.
-	LastIncarnation uint64
-	SaveIncarnation func(uint64)
 }
 
 // Stats counts what gossip has done since it started, and what it holds now.
@@ -143,7 +141,7 @@ type Gossip struct {
 	abstains    atomic.Bool  // see Abstain
 	isStarved   atomic.Bool  // see starved.go
 
-	waitsBehindRestarts atomic.Bool // see restarts.go
+	runIsReached *watch.Value[bool] // see restarts.go
 
 	mu      sync.Mutex
 	store   *lane.Store
@@ -192,7 +190,7 @@ func New(cfg Config) *Gossip {
 		forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
 	}
 	g.writer.Sealer = cfg.Seal
-	g.waitsBehindRestarts.Store(cfg.LastIncarnation > 0)
+	g.runIsReached = watch.New(false)
 	cfg.Orders.Handle(mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
 	cfg.Orders.Handle(mesh.KindEntrust, mesh.Decoded(g.onEntrusted))

@@ -137,7 +137,6 @@ func (g *Gossip) seal(flush bool) {
 	g.updateTerms(unit.TimeOf(time.Now()))
 	g.writerMu.Unlock()
 
-	g.saveIncarnations(batches)
 	for _, d := range departures {
 		g.push(d)
 	}

@@ -2,31 +2,26 @@ package gossip
 
 // Each run of a validator begins an incarnation of its lane, and a block reads only one incarnation. So after many
 // restarts in a halt, what the lane takes now waits one block for each of them. This file finds out when that may be so.
+// Nothing on the validator's disk can rule that out, since the disk may have been wiped or put back from a copy.
 
 import (
-	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"context"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
 // WaitsBehindRestarts reports whether whole incarnations from earlier runs may have to commit before this run's batches.
-// One restart does not bring that about, since the ledger is then already in the last run's incarnation.
-func (g *Gossip) WaitsBehindRestarts() bool { return g.waitsBehindRestarts.Load() }
+// That is so from every start until a block has read this run's incarnation.
+func (g *Gossip) WaitsBehindRestarts() bool { return !g.runIsReached.Load() }
+
+// AwaitThisRun returns once WaitsBehindRestarts is false, or ctx has ended.
+func (g *Gossip) AwaitThisRun(ctx context.Context) {
+	_, _ = g.runIsReached.Await(ctx, func(isReached bool) bool { return isReached }) // the caller asks which it was
+}
 
 // reviewRestarts is given the ledger's tip in this validator's lane. It needs writerMu.
 func (g *Gossip) reviewRestarts(committed block.Tip) {
-	reachedLastRun := committed.Incarnation >= g.cfg.LastIncarnation
-	// This run's incarnation is the lower of the two if the clock was set back.
-	reachedThisRun := committed.Incarnation == g.writer.Incarnation()
-	if reachedLastRun || reachedThisRun {
-		g.waitsBehindRestarts.Store(false)
-	}
-}
-
-// saveIncarnations tells the next run of any incarnation that these batches begin. It is called before they are sent.
-func (g *Gossip) saveIncarnations(batches []lane.Checked) {
-	for _, b := range batches {
-		if b.Number == 1 && g.cfg.SaveIncarnation != nil {
-			g.cfg.SaveIncarnation(b.Incarnation)
-		}
+	if committed.Incarnation == g.writer.Incarnation() {
+		g.runIsReached.Store(true)
 	}
 }

@@ -6,21 +6,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
-func TestALaneWaitsBehindRestartsUntilTheLedgerReachesTheLastRunOrThisOne(t *testing.T) {
-	const farFuture = 1 << 60 // later than any incarnation that the clock gives
+func TestALaneWaitsBehindRestartsUntilTheLedgerReachesThisRun(t *testing.T) {
 	for name, c := range map[string]struct {
-		lastRun   uint64
 		committed func(thisRun uint64) uint64
 		waits     bool
 	}{
-		"a first start":               {0, func(uint64) uint64 { return 0 }, false},
-		"an earlier run is reached":   {30, func(uint64) uint64 { return 20 }, true},
-		"the last run is reached":     {30, func(uint64) uint64 { return 30 }, false},
-		"the last run is skipped":     {30, func(thisRun uint64) uint64 { return thisRun }, false},
-		"the clock has been set back": {farFuture, func(thisRun uint64) uint64 { return thisRun }, false},
+		"no run is reached":                         {func(uint64) uint64 { return 0 }, true},
+		"an earlier run is":                         {func(thisRun uint64) uint64 { return thisRun - 1 }, true},
+		"one from before the clock was set back is": {func(thisRun uint64) uint64 { return thisRun + 1 }, true},
+		"this run is":                               {func(thisRun uint64) uint64 { return thisRun }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newNetwork(t, 1, func(cfg *Config) { cfg.LastIncarnation = c.lastRun }).nodes[0]
+			g := newNetwork(t, 1, func(*Config) {}).nodes[0]
 			g.writerMu.Lock()
 			defer g.writerMu.Unlock()
 			g.reviewRestarts(block.Tip{Incarnation: c.committed(g.writer.Incarnation())})
