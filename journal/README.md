@@ -206,7 +206,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 181 | [One impossible oid had a whole batch called "already canceled"](bug-181-batch-called-already-canceled.md) | fixed |
 | 182 | [`halyard fills` stopped short without saying so](bug-182-fills-stop-short.md) | fixed |
 | 183 | [`--exit-slippage` was ignored on an order with no exits](bug-183-exit-slippage-ignored.md) | fixed |
-| 184 | [An order that expires in an empty block is still shown](bug-184-expiry-in-an-empty-block.md) | **partly fixed** |
+| 184 | [An order that expires in an empty block is still shown](bug-184-expiry-in-an-empty-block.md) | fixed |
 | 185 | [A cancel from a very slow clock did nothing](bug-185-cancel-from-a-slow-clock.md) | fixed |
 | 186 | [A modification of an `oid` in the future was called a replay](bug-186-early-modification-called-a-replay.md) | fixed |
 | 187 | [A stop that had fired was called `rejected`](bug-187-fired-stop-called-rejected.md) | fixed |

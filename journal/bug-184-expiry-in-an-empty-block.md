@@ -1,6 +1,6 @@
 # Bug 184: an order that expires in an empty block is still shown
 
-**Status: partly fixed.** No question is answered with the order any more. The stream of depth drops it in time. Its outcome still comes late.
+**Status: fixed.** No question is answered with the order any more. The stream of depth drops it in time. A socket that cannot be told of its end is closed.
 
 ## How it showed
 
@@ -47,10 +47,15 @@ The storm's judge now counts an order as gone at its expiry height, and excuses 
 **The cost** is a new field in `DepthPage`. A client that ignores it is as late as before, at such a node. Every match looks for lapsed orders first, which took 125 ms of 560 when a million had lapsed.
 An empty block that an older version has followed is served as having no changes, for up to `keep_outcomes` after an upgrade. By reading, an exit that was hidden behind a lapsed sibling enters the depth only with the next match.
 
-## What is still open
+## The fix of the sockets
 
-The order's outcome comes with the next block that is not empty, so a list that is kept from a socket's updates has the order until then.
-An outcome is proved by its block's header, and an empty block has none. Hyperliquid's socket could tell of the end without an outcome, from the book alone. That has not been tried.
+The order's outcome comes with the next block that is not empty, since an outcome is proved by its block's header and an empty block has none. So a list that was kept from a socket's updates had the order until then.
+Now each empty block closes the sockets that follow the orders of an account with such an order, as a reset does. The client connects again, and its question about open orders is refused until the outcome has come.
+Only native orders expire by height, so an account that uses only Hyperliquid's API never meets this. A native client has its orders' expiry heights and every block's height, and needs no word.
+
+Telling of the end from the book alone was not built. The next block's outcome would then have had to be left out for just those sockets, or the update would come twice.
+
+The expected failure asked for an outcome in the empty block, which cannot be. `TestAnExpiryInAnEmptyBlockClosesTheSocketsThatFollowItsOrder` replaces it.
 
 ## What was considered
 

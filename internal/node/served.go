@@ -118,6 +118,8 @@ func (s shared) Depth(m unit.Market, levels int) (bids, asks []block.Level, heig
 	return bids, asks, height, err
 }
 
+func (s shared) OwesOutcome(account unit.Address) bool { return s.replica.OwesOutcome(account) }
+
 func (s shared) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
 	orders, height, err := s.replica.OpenOrders(account)
 	if err == nil {

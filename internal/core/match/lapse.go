@@ -16,9 +16,10 @@ import (
 
 // lapses are what the empty blocks since the last commit have done.
 type lapses struct {
-	below   unit.Height          // orders whose expiry is below this height have lapsed
-	markets map[unit.Market]bool // those whose depth has such an order
-	lots    lotsByLevel          // how much of the depth such orders make up
+	below    unit.Height           // orders whose expiry is below this height have lapsed
+	markets  map[unit.Market]bool  // those whose depth has such an order
+	accounts map[unit.Address]bool // those that have such an order, in the depth or not
+	lots     lotsByLevel           // how much of the depth such orders make up
 }
 
 // lotsByLevel is keyed by levels that have no size.
@@ -31,7 +32,12 @@ func (m *Matcher) PassEmpty(height unit.Height) []block.Level {
 	m.Undo()
 	if m.lapses.markets == nil {
 		m.lapses.markets = map[unit.Market]bool{}
+		m.lapses.accounts = map[unit.Address]bool{}
 		m.lapses.lots = lotsByLevel{}
+	}
+	for h := range m.book.Expiring(m.lapses.below, height+1) {
+		_, owner := m.book.Order(h)
+		m.lapses.accounts[owner.Address()] = true
 	}
 	changes, lapsed := expiringLots(m.book, m.lapses.below, height+1)
 	m.lapses.below = height + 1
@@ -84,6 +90,9 @@ func compareLevels(a, b block.Level) int {
 
 // DepthHasLapsed reports whether a market's depth has an order that has lapsed.
 func (m *Matcher) DepthHasLapsed(market unit.Market) bool { return m.lapses.markets[market] }
+
+// AccountHasLapsed reports whether an account has an order that has lapsed.
+func (m *Matcher) AccountHasLapsed(account unit.Address) bool { return m.lapses.accounts[account] }
 
 // HasLapsed reports whether an order of the committed book has lapsed.
 func (m *Matcher) HasLapsed(o OpenOrder) bool { return o.Order.Expiry < m.lapses.below }

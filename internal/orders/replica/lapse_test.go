@@ -9,7 +9,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // beforeAnExpiry returns a validator with one order, whose expiry is the next height.
@@ -26,6 +25,9 @@ func beforeAnExpiry(t *testing.T) *validator {
 // requireOneOrder fails the test unless every answer has one live order.
 func (v *validator) requireOneOrder() {
 	v.t.Helper()
+	if v.OwesOutcome(testkit.Address("ana")) {
+		v.t.Error("an outcome is owed")
+	}
 	if _, asks, _, err := v.Depth(0, 2); err != nil || len(asks) != 1 {
 		v.t.Errorf("the depth is %v, %v", asks, err)
 	}
@@ -45,6 +47,9 @@ func (v *validator) requireLapsed() {
 	}
 	if orders, _, err := v.UnfinishedOrders(testkit.Address("ana")); err != nil || len(orders) != 1 || !orders[0].Dead {
 		v.t.Errorf("the unfinished orders are %v, %v", orders, err)
+	}
+	if !v.OwesOutcome(testkit.Address("ana")) || v.OwesOutcome(testkit.Address("ben")) {
+		v.t.Error("an outcome must be owed to the order's account, and to no other")
 	}
 	if _, _, _, err := v.Depth(1, 1); err != nil {
 		v.t.Errorf("another market's depth is refused: %v", err)
@@ -102,20 +107,6 @@ func TestAnOrderThatExpiresInAnEmptyBlockLeavesTheStreamOfDepth(t *testing.T) {
 		v.catchUp()
 		if v.lastChange.Size > 0 {
 			t.Errorf("at height %d a copy of the book still has %+v", v.published, v.lastChange)
-		}
-	})
-}
-
-func TestAnOrderThatExpiresInAnEmptyBlockHasItsOutcomeThere(t *testing.T) {
-	if knownbug.Open(t, 184, "no outcome tells of its end") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		v := beforeAnExpiry(t)
-		v.addEmpty()
-		v.catchUp()
-		if v.lastOutcomes != v.height() {
-			t.Errorf("the order has expired at height %d, and no outcome tells of its end", v.height())
 		}
 	})
 }

@@ -171,6 +171,13 @@ func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 	return bids, asks, r.Position.Load().Height, nil
 }
 
+// OwesOutcome reports whether an order of the account has expired in an empty block, which cannot give it an outcome.
+func (r *Replica) OwesOutcome(account unit.Address) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.matcher != nil && r.matcher.AccountHasLapsed(account)
+}
+
 // OpenOrders is an account's orders in the committed book that can still fill, and its height.
 func (r *Replica) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
 	r.mu.RLock()

@@ -25,6 +25,9 @@ type channel struct {
 	// subscribers' sockets. backlog, if any, gives those before the subscription.
 	events  func(*Server, *happenings, topic) ([]any, error)
 	backlog func(*Server, context.Context, topic, unit.Height) (any, error)
+
+	// tellsOfEnds says that a client may keep a list of open orders from these events.
+	tellsOfEnds bool
 }
 
 const halfSecond = unit.Second / 2
@@ -68,13 +71,13 @@ var channels = map[string]channel{
 
 	"trades":       {name: "trades", takes: aCoin, events: (*Server).tradeEvents, backlog: (*Server).tradeBacklog},
 	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*Server).candleEvents},
-	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents},
+	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents, tellsOfEnds: true},
 	"userFills":    {name: "userFills", takes: aUser | anAggregation, events: (*Server).fillEvents, backlog: (*Server).fillBacklog},
 	"userEvents":   {name: "user", takes: aUser, events: (*Server).userEvents},
 
 	"twapStates": {name: "twapStates", takes: aUser, pace: 2 * unit.Second, state: (*Server).showTWAPStates},
 	"userTwapHistory": {
-		name: "userTwapHistory", takes: aUser, events: (*Server).twapHistoryEvents, backlog: (*Server).twapHistoryBacklog,
+		name: "userTwapHistory", takes: aUser, events: (*Server).twapHistoryEvents, backlog: (*Server).twapHistoryBacklog, tellsOfEnds: true,
 	},
 	"userTwapSliceFills": {
 		name: "userTwapSliceFills", takes: aUser, events: (*Server).sliceFillEvents, backlog: (*Server).sliceFillBacklog,
@@ -83,7 +86,7 @@ var channels = map[string]channel{
 	"notification": {name: "notification", takes: aUser, events: (*Server).notices},
 	"userFundings": {name: "userFundings", takes: aUser, events: (*Server).fundingEvents, backlog: (*Server).fundingBacklog},
 	"userHistoricalOrders": {
-		name: "userHistoricalOrders", takes: aUser, events: (*Server).orderHistoryEvents, backlog: (*Server).orderHistoryBacklog,
+		name: "userHistoricalOrders", takes: aUser, events: (*Server).orderHistoryEvents, backlog: (*Server).orderHistoryBacklog, tellsOfEnds: true,
 	},
 	"userNonFundingLedgerUpdates": {
 		name: "userNonFundingLedgerUpdates", takes: aUser, events: (*Server).transferEvents, backlog: (*Server).transferBacklog,

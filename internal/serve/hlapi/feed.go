@@ -272,6 +272,8 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 		var messages []any
 		c := channels[a.topic.kind]
 		switch began := time.Now(); {
+		case c.tellsOfEnds && record.Empty() && f.Node.OwesOutcome(a.topic.user):
+			broken = append(broken, a)
 		case c.events != nil:
 			if messages, err = f.events(a, happened); err != nil {
 				broken = append(broken, a)

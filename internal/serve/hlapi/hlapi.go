@@ -43,6 +43,8 @@ type Node interface {
 	BookLag() time.Duration
 	Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error)
 	OpenOrders(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
+	// OwesOutcome reports whether an order of the account has expired in an empty block, and has had no outcome yet.
+	OwesOutcome(unit.Address) bool
 }
 
 // Config connects a Server.

@@ -192,6 +192,13 @@ func (c *Chain) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 	return c.matcher.OpenOrders(account), c.height, nil
 }
 
+// OwesOutcome reports whether an order of the account has expired in an empty block.
+func (c *Chain) OwesOutcome(account unit.Address) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.matcher.AccountHasLapsed(account)
+}
+
 // SetPrices has the next blocks report these prices for the first markets.
 func (c *Chain) SetPrices(prices ...unit.Ticks) {
 	c.mu.Lock()
@@ -211,6 +218,14 @@ func (c *Chain) Commit(others ...*envelope.Envelope) *match.Result {
 	r := c.Decide(others...)
 	c.Archive.PublishBook(r.Header.Height, r.Statements, r.Terms, r.Depth)
 	return r
+}
+
+// CommitEmpty makes an empty block, which the book follows.
+func (c *Chain) CommitEmpty() {
+	height := c.ApplyEmpty(unit.TimeOf(time.Now()))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Archive.PublishBook(height, nil, nil, c.matcher.PassEmpty(height))
 }
 
 // Decide is Commit, but this validator does not get the block's outcomes.
