@@ -14,7 +14,7 @@ func TestACancelOfAnOidThatTheAccountNeverHadIsAnError(t *testing.T) {
 	bens := v.rest(ben, buy(1, 990))
 	v.trade(v.sign(ana, cancel(bens.Nonce))).has(first+".error", neverPlaced, first+".inForce", true)
 	v.about(ben, "openOrders").has("#", 1)
-	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, bens.Nonce)).has("status", "unknownOid")
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, bens.Nonce)).has("order.reason", "order_closed", "order.explanation", "this account never had…")
 }
 
 func TestAModificationOfAnOidThatTheAccountNeverHadPlacesNothing(t *testing.T) {
