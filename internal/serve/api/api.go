@@ -80,6 +80,8 @@ const (
 	// Others wait their turn for up to queryWait.
 	maxQueries = 4
 	queryWait  = 5 * time.Second
+	// maxSearches bounds the searches for one order. They take turns apart from other queries, since one may read much of a busy account's history.
+	maxSearches = 2
 	// maxReplays bounds the streams and sessions that read an old block from the disk at once, and maxRenders
 	// the streams that make a page of much of a new block. Others wait for as long as it takes.
 	maxReplays = 2
@@ -99,10 +101,10 @@ type exchange struct {
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
-	followed                  *Bound
-	queries, replays, renders *turns
-	stallTimeout, maxPause    time.Duration
-	messageTimeout            time.Duration
+	followed                            *Bound
+	queries, searches, replays, renders *turns
+	stallTimeout, maxPause              time.Duration
+	messageTimeout                      time.Duration
 
 	patience patience
 }
@@ -114,7 +116,8 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 		node: node, archive: archive, genesis: g, gate: gate.New(node), waker: newWaker(archive),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        NewBound(maxFollowed),
-		queries:         newTurns(maxQueries), replays: newTurns(maxReplays), renders: newTurns(maxRenders),
+		queries:         newTurns(maxQueries), searches: newTurns(maxSearches),
+		replays: newTurns(maxReplays), renders: newTurns(maxRenders),
 		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout,
 	}
 	if node.CatchingUp() {

@@ -116,7 +116,7 @@ func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.Get
 	if noBook != nil && !errors.Is(noBook, errBookBehind) {
 		return nil, noBook
 	}
-	return query(ctx, x, func() (*pb.GetOrderResponse, error) {
+	return readInTurn(ctx, x.searches, func() (*pb.GetOrderResponse, error) {
 		order, found, err := x.findOrder(ctx, account, request.Msg)
 		isFinal := found && order.Status.Ends() && request.Msg.Id != 0 // a client ID may since have been used again
 		switch {

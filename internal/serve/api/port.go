@@ -47,6 +47,12 @@ func (p *Port) Query(ctx context.Context, read func() error) error {
 	return err
 }
 
+// Search is Query for a search for one order. However many of those wait, they hold up no other query.
+func (p *Port) Search(ctx context.Context, read func() error) error {
+	_, err := readInTurn(ctx, p.exchange.searches, func() (*struct{}, error) { return nil, read() })
+	return err
+}
+
 // Admit passes through the gate an envelope whose signer is learnt only by
 // recovering it from the signature. That is the costly step, and the first, so
 // open, which takes it, runs only on the credit of ctx's connection and on a

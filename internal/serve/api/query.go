@@ -18,11 +18,15 @@ import (
 // query runs a costly read when its turn comes, so that readers cannot take the
 // cores that consensus needs.
 func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+	return readInTurn(ctx, x.queries, read)
+}
+
+func readInTurn[R any](ctx context.Context, among *turns, read func() (*R, error)) (*connect.Response[R], error) {
 	wait, cancel := context.WithTimeout(ctx, queryWait)
 	defer cancel()
 	var response *R
 	var err error
-	if !x.queries.run(wait, func() { response, err = read() }) {
+	if !among.run(wait, func() { response, err = read() }) {
 		return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
 	}
 	if err != nil {

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -122,4 +124,35 @@ func TestACancelByCloidIsNotCalledTooLateByAValidatorThatMissedItsOrder(t *testi
 	v.Decide(v.sign(ana, buy(1, 990, named)).Envelope)
 	v.commit()
 	v.trade(slowCancel).has(first+".code", "unknown_outcome")
+}
+
+// A slowBook makes each search for an order wait.
+type slowBook struct {
+	Node
+	asked   chan struct{}
+	release chan struct{}
+}
+
+func (b slowBook) BookLag() time.Duration {
+	signal(b.asked)
+	<-b.release
+	return 0
+}
+
+func TestSearchesForOrdersHoldUpNoOtherQuery(t *testing.T) {
+	c := newChain(t)
+	book := slowBook{c, make(chan struct{}, 40), make(chan struct{})}
+	v := c.serve(func(s *Server) { s.Node = book })
+	var searches sync.WaitGroup
+	for range cap(book.asked) {
+		searches.Go(func() { v.about(ana, "orderStatus", `,"oid":"`+name+`"`) })
+	}
+	<-book.asked
+	for range cap(book.asked) {
+		if v.about(ana, "clearinghouseState").is(http.StatusOK); t.Failed() {
+			break
+		}
+	}
+	close(book.release)
+	searches.Wait()
 }

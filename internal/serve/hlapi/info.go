@@ -157,9 +157,12 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 		}
 		return err
 	}
-	if how.costly {
+	switch {
+	case q.Type == "orderStatus":
+		err = s.Port.Search(ctx, answer)
+	case how.costly:
 		err = s.Port.Query(ctx, answer)
-	} else {
+	default:
 		err = answer()
 	}
 	return text, err

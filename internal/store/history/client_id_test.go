@@ -1,6 +1,8 @@
 package history
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -56,5 +58,67 @@ func TestAPrunedOrderIsNotTakenForAnEarlierOneWithItsClientID(t *testing.T) {
 	}
 	if o, _, err := v.Order(t.Context(), ana, filled); o.Status != block.Filled {
 		t.Errorf("by its ID, the earlier order is %+v, %v", o, err)
+	}
+}
+
+func numberedName(n int) (name unit.ClientID) {
+	binary.BigEndian.PutUint64(name[8:], uint64(n))
+	return name
+}
+
+// endNamedOrders has the index store a segment for each of so many blocks, in which ana's orders end unfilled.
+// Their IDs and their names count up from first.
+func endNamedOrders(t testing.TB, x *Index, first, blocks, each int) {
+	s := x.orders
+	for n := first; n < first+blocks*each; {
+		if err := s.seal(); err != nil {
+			t.Fatal(err)
+		}
+		s.time += 5 * unit.Second
+		s.tail.start = s.time
+		for i := range each {
+			ended := block.Outcome{ID: unit.ID(n), ClientID: numberedName(n), Status: block.Cancelled}
+			s.tail.addOrder(s.tail.chunk(series{unfilledOrders, ana}), Place{s.height, s.time, uint32(i)}, &ended, new(match.Terms))
+			n++
+		}
+	}
+}
+
+// forgetFilters leaves the index as the first release would have written it.
+func forgetFilters(t *testing.T, x *Index) {
+	err := errors.Join(x.orders.seal(), x.db.Delete(x.orders.filteredFromKey(), nil))
+	b := x.db.NewBatch()
+	err = errors.Join(err, x.orders.deleteFrom(b, filledNames, 0), x.orders.deleteFrom(b, unfilledNames, 0), b.Commit(nil), x.orders.load())
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestABusyAccountFindsAnyOrderByItsClientID(t *testing.T) {
+	const blocks, each = 12, 25_000
+	for name, between := range map[string]func(*testing.T, *Index){"a new index": func(*testing.T, *Index) {}, "an index from before filters": forgetFilters} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, 1, minute)
+			order := envelope.Order{Price: c.price, Size: 100, Expiry: 1000, ClientID: unit.ClientID{7}}
+			filled := c.act(unit.Second, "ana", testkit.Place(order))
+			order.Side = unit.Sell
+			c.act(unit.Second, "ben", testkit.Place(order))
+			v := c.validator(forever).run().follow()
+			v.stopRun()
+			x := v.Index
+			endNamedOrders(t, x, 1, blocks, each)
+			between(t, x)
+			endNamedOrders(t, x, 1+blocks*each, blocks, each)
+
+			wanted := map[unit.ClientID]unit.ID{order.ClientID: filled, {8}: 0}
+			for n := 1; n <= 2*blocks*each; n += each {
+				wanted[numberedName(n)] = unit.ID(n)
+			}
+			for name, id := range wanted {
+				if o, found, err := x.OrderByClientID(t.Context(), ana, name); err != nil || found != (id != 0) || o.ID != id {
+					t.Errorf("%x is order %d (%v), want %d", name, o.ID, err, id)
+				}
+			}
+		})
 	}
 }

@@ -120,7 +120,7 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 	x := &Index{dir: dir, genesis: g, archive: a, options: options, damage: watch.New[error](nil)}
 	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles)
 	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
-	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders)
+	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders, filledNames, unfilledNames)
 	x.values = &sampler{index: x, reached: watch.New[unit.Height](0)}
 	return x
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// maxSearchBytes bounds what the search for one order reads of each of its two
+// maxSearchBytes bounds what the search for one order decodes of each of its two
 // series. It is some hundreds of thousands of orders.
 const maxSearchBytes = 8 << 20
 
@@ -74,7 +74,7 @@ func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name 
 	if name == (unit.ClientID{}) {
 		return Order{}, false, nil
 	}
-	newestFirst := window{to: endOfTime}
+	newestFirst := window{to: endOfTime, name: name}
 	last, found, err := x.find(ctx, account, newestFirst, func(o *Order) bool { return o.ClientID == name })
 	if !found || !last.IsVoidReplacement {
 		return last, found, err
@@ -159,10 +159,12 @@ func (x *Index) search(v *view, account unit.Address, w window, wanted func(*Ord
 	}
 	missedLater := !w.oldest && gaveUp // of several with one name, the last may lie in what was not searched
 	if err == nil && (missedLater || gaveUp && found == nil) {
-		err = refusal.Errorf(refusal.NotKept, "the account has too many orders to search for this one; list them around the time that it ended")
+		err = errTooManyOrders
 	}
 	return found, err
 }
+
+var errTooManyOrders = refusal.Errorf(refusal.NotKept, "the account has too many orders to search for this one; list them around the time that it ended")
 
 // ErrForgotten says that an order is not open, and is in none of the history that is still kept.
 var ErrForgotten = refusal.Errorf(refusal.NotKept, "the order is not open; if it ever was, it ended before the history that this validator keeps")
@@ -259,6 +261,9 @@ func (g *segment) addLasting(account unit.Address, at Place, o *block.Outcome, t
 
 func (g *segment) addOrder(c *chunk, at Place, o *block.Outcome, terms *match.Terms) {
 	g.add(c, at, terms.Append(appendOutcome(g.scratch[:0], at, o)))
+	if o.ClientID != (unit.ClientID{}) {
+		c.names = append(c.names, o.ClientID)
+	}
 }
 
 // An outcome's second field is its status, and which of the others follow.

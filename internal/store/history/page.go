@@ -54,6 +54,7 @@ type window struct {
 	oldest   bool
 	limit    int
 	after    *Place
+	name     unit.ClientID // or zero: orders with another client ID may be left out
 }
 
 const cursorBytes = 12
@@ -114,6 +115,8 @@ type view struct {
 	floors   floors
 	trailing bool // the archive has later blocks
 	scanned  int  // bytes so far
+
+	filteredFrom unit.Time // see filteredFromKey
 }
 
 // read lends use a view, once the stream has reached the newest block or the
@@ -159,7 +162,7 @@ func (s *stream) newest() unit.Time {
 func (s *stream) view(wanted []series) (v *view, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	v = &view{progress: s.progress, tail: *newSegment()}
+	v = &view{progress: s.progress, tail: *newSegment(), filteredFrom: s.filteredFrom}
 	for _, one := range wanted {
 		if c := s.tail.chunks[one]; c != nil {
 			v.tail.chunks[one] = &chunk{bytes: c.bytes}
@@ -218,12 +221,17 @@ func (v *view) scan(s series, w window, visit func(entry) bool) error {
 	var malformed error
 	going, floor := true, v.floors.of(s.kind.table())
 	visitChunk := func(chunk []byte) bool {
+		if !w.mayHaveName(chunk) {
+			return true
+		}
 		if entries, malformed = appendEntries(entries[:0], chunk); !w.oldest {
 			slices.Reverse(entries)
 		}
 		v.scanned, going = v.scanned+len(chunk), malformed == nil
 		for i := 0; going && i < len(entries); i++ {
-			going = entries[i].Time < floor || !w.holds(entries[i].Place) || visit(entries[i])
+			e := entries[i]
+			isWanted := e.Time >= floor && w.holds(e.Place) && w.mayHaveName(e.payload)
+			going = !isWanted || visit(e)
 		}
 		return going
 	}
@@ -232,7 +240,11 @@ func (v *view) scan(s series, w window, visit func(entry) bool) error {
 	if !w.oldest && !visitChunk(tail) {
 		return malformed
 	}
-	if err := v.walk(s, keys, visitChunk); err != nil || !going {
+	walk := v.walk
+	if w.name != (unit.ClientID{}) {
+		walk = v.walkNamed
+	}
+	if err := walk(s, keys, visitChunk); err != nil || !going {
 		return cmp.Or(err, malformed)
 	}
 	if w.oldest {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/halyard-exchange/halyard/internal/store/kv"
@@ -56,6 +57,7 @@ func (g *segment) takes(at unit.Time) bool {
 type chunk struct {
 	bytes []byte
 	last  Place
+	names []unit.ClientID // of its orders, for their filter; no reader has them
 }
 
 func (g *segment) chunk(s series) *chunk {
@@ -102,9 +104,10 @@ func appendEntries(entries []entry, chunk []byte) ([]entry, error) {
 // put adds a segment to a batch. Its candles are merged with those stored.
 func (x *Index) put(b *kv.Batch, g *segment) error {
 	var key []byte
+	filter := newFilterWriter()
 	for s, c := range g.chunks {
 		key = s.appendKey(key[:0], g.start)
-		if err := b.Set(key, c.bytes, nil); err != nil {
+		if err := cmp.Or(b.Set(key, c.bytes, nil), putFilter(b, filter, s, g.start, c)); err != nil {
 			return err
 		}
 	}

@@ -49,6 +49,8 @@ type stream struct {
 	mu sync.RWMutex
 	progress
 	tail *segment // not yet stored
+
+	filteredFrom unit.Time // see filteredFromKey
 }
 
 func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source, kinds ...kind) *stream {
@@ -67,7 +69,7 @@ func (s *stream) load() error {
 		}
 	}
 	s.reached.Store(s.height)
-	return cmp.Or(err, s.loadOwed())
+	return cmp.Or(err, s.loadOwed(), s.loadFilteredFrom())
 }
 
 // epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
@@ -202,6 +204,11 @@ func (s *stream) store(p progress, g *segment) error {
 	defer b.Close()
 	if err := cmp.Or(s.index.put(b, g), b.Set(metaKey(s.name), p.Append(nil), nil)); err != nil {
 		return err
+	}
+	if s == s.index.orders {
+		if err := b.Set(s.filteredFromKey(), wire.AppendInt(nil, s.filteredFrom), nil); err != nil {
+			return err
+		}
 	}
 	// A query must find each entry either in the store or in the tail.
 	s.mu.Lock()

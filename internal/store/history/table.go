@@ -68,6 +68,8 @@ const (
 	dayValues
 	twapOrders
 	sliceFills
+	filledNames // see names.go
+	unfilledNames
 )
 
 func (k kind) isCandles() bool { return k >= minuteCandles && k <= dayCandles }

@@ -1,0 +1,117 @@
+package history
+
+// This file finds the finished orders with a client ID, among the millions that a busy account has.
+//
+// There are too many orders for a key each. So each stored chunk of orders has a Bloom filter of its client IDs, in a series
+// of its own, at two bytes a name. A search reads the filters, and only those chunks that may have the name.
+// Chunks that were stored before the index kept filters are searched as bytes, which needs no decoding.
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// nameFilter has so many bits for each name. Its encoding is that of Pebble's own tables, and so does not change.
+const nameFilter = bloom.FilterPolicy(16)
+
+// maxSkimmedBytes bounds the filters and chunks of one series that a search by name looks at. As filters, that is over 100 million orders.
+const maxSkimmedBytes = 256 << 20
+
+// filterKinds has the kind of the filters for each kind of chunk that has them.
+var filterKinds = map[kind]kind{filledOrders: filledNames, unfilledOrders: unfilledNames}
+
+// filteredFromKey holds the time from which every chunk of orders with a client ID has a filter. It is stored with each segment.
+func (s *stream) filteredFromKey() []byte { return metaKey("filtered/" + s.name) }
+
+// loadFilteredFrom follows the loading of the stream's progress. An index without the key has no filters yet.
+func (s *stream) loadFilteredFrom() error {
+	s.filteredFrom = s.time + 1
+	value, err := s.index.get(s.filteredFromKey())
+	if value == nil {
+		return err
+	}
+	r := wire.NewReader(value)
+	s.filteredFrom = wire.Int[unit.Time](r)
+	if err := r.Close(); err != nil {
+		return fmt.Errorf("%w: the start of its filters is %w", errUnfit, err)
+	}
+	return nil
+}
+
+func newFilterWriter() pebble.FilterWriter { return nameFilter.NewWriter(pebble.TableFilter) }
+
+// putFilter adds the filter of a chunk that starts at that time, if the chunk needs one.
+func putFilter(b *kv.Batch, filter pebble.FilterWriter, s series, start unit.Time, c *chunk) error {
+	filters, isFiltered := filterKinds[s.kind]
+	if !isFiltered || len(c.names) == 0 {
+		return nil
+	}
+	for i := range c.names {
+		filter.AddKey(c.names[i][:])
+	}
+	return b.Set(series{filters, s.subject}.appendKey(nil, start), filter.Finish(wire.AppendInt(nil, start)), nil)
+}
+
+// mayHaveName reports whether a chunk or an entry can have an order that w asks for.
+func (w *window) mayHaveName(encoded []byte) bool {
+	return w.name == (unit.ClientID{}) || bytes.Contains(encoded, w.name[:])
+}
+
+// walkNamed is walk, newest first, for a window with a name. It leaves out most chunks that have no order with that name.
+func (v *view) walkNamed(s series, w window, visit func(chunk []byte) bool) error {
+	chunks, err := v.store.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return err
+	}
+	defer chunks.Close()
+
+	skimmed, going := 0, true
+	var readErr error
+	visitChunk := func(chunk []byte) bool {
+		skimmed += len(chunk)
+		going = visit(chunk)
+		return going && skimmed <= maxSkimmedBytes
+	}
+	visitFilter := func(value []byte) bool {
+		skimmed += len(value)
+		r := wire.NewReader(value)
+		start := wire.Int[unit.Time](r)
+		if !nameFilter.MayContain(pebble.TableFilter, r.Rest(), w.name[:]) {
+			return skimmed <= maxSkimmedBytes
+		}
+		var chunk []byte
+		chunk, readErr = valueAt(chunks, s.appendKey(nil, start))
+		return readErr == nil && visitChunk(chunk)
+	}
+
+	filtered, older := w, w
+	filtered.from = max(w.from, v.filteredFrom)
+	older.to = min(w.to, v.filteredFrom-1)
+	err = v.walk(series{filterKinds[s.kind], s.subject}, filtered, visitFilter)
+	err = cmp.Or(err, readErr)
+	if err == nil && going && skimmed <= maxSkimmedBytes {
+		err = v.walk(s, older, visitChunk)
+	}
+	if err == nil && going && skimmed > maxSkimmedBytes {
+		return errTooManyOrders
+	}
+	return err
+}
+
+// valueAt is nil if the key is absent. A chunk can be, where a damaged index was salvaged, and that time is then a gap.
+func valueAt(store *pebble.Iterator, key []byte) ([]byte, error) {
+	store.SetBounds(key, append(bytes.Clone(key), 0))
+	if !store.First() {
+		return nil, nameDamage(store.Error())
+	}
+	value, err := store.ValueAndErr()
+	return value, nameDamage(err)
+}
