@@ -122,6 +122,9 @@ func ParseRequest(body []byte) (*Request, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
+	if err := r.checkKeys(body); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 
