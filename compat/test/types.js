@@ -8,6 +8,7 @@ import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, it } from "node:test";
 import { promisify } from "node:util";
+import { inflateRawSync } from "node:zlib";
 import * as hl from "@nktkas/hyperliquid";
 import WebSocket from "ws";
 import { devnet, repository, trader, wallet } from "./devnet.js";
@@ -21,6 +22,10 @@ const SECTIONS = {
   Queries: { module: "info", ending: "Response" },
   Subscriptions: { module: "subscription", ending: "Event" },
 };
+
+// The pinned client is older than this subscription. The type is the one that its version 0.33.3 publishes.
+const FAST_CONTEXTS = "fastAssetCtxs";
+const NEWER_TYPES = { [FAST_CONTEXTS]: "Record<string, { markPx?: string; midPx?: string | null }>" };
 
 /** The calls that a section's table lists, by what it says of them: "served", "empty" or "refused". */
 async function documented(section) {
@@ -46,7 +51,7 @@ async function assertTypes(samples) {
     const { module, ending } = SECTIONS[section];
     lines.push(`import type * as ${module} from "@nktkas/hyperliquid/api/${module}";`);
     for (const [call, replies] of Object.entries(calls)) {
-      const type = `${module}.${call[0].toUpperCase()}${call.slice(1)}${ending}`;
+      const type = NEWER_TYPES[call] ?? `${module}.${call[0].toUpperCase()}${call.slice(1)}${ending}`;
       lines.push(
         ...replies.map((reply) => `{ let wanted: ${type}; const reply = asWritten(${JSON.stringify(reply)}); wanted = reply; }`),
       );
@@ -128,9 +133,15 @@ export default function types() {
     const withoutArguments = ["allDexsAssetCtxs"];
     for (const name of (await documented("Subscriptions")).served) {
       samples.Subscriptions[name] = [];
+      if (name === FAST_CONTEXTS) {
+        const inflate = (text) => JSON.parse(inflateRawSync(Buffer.from(text, "base64")));
+        await socket.subscribe(name, { type: name }, (event) => keep("Subscriptions", name, inflate(event.detail)));
+        continue;
+      }
       const topic = withoutArguments.includes(name) ? [] : [{ user, coin, interval: "1m" }];
       await subscriptions[name](...topic, (event) => keep("Subscriptions", name, event));
     }
+    await eventually(() => has(samples.Subscriptions[FAST_CONTEXTS][0][coin], { markPx: "5.5", midPx: "5.3" }));
   });
 
   it("takes every action", async () => {

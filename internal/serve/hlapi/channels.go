@@ -58,6 +58,9 @@ var channels = map[string]channel{
 		contexts, err := s.assetContexts(p)
 		return object{"dex": "", "ctxs": contexts}, err
 	}},
+	"fastAssetCtxs": {name: "fastAssetCtxs", pace: halfSecond, state: func(s *Server, p present, t topic) (any, error) {
+		return s.fastAssetContexts(p, t)
+	}},
 	"allDexsAssetCtxs": {name: "allDexsAssetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
 		contexts, err := s.assetContexts(p)
 		return object{"ctxs": inTheOnlyDex(contexts)}, err

@@ -1,8 +1,11 @@
 package hlapi
 
 import (
+	"bytes"
+	"compress/flate"
 	"context"
 	"encoding/json"
+	"errors"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
@@ -108,6 +111,37 @@ func (s *Server) assetContexts(p present) (json.RawMessage, error) {
 		}
 		return encode(contexts), nil
 	})
+}
+
+// fastAssetContexts gives every coin's mark and mid, as JSON that is compressed with DEFLATE and then written in base64.
+func (s *Server) fastAssetContexts(p present, t topic) (json.RawMessage, error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	return remember(p.memo, t, func() (json.RawMessage, error) {
+		prices := make(object, len(s.markets))
+		for coin, market := range s.markets {
+			d, err := s.depth(p, market, shownLevels)
+			if err != nil {
+				return nil, err
+			}
+			m := &s.genesis.Markets[market]
+			prices[coin] = object{"markPx": px(m, p.state.Price(market)), "midPx": d.mid(m)}
+		}
+		compressed, err := deflate(encode(prices))
+		return encode(compressed), err
+	})
+}
+
+func deflate(text []byte) ([]byte, error) {
+	var compressed bytes.Buffer
+	w, err := flate.NewWriter(&compressed, flate.BestSpeed)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.Write(text)
+	err = errors.Join(err, w.Close())
+	return compressed.Bytes(), err
 }
 
 func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
