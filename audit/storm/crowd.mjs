@@ -146,7 +146,7 @@ export class Crowd {
 
   post(owner, action, actions, { vault, account = vault ?? owner.address } = {}) {
     owner.nonce = Math.max(Date.now(), owner.nonce + 1);
-    const { id, body } = request(owner, action, owner.nonce, { vault, items: actions.length });
+    const { id, body } = request(owner, action, owner.nonce, { vault, items: actions.length, payOn: `Halyard:${this.chainID}` });
     const r = this.enter(account, id, actions, { body, mark: Buffer.from(body.signature.r.slice(2), "hex") });
     this.deliver(r, chance(0.4) && pick(this.sockets));
     return r;

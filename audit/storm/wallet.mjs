@@ -115,17 +115,18 @@ const TRADING = domain("Exchange", 1337),
   SOURCES = { Testnet: keccak("b"), Mainnet: keccak("a") };
 
 // request signs an action, whose keys must be in the order that the protocol hashes. It also gives its first item's ID.
-export function request(owner, action, nonce, { vault, items = 1, chain = "Testnet" } = {}) {
+// A payment is signed for the chain payOn, since one for the testnet counts only on a devnet.
+export function request(owner, action, nonce, { vault, items = 1, chain = "Testnet", payOn = chain } = {}) {
   let digest;
   if (action.type === "usdSend" || action.type === "withdraw3") {
-    Object.assign(action, { hyperliquidChain: chain, signatureChainId: "0x1", time: nonce });
+    Object.assign(action, { hyperliquidChain: payOn, signatureChainId: "0x1", time: nonce });
     const type = keccak(
       `HyperliquidTransaction:${action.type === "usdSend" ? "UsdSend" : "Withdraw"}(string hyperliquidChain,string destination,string amount,uint64 time)`,
     );
     digest = keccak(
       Buffer.of(0x19, 1),
       MONEY,
-      keccak(type, keccak(chain), keccak(action.destination), keccak(action.amount), word(nonce)),
+      keccak(type, keccak(payOn), keccak(action.destination), keccak(action.amount), word(nonce)),
     );
   } else {
     digest = keccak(

@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -60,7 +61,7 @@ func (l *severableLink) relayTo(t *testing.T, endpoint string) string {
 
 // Nobody lies. The client is cut off for longer than its validators keep blocks, and is then connected again.
 func TestAClientThatWasAwayForLongerThanBlocksAreKeptGoesOn(t *testing.T) {
-	n := newNetwork(t, "--chain-id", config.DevnetPrefix+"-pruned") // Only a devnet may keep so few blocks.
+	n := newNetwork(t, "--chain-id", genesis.DevnetPrefix+"-pruned") // Only a devnet may keep so few blocks.
 	n.killAll()
 	for i := range n.nodes {
 		path := filepath.Join(config.HomeOf(n.dir, i), "config.toml")

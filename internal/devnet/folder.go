@@ -73,7 +73,7 @@ func (o Options) stored() (*genesis.Genesis, error) {
 func (o Options) found(s *sites) (*genesis.Genesis, error) {
 	faucet := config.NewKey()
 	g := &genesis.Genesis{
-		ChainID:    config.RandomChainID(config.DevnetPrefix),
+		ChainID:    config.RandomChainID(genesis.DevnetPrefix),
 		Time:       time.Now().UTC().Truncate(time.Second),
 		Rules:      genesis.DefaultRules(),
 		Markets:    config.DefaultMarkets(),

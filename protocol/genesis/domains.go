@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -41,6 +42,21 @@ func MainnetDomains(chainID string) Domains {
 // AcceptsMainnet reports whether anything signed for Hyperliquid's mainnet is good here.
 func (d *Domains) AcceptsMainnet() bool {
 	return slices.Contains(d.Sources, "a") || slices.Contains(d.Chains, "Mainnet")
+}
+
+// DevnetPrefix begins the chain id of a devnet, whose money is worth nothing.
+const DevnetPrefix = "devnet"
+
+// IsDevnet reports whether the network's money is worth nothing.
+func (g *Genesis) IsDevnet() bool { return strings.HasPrefix(g.ChainID, DevnetPrefix+"-") }
+
+// TrustsWithMoney reports whether a signature for one of the genesis's chains may pay, withdraw or approve a wallet.
+//
+// People sign freely for a testnet, so from protocol 2 on that counts only on a devnet. The exception is a
+// genesis that has no chain of its own, whose accounts might otherwise have no way to withdraw.
+func (g *Genesis) TrustsWithMoney(chain string) bool {
+	hasOwnChain := slices.Contains(g.EIP712.Chains, OwnDomain(g.ChainID))
+	return chain != "Testnet" || g.IsDevnet() || !hasOwnChain
 }
 
 func (d *Domains) validate(c *checker, chainID string) {

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/halyard-exchange/halyard/protocol/eip712"
@@ -57,7 +58,8 @@ func MessageOf(g *genesis.Genesis, nonce unit.ID, actions ...envelope.Action) (*
 	}
 	domains := g.EIP712.Sources
 	if m.Type.ByOwner() {
-		domains, m.ChainID = g.EIP712.Chains, signingChainID
+		m.ChainID = signingChainID
+		domains = slices.DeleteFunc(slices.Clone(g.EIP712.Chains), func(chain string) bool { return !g.TrustsWithMoney(chain) })
 	}
 	if len(actions) == 0 || len(domains) == 0 {
 		return nil, refusal.Errorf(refusal.BadRequest, "there are no actions, or the genesis accepts no EIP-712 signatures")

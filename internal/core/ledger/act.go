@@ -28,6 +28,9 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if x.Action.Kind == envelope.Decree {
 		return d.enact(x)
 	}
+	if needsOwnChain(d.genesis, d.Protocol(), x) {
+		return refusal.BadSignature
+	}
 	key := actedKey(x)
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed

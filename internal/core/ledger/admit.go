@@ -27,6 +27,11 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if e.Lapsed(now) {
 		return refusal.Errorf(refusal.Expired, "expiresAfter has passed: the time is %d", now/unit.Millisecond)
 	}
+	if e.Request != nil && needsOwnChain(s.genesis, s.ProtocolAt(height+1), new(e.Excerpt(0))) {
+		const text = "this network's money is real, and anyone could replay a signature from Hyperliquid's testnet: " +
+			"sign %s with the hyperliquidChain %q, as the trading screen does"
+		return refusal.Errorf(refusal.BadRequest, text, e.Request.Type, genesis.OwnDomain(s.genesis.ChainID))
+	}
 	account, _ := s.Account(e.Account)
 	for i := range e.Actions {
 		if kind := e.Actions[i].Kind; kind.IsCancel() {

@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,7 +19,7 @@ func (c walletChain) relay(signer string, account unit.Address, m eip712.Message
 	m.Nonce = uint64(c.nonce) / 1000
 	m.Domain = c.g.EIP712.Sources[0]
 	if m.Type.ByOwner() {
-		m.Domain = c.g.EIP712.Chains[0]
+		m.Domain = genesis.OwnDomain(c.g.ChainID)
 	}
 	request := hyperliquid.SignMessage(testkit.Wallet(signer), &m)
 	e, err := envelope.Wrap(c.g, &m, request.Signature, wallet(signer), account)

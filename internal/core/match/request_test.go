@@ -51,6 +51,9 @@ func (t *traffic) request() *envelope.Envelope {
 		if err != nil {
 			continue
 		}
+		if m.Type.ByOwner() && t.genesis.IsProtocol1(t.height) {
+			m.Domain = "Testnet" // which that protocol accepts
+		}
 		if t.oneIn(10) { // so that requests share nonces, and noops find something to void
 			m.Nonce -= m.Nonce % 250
 		}

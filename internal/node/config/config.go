@@ -203,9 +203,6 @@ func Parse(text []byte) (Config, error) {
 	return c, err
 }
 
-// DevnetPrefix begins the chain id of a devnet, whose money is worth nothing.
-const DevnetPrefix = "devnet"
-
 // minKeepBlocks leaves a peer the blocks that follow any ledger on offer. It is also
 // more than archive.MaxUnsaved, the blocks that a restart may have to replay.
 const minKeepBlocks = 64
@@ -222,7 +219,7 @@ func (c *Config) checkKeepBlocks(g *genesis.Genesis) error {
 	if err := within("keep_blocks", c.KeepBlocks, minKeepBlocks, math.MaxInt32); err != nil {
 		return err
 	}
-	if strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+	if g.IsDevnet() {
 		return nil
 	}
 	setting, span := "keep_outcomes", c.KeepOutcomes.Duration
@@ -257,7 +254,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		c.API.validate(),
 		c.Signer.Validate(),
 	}
-	if c.API.Faucet != "" && !strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+	if c.API.Faucet != "" && !g.IsDevnet() {
 		problems = append(problems, fmt.Errorf("api.faucet is set, but %s is not a devnet", g.ChainID))
 	}
 	if c.LogFormat != "text" && c.LogFormat != "json" {

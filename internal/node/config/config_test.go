@@ -120,7 +120,7 @@ func TestAValidatorKeepsTheBlocksThatTheLastBookIsCheckedAgainst(t *testing.T) {
 		chainID string
 		keep    uint64
 		valid   bool
-	}{{"main", 0, true}, {"main", 518_400, true}, {"main", 1000, false}, {DevnetPrefix + "-1", 64, true}} {
+	}{{"main", 0, true}, {"main", 518_400, true}, {"main", 1000, false}, {genesis.DevnetPrefix + "-1", 64, true}} {
 		configs[0].History.Keep.Duration = 24 * time.Hour
 		g.ChainID, configs[0].KeepBlocks = c.chainID, c.keep
 		if err := configs[0].Validate(g); (err == nil) != c.valid {

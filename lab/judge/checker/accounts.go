@@ -172,6 +172,9 @@ func (l *accounts) act(b *contents) {
 func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawal {
 	a, action := l.account(x.Account), x.Action.Account
 	l.checkSigner(h, a, x)
+	if x.Request != nil && !x.IsRevocation() && !l.Genesis.IsProtocol1(h) {
+		l.expect(Conserved, l.Genesis.TrustsWithMoney(x.Request.Domain), h, "%v's action counted, though it was signed for a testnet", x.Account)
+	}
 	switch x.Action.Kind {
 	case envelope.Deposit:
 		l.expect(Conserved, !l.deposits[action.Number], h, "deposit %d was credited twice", action.Number)
