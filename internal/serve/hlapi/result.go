@@ -261,7 +261,7 @@ const oldOrderInDoubt = " (The old order may have been, or may yet be, canceled 
 // that no block has had, and any cancel runs under a used ID.
 // So the cancel is known to have failed only if it named an ID, and the block refused it.
 func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
-	if r.replaced != 0 || r.inForce {
+	if r.replaced != 0 {
 		return true
 	}
 	if !e.Request.Type.Modifies() || !r.decided {
@@ -269,7 +269,7 @@ func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
 	}
 	_, byName := e.ReplacedName(i)
 	cancelWasRefused := r.Status == block.Dropped && r.Reason == refusal.OrderClosed
-	return byName || !cancelWasRefused
+	return byName || r.inForce || !cancelWasRefused
 }
 
 // status is "resting" for an order that is open after its block, even if part

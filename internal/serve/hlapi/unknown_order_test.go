@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -12,7 +13,10 @@ const neverPlaced = "Order was never placed…"
 func TestACancelOfAnOidThatTheAccountNeverHadIsAnError(t *testing.T) {
 	v := newChain(t).serve()
 	bens := v.rest(ben, buy(1, 990))
-	v.trade(v.sign(ana, cancel(bens.Nonce))).has(first+".error", neverPlaced, first+".inForce", true)
+	answer := v.trade(v.sign(ana, cancel(bens.Nonce))).has(first+".error", neverPlaced, first+".inForce", true)
+	if strings.Contains(answer.at(first+".error"), "old order") {
+		t.Errorf("a cancel is answered as a modification: %s", answer.text)
+	}
 	v.about(ben, "openOrders").has("#", 1)
 	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, bens.Nonce)).has("order.reason", "order_closed", "order.explanation", "this account never had…")
 }
