@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,6 +41,8 @@ func TestSubscriptionsAreEchoedAndThenServed(t *testing.T) {
 func TestEveryChannelHearsOfATrade(t *testing.T) {
 	v := newChain(t).serve()
 	ask := v.rest(ana, sell(1, 1001, named))
+	const noMid = `{"markPx":"1000.0","midPx":null}`
+	const marksAndMids = `{"M0":` + noMid + `,"M1":` + noMid + `,"M2":` + noMid + `}`
 	want := map[string][]any{
 		"l2Book":             {"data.levels.1.#", 0},
 		"bbo":                {"data.bbo", "[null,null]"},
@@ -55,6 +58,7 @@ func TestEveryChannelHearsOfATrade(t *testing.T) {
 
 		"allDexsClearinghouseState": {"data.clearinghouseStates.0.0", "", "data.clearinghouseStates.0.1.assetPositions.0.position.szi", -1},
 		"assetCtxs":                 {"data.ctxs.#", 3, "data.ctxs.0.openInterest", 1},
+		"fastAssetCtxs":             {"data", base64.StdEncoding.EncodeToString(must(deflate([]byte(marksAndMids))))},
 		"allDexsAssetCtxs":          {"data.ctxs.0.1.0.openInterest", 1},
 		"openOrders":                {"data.user", ana.Address(), "data.orders", "[]"},
 		"webData2":                  {"data.openOrders", "[]", "data.clearinghouseState.assetPositions.0.position.szi", -1, "data.cumLedger", 100_000},
