@@ -1,0 +1,84 @@
+// Command upgrade takes networks that the first release really made to this release, by the commands of
+// docs/upgrading.md, and checks that nothing is lost. All trading is done by the first release's own command and
+// clients. Run it with "make upgrade", which builds that release. docs/upgrading.md describes the trials.
+package main
+
+import (
+	"flag"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+var (
+	oldTree    = flag.String("old", "out/db3998e8", "a checkout of the first release, with bin/halyard, bin/maker and its TypeScript client built")
+	newBinary  = flag.String("new", "bin/halyard", "this release's binary")
+	outDir     = flag.String("out", "out/upgrade", "the folder for each trial's nodes, which is kept if the trial fails")
+	chosen     = flag.String("trials", "stopped,killed,founded", "those to run; there are also timed and fixtures")
+	lateBlocks = flag.Uint64("late", 300, "how many blocks the late validator misses; an hour has 14400")
+	interval   = flag.Duration("interval", 250*time.Millisecond, "the least time between blocks")
+	resting    = flag.Int("resting", 3_000_000, "how many orders rest in the timed trial")
+)
+
+var trials = map[string]func(*network){
+	"stopped":  func(n *network) { upgradeUnderLoad(n, stopCleanly) },
+	"killed":   func(n *network) { upgradeUnderLoad(n, kill) },
+	"founded":  tradeOnNewNetwork,
+	"timed":    timeLargeUpgrade,
+	"fixtures": makeFixtures,
+}
+
+func main() {
+	flag.Parse()
+	for _, path := range []*string{oldTree, newBinary, outDir} {
+		*path = must(filepath.Abs(*path))
+	}
+	for name := range strings.SplitSeq(*chosen, ",") {
+		if trials[name] == nil {
+			log.Fatalf("there is no trial %q", name)
+		}
+		log.SetPrefix(name + ": ")
+		dir := filepath.Join(*outDir, name)
+		check(os.RemoveAll(dir))
+		check(os.MkdirAll(dir, 0o700))
+		run(trials[name], dir)
+		check(os.RemoveAll(dir))
+		log.Print("passed")
+	}
+}
+
+// run leaves no process behind. A trial fails by a panic.
+func run(trial func(*network), dir string) {
+	n := &network{dir: dir}
+	defer n.close()
+	trial(n)
+}
+
+func oldBinary() string { return filepath.Join(*oldTree, "bin", "halyard") }
+
+func check(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+// await calls attempt until it returns nil.
+func await(what string, attempt func() error) {
+	const patience = 3 * time.Minute
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		err := attempt()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			log.Panicf("waiting for %s: %v", what, err)
+		}
+	}
+}
