@@ -4,6 +4,8 @@ import "fmt"
 
 // Kind says which handler a message is for. Every kind is numbered here, so that
 // two protocols cannot claim one number and a test rig can list them all.
+//
+// Releases share these numbers, so a new kind goes last, and one that is no longer sent keeps its place. A test holds them.
 type Kind byte
 
 // The kinds of message. Each comment says which connection carries the kind.

@@ -22,10 +22,10 @@ type Network interface {
 	Stats() Stats
 }
 
-// Decoded is a handler that drops a message unless it is a well-formed T.
+// Decoded is a handler that drops a message unless it begins with a well-formed T.
 func Decoded[T any, P wire.Item[T]](handle func(from unit.Validator, m *T)) func(from int, msg []byte) {
 	return func(from int, msg []byte) {
-		if m, err := wire.Decode[T, P](msg); err == nil {
+		if m, err := wire.DecodeMessage[T, P](msg); err == nil {
 			handle(unit.Validator(from), m)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	protocolFamily = "halyard-mesh/"
 	// protocolVersion rises only with a change that cannot be rolled out, since peers of two versions do not talk.
-	// A new kind of message needs none, and nor does a new field at the end of a message: see On.
+	// A new kind of message needs none, and nor does a new field at the end of a message: see Decoded.
 	protocolVersion = "2"
 
 	// mismatchWarningEvery bounds the log of one peer, which dials every second.

@@ -18,8 +18,8 @@ import (
 )
 
 // formatMarker names the format of all that a data folder holds. Its number rises with any change after which an older
-// binary would misread that. The archive's folder has a second, so that the loss of one file does not make the data
-// look older than it is, and so that a copy of the archive carries its format along.
+// binary would misread that. The archive and the book, which operators may copy from another node, have one each too.
+// So the loss of one file does not make the data look older than it is.
 const (
 	formatPrefix = "format-"
 	formatMarker = formatPrefix + "5"
@@ -43,8 +43,10 @@ var ErrOtherUpgrade = errors.New("wrong_upgrade")
 // Without it, such a folder would be taken for a damaged one.
 func CheckFormat(dir string) error {
 	d := dataFolder(dir)
-	own, archives := d.markers(formatPrefix), d.archive().markers(formatPrefix)
-	all := slices.Concat(own, archives)
+	var all []string
+	for _, folder := range d.marked() {
+		all = append(all, folder.markers(formatPrefix)...)
+	}
 	if len(all) == 0 && d.has(archiveDir) {
 		all = []string{"a format that has no marker"}
 	}
@@ -87,10 +89,17 @@ func (d dataFolder) markGenesis(g *genesis.Genesis) error {
 
 // create makes the folder and marks its format, before anything else is put in it.
 func (d dataFolder) create() error {
-	if err := d.mark(formatPrefix, formatMarker); err != nil {
-		return err
+	for _, folder := range d.marked() {
+		if err := folder.mark(formatPrefix, formatMarker); err != nil {
+			return err
+		}
 	}
-	return d.archive().mark(formatPrefix, formatMarker)
+	return nil
+}
+
+// marked lists the folders that have a format marker.
+func (d dataFolder) marked() []dataFolder {
+	return []dataFolder{d, d.archive(), dataFolder(d.path(bookDir))}
 }
 
 func (d dataFolder) archive() dataFolder { return dataFolder(d.path(archiveDir)) }

@@ -31,7 +31,11 @@ func contentsOf(t *testing.T, dir string) map[string]string {
 func TestDataOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for name, change := range map[string]func(dataFolder) error{
 		"older": func(d dataFolder) error {
-			return errors.Join(os.Remove(d.path(formatMarker)), os.Remove(d.path(archiveDir, formatMarker)))
+			return errors.Join(os.Remove(d.path(formatMarker)), os.Remove(d.path(archiveDir, formatMarker)), os.Remove(d.path(bookDir, formatMarker)))
+		},
+		"format 3": func(d dataFolder) error { return os.Rename(d.path(formatMarker), d.path(formatPrefix+"3")) },
+		"a newer book": func(d dataFolder) error {
+			return os.Rename(d.path(bookDir, formatMarker), d.path(bookDir, formatPrefix+"99"))
 		},
 		"newer": func(d dataFolder) error { return os.Rename(d.path(formatMarker), d.path(formatPrefix+"99")) },
 	} {

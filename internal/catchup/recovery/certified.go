@@ -43,7 +43,7 @@ func newCertifiedOffers(g *genesis.Genesis) *certifiedOffers {
 func (o *certifiedOffers) onCertified(from int, msg []byte) {
 	r := wire.NewReader(msg)
 	all := wire.List[certified](r, offeredCheckpoints)
-	if r.Close() != nil {
+	if r.CloseMessage() != nil {
 		return
 	}
 	o.mu.Lock()

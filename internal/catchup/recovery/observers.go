@@ -210,7 +210,7 @@ func (s signatures) certificate(c checkpoint, validators genesis.Validators) (al
 
 // AnswerWant answers an observer's message of mesh.KindWant. It returns nil if that is malformed.
 func (s *Service) AnswerWant(request []byte) []byte {
-	w, err := wire.Decode[want](request)
+	w, err := wire.DecodeMessage[want](request)
 	if err != nil {
 		return nil
 	}
@@ -219,7 +219,7 @@ func (s *Service) AnswerWant(request []byte) []byte {
 
 // AnswerGet answers an observer's message of mesh.KindGet. It returns nil if that chunk is not here.
 func (s *Service) AnswerGet(request []byte) []byte {
-	g, err := wire.Decode[get](request)
+	g, err := wire.DecodeMessage[get](request)
 	if err != nil {
 		return nil
 	}
@@ -245,7 +245,7 @@ func NewObserverSeeker(cfg Config, upstreams int) *ObserverSeeker {
 func (s *ObserverSeeker) onCertified(from int, msg []byte) {
 	r := wire.NewReader(msg)
 	all := wire.List[certified](r, offeredCheckpoints)
-	if r.Close() != nil {
+	if r.CloseMessage() != nil {
 		return
 	}
 	o := new(offer)

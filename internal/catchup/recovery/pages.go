@@ -72,7 +72,7 @@ func (p *pager) onGetPage(from unit.Validator, g *getPage) {
 // AnswerGetPage answers an observer's message of mesh.KindGetPage. It returns nil if that is malformed.
 // This node's own backfill has sought every part up to soughtTo.
 func AnswerGetPage(a *archive.Archive, txs archive.TxsSource, soughtTo unit.Height, request []byte) []byte {
-	g, err := wire.Decode[getPage](request)
+	g, err := wire.DecodeMessage[getPage](request)
 	if err != nil {
 		return nil
 	}

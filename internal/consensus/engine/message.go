@@ -168,7 +168,7 @@ func pack(channel byte, m interface{ Append([]byte) []byte }) p2p.Envelope {
 
 // unpack returns nil for a malformed message.
 func unpack[T any, P wire.Item[T]](e p2p.Envelope) *T {
-	m, err := wire.Decode[T, P](e.Message.(*gogotypes.BytesValue).Value)
+	m, err := wire.DecodeMessage[T, P](e.Message.(*gogotypes.BytesValue).Value)
 	if err != nil {
 		return nil
 	}

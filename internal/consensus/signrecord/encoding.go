@@ -9,8 +9,14 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
+// ErrOtherVersion says that a record was written by a later release. It is not lost, and must not be replaced.
+var ErrOtherVersion = errors.New("other_format")
+
 // stored is a Record as JSON. The last step is spelt out for whoever reads the file.
 type stored struct {
+	// Version is left out while it is 1. A later release must set it if this one would misread its records.
+	Version int `json:"version,omitempty"`
+
 	Height   int64 `json:"height,string"`
 	Round    int32 `json:"round"`
 	Step     int   `json:"step"`
@@ -82,7 +88,11 @@ func encode(r Record, from origin) ([]byte, error) {
 
 func decode(text []byte) (Record, origin, error) {
 	var s stored
-	if err := json.Unmarshal(text, &s); err != nil {
+	err := json.Unmarshal(text, &s)
+	if s.Version > 1 {
+		return Record{}, origin{}, fmt.Errorf("%w: the record of signatures has version %d, and this release reads version 1", ErrOtherVersion, s.Version)
+	}
+	if err != nil {
 		return Record{}, origin{}, err
 	}
 	if s.Checksum != s.checksum() {

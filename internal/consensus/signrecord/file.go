@@ -109,6 +109,9 @@ func Read(path, chainID string) (*File, error) {
 		f.record, f.Loss = believe(text, identity, chainID)
 		f.madeFor = keyNamedIn(text)
 	}
+	if errors.Is(f.Loss, ErrOtherVersion) {
+		return nil, fmt.Errorf("%w: run the release that wrote %s", f.Loss, path)
+	}
 	if f.Loss == nil {
 		if err := f.checkMark(text); err != nil {
 			return nil, err
@@ -124,6 +127,8 @@ func Read(path, chainID string) (*File, error) {
 func believe(text []byte, identity, chainID string) (Record, error) {
 	record, origin, err := decode(text)
 	switch {
+	case errors.Is(err, ErrOtherVersion):
+		return Record{}, err
 	case err != nil:
 		return Record{}, fmt.Errorf("it is damaged: %w", err)
 	case origin.ChainID != "" && origin.ChainID != chainID:

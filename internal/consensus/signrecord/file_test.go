@@ -180,3 +180,11 @@ func TestAFolderThatCannotBeWrittenIsFoundAtTheStart(t *testing.T) {
 		t.Error("it is opened, and only the first signature would fail")
 	}
 }
+
+func TestTheRecordOfALaterReleaseIsNotTakenForALostOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), FileName)
+	check(t, os.WriteFile(path, []byte(`{"height": [7], "version": 2}`), 0o600))
+	if _, err := Open(path, "any"); !errors.Is(err, ErrOtherVersion) {
+		t.Errorf("it opened with %v", err)
+	}
+}

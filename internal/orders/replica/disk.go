@@ -13,12 +13,14 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -129,7 +131,8 @@ func (r *Replica) distrustSavedBook(why error) {
 }
 
 // restore makes the checkpoint the book. If it is damaged there is then no book, and peers are asked for one.
-func (r *Replica) restore(height unit.Height) {
+// It fails only for a checkpoint of another release, which must not be replaced.
+func (r *Replica) restore(height unit.Height) error {
 	r.mu.RLock()
 	label := r.saving.label
 	r.mu.RUnlock()
@@ -140,17 +143,20 @@ func (r *Replica) restore(height unit.Height) {
 		matcher, adopted, err = r.readBook(r.saving.genesis, book)
 		return err
 	})
+	if errors.Is(err, book.ErrUnknownVersion) {
+		return fmt.Errorf("%w: the saved book: %w; run the release that wrote it", savedbook.ErrOtherVersion, err)
+	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.Position.Load().Restoring {
-		return // A reset came first.
+		return nil // A reset came first.
 	}
 	if err != nil {
 		r.cfg.Logger.Error("the saved book is of no use", "why", err)
 		r.cfg.Disk.Store.Disregard()
 		r.Position.Store(Position{Height: height})
-		return
+		return nil
 	}
 	r.saving.replaysTo = r.backlog.newest.Load()
 	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
@@ -159,6 +165,7 @@ func (r *Replica) restore(height unit.Height) {
 	r.matcher = matcher
 	adopted(state.Time())
 	r.arrive(height, state)
+	return nil
 }
 
 // saveCut begins to save the batches of a committed block, which follows that cut.

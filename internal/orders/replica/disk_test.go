@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -314,4 +315,30 @@ func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
 			t.Errorf("the book is at %+v, and has published block %d", at, v.published)
 		}
 	})
+}
+
+func TestASavedBookOfALaterReleaseStopsTheValidatorAndIsKept(t *testing.T) {
+	store, err := savedbook.Open(vfs.NewMem(), "/book")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := newHistory()
+	h.addOrder(99_000)
+	var checkpoint bytes.Buffer
+	_, err = h.matcher.Checkpoint().WriteTo(&checkpoint)
+	draft, beginErr := store.Begin(t.Context(), 1, h.states[1])
+	if err := errors.Join(err, beginErr); err != nil {
+		t.Fatal(err)
+	}
+	checkpoint.Bytes()[2] = 99 // Its version follows the length and the kind of its first frame.
+	_, err = draft.Write(checkpoint.Bytes())
+	if err := errors.Join(err, draft.Commit()); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err = New(Config{Lanes: h, Disk: &Disk{Store: store}, Logger: slog.New(slog.DiscardHandler)}, 1, h.states[1]).Follow(ctx)
+	if !errors.Is(err, savedbook.ErrOtherVersion) || store.Label() == nil {
+		t.Errorf("the book ended with %v, and the checkpoint is %v", err, store.Label())
+	}
 }

@@ -97,7 +97,9 @@ func (r *Replica) followBlocks(ctx context.Context) error {
 			return err
 		}
 		if at.Restoring {
-			r.restore(at.Height)
+			if err := r.restore(at.Height); err != nil {
+				return err
+			}
 			continue
 		}
 		if _, err := r.backlog.newest.Await(ctx, func(h unit.Height) bool { return h > at.Height }); err != nil {

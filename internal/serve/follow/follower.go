@@ -257,7 +257,7 @@ func (f *Follower) follow(ctx context.Context, u *upstream, wait time.Duration) 
 }
 
 func (f *Follower) prove(message []byte) (engine.Proven, error) {
-	b, err := wire.Decode[Block](message)
+	b, err := wire.DecodeMessage[Block](message)
 	if err != nil {
 		return engine.Proven{}, lie(err)
 	}
@@ -321,7 +321,7 @@ func (f *Follower) matchOf(txs [][]byte) *ledger.Result {
 
 // onPreview keeps the batches of the next block, and has them matched.
 func (f *Follower) onPreview(message []byte) error {
-	p, err := wire.Decode[Preview](message)
+	p, err := wire.DecodeMessage[Preview](message)
 	if err != nil {
 		return err
 	}

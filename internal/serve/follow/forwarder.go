@@ -340,7 +340,7 @@ func askVerdicts(ctx context.Context, u *upstream, lot []*parcel) (verdicts, err
 	if err != nil {
 		return nil, err
 	}
-	all, err := wire.Decode[verdicts](answer)
+	all, err := wire.DecodeMessage[verdicts](answer)
 	if err != nil {
 		return nil, err
 	}

@@ -251,7 +251,7 @@ func fetchBatches(ctx context.Context, u *upstream, in *input, wait time.Duratio
 	if err != nil {
 		return nil, err
 	}
-	raws, err := wire.Decode[batches](answer)
+	raws, err := wire.DecodeMessage[batches](answer)
 	if err != nil {
 		return nil, lie(err)
 	}

@@ -165,7 +165,7 @@ func askIndex(ctx context.Context, u *upstream) (unit.Height, error) {
 	if err != nil {
 		return 0, err
 	}
-	index, err := wire.Decode[readIndex](answer)
+	index, err := wire.DecodeMessage[readIndex](answer)
 	if err != nil {
 		return 0, err
 	}

@@ -351,7 +351,7 @@ func (s *Server) serveLedger(c *call) error {
 }
 
 func (s *Server) takeOrders(c *call) error {
-	envelopes, err := wire.Decode[orders](c.request)
+	envelopes, err := wire.DecodeMessage[orders](c.request)
 	if err != nil {
 		return err
 	}

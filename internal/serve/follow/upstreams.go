@@ -329,7 +329,7 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 		u.roundTrip.Store(min(took, cmp.Or(u.roundTrip.Load(), took)))
 	}
 	if err == nil {
-		status, err = wire.Decode[Status](answer)
+		status, err = wire.DecodeMessage[Status](answer)
 	}
 	if err == nil {
 		u.height.Store(uint64(status.Height))

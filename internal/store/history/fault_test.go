@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -283,5 +284,19 @@ func TestADeadOrderIsNeitherOpenNorUnknown(t *testing.T) {
 	}
 	if o, found, err := v.Order(t.Context(), ana, dead.ID); refusal.CodeOf(err) != refusal.CatchingUp {
 		t.Errorf("the order is %+v, %v, %v", o, found, err)
+	}
+}
+
+func TestAnIndexOfALaterReleaseIsRefusedAndStaysInPlace(t *testing.T) {
+	c := newChain(t, 12, minute)
+	v := c.validator(forever)
+	hash := c.genesis.Hash()
+	v.check(errors.Join(v.db.Set(metaKey("identity"), append(hash[:], formatVersion+1), pebble.Sync), v.Close()))
+	defer v.archive.Close()
+	v.stopAll = func() {}
+	for range 2 { // The second would find none, had it been set aside.
+		if _, err := Open("history", c.genesis, v.archive, Options{FS: v.disk}); !errors.Is(err, ErrOtherVersion) {
+			t.Fatalf("it opened with %v", err)
+		}
 	}
 }

@@ -127,8 +127,11 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 
 func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
 
-// formatVersion rises with any change after which an older index would be misread. An index of another version is set aside.
+// formatVersion rises with any change after which an older index would be misread.
 const formatVersion = 2
+
+// ErrOtherVersion says that an index was written by a release that lays it out differently. It is left as it is.
+var ErrOtherVersion = errors.New("other_format")
 
 func (x *Index) open() (err error) {
 	x.damage.Store(nil)
@@ -148,6 +151,8 @@ func (x *Index) open() (err error) {
 		if err := x.db.Set(metaKey("identity"), identity, pebble.Sync); err != nil {
 			return err
 		}
+	case len(found) > len(hash) && found[len(hash)] != formatVersion:
+		return fmt.Errorf("%w: it has version %d, and this release reads version %d; run the release that wrote it", ErrOtherVersion, found[len(hash)], formatVersion)
 	case !bytes.Equal(found, identity):
 		return errOtherChain
 	}

@@ -28,7 +28,7 @@ const (
 )
 
 // errOtherChain says that nothing in an unfit index is of use.
-var errOtherChain = fmt.Errorf("%w: it is of another chain or version", errUnfit)
+var errOtherChain = fmt.Errorf("%w: it is of another chain", errUnfit)
 
 // retire closes an unfit index and moves it away. Queries are refused until replace has ended.
 func (x *Index) retire(why error) error {

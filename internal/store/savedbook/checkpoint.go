@@ -6,6 +6,7 @@ package savedbook
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -34,8 +35,11 @@ const (
 	syncEvery = 8 << 20
 )
 
-// ErrDamaged says that a checkpoint's bytes are not those that were written, or are of another version.
+// ErrDamaged says that a checkpoint's bytes are not those that were written.
 var ErrDamaged = errors.New("the saved book is damaged")
+
+// ErrOtherVersion says that a checkpoint is as it was written, by a release that lays it out differently.
+var ErrOtherVersion = errors.New("other_format")
 
 func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
 
@@ -48,7 +52,7 @@ func (l *Label) encode() []byte {
 func decodeLabel(encoded []byte) (*Label, error) {
 	l, r := new(Label), wire.NewReader(encoded)
 	if v := wire.Uint[uint8](r); v != version {
-		r.Fail("its version is %d", v)
+		return nil, fmt.Errorf("%w: it has version %d, and this release reads version %d; run the release that wrote it", ErrOtherVersion, v, version)
 	}
 	l.Height = wire.Uint[unit.Height](r)
 	r.Fill(l.Ledger[:])
@@ -255,7 +259,9 @@ func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(book io.Re
 		return nil, fmt.Errorf("%w: its ledger has the root %v, and not %v", ErrDamaged, state.Root(), root)
 	}
 	if err := restore(r); err != nil {
-		return nil, err
+		// The checksum tells damage from what restore cannot read for another reason, such as a later version.
+		_, _ = io.Copy(io.Discard, r) // If this fails, so does the checksum.
+		return nil, cmp.Or(r.verify(), err)
 	}
 	if err := r.verify(); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 var state = ledger.New(testkit.Genesis(4, 1, "ana", "bo"))
@@ -144,5 +145,22 @@ func TestAStartDeletesUnfinishedDrafts(t *testing.T) {
 	open(t, disk)
 	if names, err := disk.List("/book"); !slices.Equal(names, []string{cutsName}) {
 		t.Errorf("the folder has %v: %v", names, err)
+	}
+}
+
+func TestACheckpointOfALaterReleaseIsNotPassedOver(t *testing.T) {
+	disk := vfs.NewMem()
+	file, err := disk.Create(open(t, disk).path(checkpointName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	label := []byte{version + 1}
+	hash := unit.Sum(label)
+	frames := wire.AppendBytes(wire.AppendBytes(nil, label), hash[:])
+	if _, err := file.Write(append(frames, "whatever follows"...)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(disk, "/book"); !errors.Is(err, ErrOtherVersion) {
+		t.Errorf("it opened with %v", err)
 	}
 }
