@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
@@ -31,10 +32,13 @@ func makeFixtures(trial *network) {
 
 func (n *network) runDevnet(killed bool) {
 	args := append([]string{"devnet", "--api-port", "0", "--no-bots", "--observers", "1", "--funding-interval", "2s"}, n.makeTraders()...)
+	time.Sleep(time.Until(time.Now().Add(15 * time.Second).Truncate(time.Minute).Add(45 * time.Second))) // History is sealed as a minute ends.
 	devnet := &node{home: n.folder()}
 	devnet.Cmd = n.background(devnet.logFile(), n.command(oldBinary(), args...))
 	await("the devnet", func() error { return devnet.hasLogged("Ctrl-C stops") })
 	n.leaveBelongings()
+	(&node{api: n.directory().Endpoints[0]}).awaitHeight(85) // by which each validator has saved a checkpoint
+	n.trade("order sell 1 ETH --price 3210 --key cy")
 	recorded := n.recordAnswers(n.directory().Endpoints[0])
 	hasKeys := func(a answers.Answer) bool { return a.Field == "keys" } // They expire, and the fixtures must not.
 	check(os.WriteFile(filepath.Join(n.dir, "answers.json"), must(json.Marshal(slices.DeleteFunc(recorded, hasKeys))), 0o644))

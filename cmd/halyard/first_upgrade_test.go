@@ -1,0 +1,158 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
+)
+
+// These tests upgrade devnets that the first release really made. "make upgrade" does the same under load.
+
+// newUserOfFirstRelease has the home folder in testdata/db3998e8 of that name.
+func newUserOfFirstRelease(t *testing.T, fixture string) *user {
+	u := newUser(t, 1)
+	if out, err := exec.Command("tar", "--no-same-owner", "-xzf", "testdata/db3998e8/"+fixture+".tar.gz", "-C", u.home).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return u
+}
+
+// saveOutput runs a command that must succeed, and returns the file that holds its standard output.
+func (u *user) saveOutput(name, format string, args ...any) string {
+	u.t.Helper()
+	var complaint bytes.Buffer
+	cmd := u.command(fmt.Sprintf(format, args...))
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		u.t.Fatalf("%v: %v\n%s", cmd, err, &complaint)
+	}
+	path := filepath.Join(u.home, name)
+	must(u.t, os.WriteFile(path, out, 0o644))
+	return path
+}
+
+func filesIn(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if files[path] = ""; err == nil && !entry.IsDir() {
+			files[path] = read(t, path)
+		}
+		return err
+	}))
+	return files
+}
+
+// findsAllAsItWas resumes the devnet, and holds it to the first release's answers, queue and receipt.
+func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
+	signal = u.devnet("--no-bots --observers 1")
+	var recorded []answers.Answer
+	must(u.t, json.Unmarshal([]byte(read(u.t, filepath.Join(u.home, "answers.json"))), &recorded))
+	for _, name := range []string{"observer-0", "validator-0", "validator-1", "validator-2", "validator-3"} {
+		home := filepath.Join(u.home, "devnet", name)
+		u.run("status --home %s --wait ready --timeout %v", home, patience)
+		settings, err := config.ReadConfig(home)
+		must(u.t, err)
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			if err = answers.Check("http://"+settings.Listen.API, recorded); err == nil {
+				break // The history may take a moment to follow.
+			}
+		}
+		must(u.t, err)
+		log := read(u.t, filepath.Join(home, "node.log"))
+		if strings.Contains(log, "of no use") || !settings.IsObserver() && !strings.Contains(log, "read the saved book") {
+			u.t.Errorf("%s did not go on from its own disk", name)
+		}
+	}
+	u.await("the cancel-only blocks to end", func() bool { return u.command("order buy 3 ETH --price 3200 --key dee").Run() == nil })
+	fills := u.fills("dee", 0, 5)
+	for i, maker := range []string{"ben", "cy", "cy", "ana", "ben"} {
+		if fills[i].Maker.Account != u.run("keys show %s", maker) {
+			u.t.Errorf("fill %d is not with %s: %+v", i, maker, fills)
+		}
+	}
+	u.run("receipt verify %s/receipt.json --genesis %[1]s/devnet/genesis.json", u.home)
+	return signal
+}
+
+func TestADevnetThatTheFirstReleaseLeftByAKillUpgradesItself(t *testing.T) {
+	u := newUserOfFirstRelease(t, "killed")
+	u.findsAllAsItWas()(syscall.SIGKILL)
+	u.devnet("--no-bots --observers 1") // The book is now replayed across the upgrade.
+	u.says("orders cy", "3210")
+}
+
+func TestOperatorsUpgradeANetworkThatTheFirstReleaseLeftStopped(t *testing.T) {
+	u := newUserOfFirstRelease(t, "stopped")
+	devnet := filepath.Join(u.home, "devnet")
+	first, observer := config.HomeOf(devnet, 0), filepath.Join(devnet, "observer-0")
+	before := filesIn(t, devnet)
+	for _, command := range []string{"node", "check", "reindex"} {
+		u.fails(command+" --home "+first, "not_upgraded")
+	}
+
+	signer := t.TempDir() // as that of validator 2's remote signer
+	for _, name := range []string{config.GenesisFile, config.KeyFile, signrecord.FileName} {
+		must(t, os.WriteFile(filepath.Join(signer, name), []byte(read(t, filepath.Join(config.HomeOf(devnet, 2), name))), 0o600))
+	}
+	var entries string
+	signers := []string{first, config.HomeOf(devnet, 1), signer}
+	for i, home := range signers {
+		key := u.run("upgrade key %s/operator-%d.key", u.home, i)
+		entries += " " + u.saveOutput(fmt.Sprint("entry-", i), "upgrade enter --home %s --operator-key %s", home, key)
+	}
+	u.fails("upgrade key "+u.home+"/operator-0.key", "bad_flag")
+	u.fails("upgrade enter --operator-key 00 --home "+first, "bad_flag")
+	for _, height := range []int{50, 1_000_000} { // below the chain, and far above it
+		draft := u.saveOutput("draft", "upgrade draft --home %s --height %d %s", first, height, entries)
+		u.fails("upgrade sign --home "+first+" "+draft, "bad_upgrade: this validator has reached block")
+	}
+	sign := func(name, flags string) (signed []string) {
+		draft := u.saveOutput("draft", "upgrade draft --home %s %s %s", first, flags, entries)
+		for i, home := range signers {
+			signed = append(signed, u.saveOutput(fmt.Sprint(name, i), "upgrade sign --home %s %s", home, draft))
+		}
+		return signed
+	}
+	signed, other := sign("signed", ""), sign("other", "--height 200")
+	u.fails("upgrade agree --home "+first+" "+strings.Join(signed[:2], " "), "bad_upgrade: its signers have a power of 2")
+
+	// An upgrade that was signed and then called off has been overtaken by the chain.
+	for i := range signers {
+		signers[i] = fmt.Sprintf("%s --consensus-key %s/%s", devnet, config.HomeOf(devnet, i), config.KeyFile)
+	}
+	calledOff := strings.Join(sign("called-off", "--height 50"), " ")
+	u.fails("upgrade agree --home "+first+" "+calledOff, "wrong_upgrade")
+	u.fails("upgrade agree --home "+observer+" "+calledOff, "wrong_upgrade")
+	if !maps.Equal(before, filesIn(t, devnet)) {
+		t.Fatal("a home folder has changed before its operator agreed")
+	}
+
+	u.run("upgrade agree --home %s %s", first, strings.Join(other, " ")) // a slip, which can be mended until the height
+	u.run("upgrade agree --home %s %s", observer, strings.Join(signed, " "))
+	agreed := filepath.Join(observer, config.UpgradeFile)
+	must(t, os.WriteFile(filepath.Join(first, config.UpgradeFile), []byte(read(t, agreed)), 0o644))
+	u.fails("node --home "+first, "wrong_upgrade")
+	for i := range 4 {
+		u.run("upgrade agree --home %s %s", config.HomeOf(devnet, i), agreed)
+		u.run("check --home %s", config.HomeOf(devnet, i))
+	}
+	u.run("upgrade agree --home %s %s", devnet, agreed)
+	stop := u.findsAllAsItWas()
+	u.fails("upgrade agree --home "+first+" "+agreed, "archive")
+	must(t, stop(syscall.SIGINT))
+	u.fails("upgrade agree --home "+first+" "+strings.Join(other, " "), "wrong_upgrade")
+}
