@@ -18,6 +18,7 @@ BUILD_SIM = $(GO) run ./lab/sim/builder
 BUILD_ADVERSARY = $(BUILD_SIM) -command ./lab/sim/adversary
 VALIDATORS ?= 60
 BLOCKS ?= 100000
+FIRST_RELEASE = out/db3998e8
 
 # The tests of these packages run whole networks in real time. The slowest is first.
 NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/orders/gossip
@@ -40,7 +41,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -98,6 +99,13 @@ storm: build ## Record real nodes under faults, and judge the record by audit/pr
 storm-undone: go ## Have validators trust a volume that was rolled back, and require the storm to find the fork
 	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone
 	@$(TIDILY) HALYARD=bin/halyard-undone node audit/storm/storm.mjs --schedule rollback --seconds 60 $(ARGS) | grep -B 100 -A 1 '^BROKEN: P4 fork'
+
+upgrade: build $(FIRST_RELEASE)/bin/maker ## Upgrade networks that the first release made, under load, and check that nothing is lost; pass flags in ARGS
+	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) $(ARGS)
+
+$(FIRST_RELEASE)/bin/maker:
+	mkdir -p $(FIRST_RELEASE) && git archive db3998e8 | tar -x -C $(FIRST_RELEASE)
+	cd $(FIRST_RELEASE) && $(MAKE) $(TS_CLIENT) && $(GO) build -buildvcs=false -o bin/ ./cmd/halyard ./examples/maker
 
 faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 6 GB of disk
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults

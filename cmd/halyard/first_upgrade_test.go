@@ -73,7 +73,7 @@ func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
 		}
 		must(u.t, err)
 		log := read(u.t, filepath.Join(home, "node.log"))
-		if strings.Contains(log, "of no use") || !settings.IsObserver() && !strings.Contains(log, "read the saved book") {
+		if strings.Contains(log, "saved book is of no use") || !settings.IsObserver() && !strings.Contains(log, "read the saved book") {
 			u.t.Errorf("%s did not go on from its own disk", name)
 		}
 	}

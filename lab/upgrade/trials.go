@@ -8,12 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
 )
 
 // upgradeUnderLoad upgrades seven validators and an observer, which end in the middle of a block.
-// Five start again at once. One has lost its data, and one comes late.
+// Five start again at once. One has lost all but its keys, and one comes late.
 func upgradeUnderLoad(n *network, end func(...*node)) {
 	n.found(oldBinary(), 7)
 	n.addObserver(oldBinary())
@@ -42,6 +43,7 @@ func upgradeUnderLoad(n *network, end func(...*node)) {
 		log.Panic("a home folder has changed before its operator agreed")
 	}
 	check(os.RemoveAll(filepath.Join(wiped.home, "data")))
+	check(os.Remove(filepath.Join(wiped.home, signrecord.FileName)))
 	n.agree(signed, prompt...)
 	n.expectRefusal(oldBinary(), first, "other_format")
 	agreed := filepath.Join(first.home, config.UpgradeFile)
@@ -53,6 +55,10 @@ func upgradeUnderLoad(n *network, end func(...*node)) {
 	log.Printf("protocol 2 began at block %d, and the bots traded %v after the start", height, time.Since(started).Round(100*time.Millisecond))
 	n.checkDecided(locked)
 	n.checkAnswers(recorded, prompt...)
+	const doubt = "the record of signatures cannot be relied on"
+	if first.hasLogged(doubt) == nil || wiped.hasLogged(doubt) != nil {
+		log.Panic("agreeing must vouch for a record of signatures that is there, and for no other")
+	}
 
 	n.start(oldBinary(), late)
 	await("the old release to be refused by name", func() error {
