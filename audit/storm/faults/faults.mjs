@@ -2,7 +2,7 @@
 import fs from "node:fs";
 import { sleep } from "../network.mjs";
 import { damage } from "./folder.mjs";
-import { brief } from "./liars.mjs";
+import { Plot } from "./liars.mjs";
 
 const LONGEST_STOP_MS = 20_000;
 const indexes = (nodes) => nodes.map((node) => node.index);
@@ -16,6 +16,7 @@ export class Faults {
     Object.assign(this, { validators, observers, links, record, chain, random, say });
     this.nodes = [...validators, ...observers];
     this.liars = validators.filter((v) => v.liar);
+    this.plot = new Plot(this.liars);
     this.f = Math.floor((validators.length - 1) / 3);
   }
 
@@ -208,9 +209,9 @@ export class Faults {
 
   withLies(behaviours, act) {
     return this.during("lie", this.liars, behaviours.join(" and "), async () => {
-      await brief(this.liars, behaviours);
+      await this.plot.begin(behaviours);
       await act();
-      await brief(this.liars, []);
+      await this.plot.end();
     });
   }
 

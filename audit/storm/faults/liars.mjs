@@ -33,22 +33,33 @@ function privateKey(validator, name) {
   return Buffer.concat([seed, keyFromSeed(seed).key]).toString("base64");
 }
 
-// brief tells each liar what to do from now on. With no behaviours, they are honest again.
-export async function brief(liars, behaviours) {
-  const spell = {
-    from: new Date(),
-    until: new Date(Date.now() + 3_600_000),
-    liars: liars.map((liar) => liar.index),
-    behaviours,
-    delay_ns: 1.5e9,
-  };
-  const keys = Object.fromEntries(
-    liars.map((v) => [v.index, { consensus: privateKey(v, "validator.key"), node: privateKey(v, "node.key") }]),
-  );
-  const body = JSON.stringify({ seed: PLOT_SEED, keys, spells: behaviours.length ? [spell] : [] });
-  for (const liar of liars) {
-    const answer = await fetch(`http://127.0.0.1:${liar.port + 1}/plot`, { method: "POST", body });
-    if (!answer.ok) throw new Error(`liar ${liar.index} refused its plot: ${await answer.text()}`);
+// A Plot is all that the liars have been told to do. They know each spell by its place, so those that have ended stay in it.
+export class Plot {
+  spells = [];
+
+  constructor(liars) {
+    this.liars = liars;
+  }
+
+  begin(behaviours) {
+    const liars = this.liars.map((liar) => liar.index);
+    this.spells.push({ from: new Date(), until: new Date(Date.now() + 3_600_000), liars, behaviours, delay_ns: 1.5e9 });
+    return this.brief();
+  }
+
+  end() {
+    this.spells.at(-1).until = new Date();
+    return this.brief();
+  }
+
+  async brief() {
+    const keysOf = (liar) => ({ consensus: privateKey(liar, "validator.key"), node: privateKey(liar, "node.key") });
+    const keys = Object.fromEntries(this.liars.map((liar) => [liar.index, keysOf(liar)]));
+    const body = JSON.stringify({ seed: PLOT_SEED, keys, spells: this.spells });
+    for (const liar of this.liars) {
+      const answer = await fetch(`http://127.0.0.1:${liar.port + 1}/plot`, { method: "POST", body });
+      if (!answer.ok) throw new Error(`liar ${liar.index} refused its plot: ${await answer.text()}`);
+    }
   }
 }
 
