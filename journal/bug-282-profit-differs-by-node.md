@@ -33,3 +33,6 @@ After each new block a node counts up to 512 missed ones. A question costs one m
 ## Tests
 
 They are in `internal/store/history/absences_test.go`.
+
+It was also run once on real processes: four validators and an observer, with an account that traded and was paid. One validator was down for 85 s, and another and the observer lost their disks.
+With db3998e8 the five gave three different profits. With the fix they gave one profit and one volume, for the day and for all time.
