@@ -32,6 +32,7 @@ export class Process {
       child.on("exit", (code, signal) => {
         if (this.child === child) {
           this.child = null;
+          this.endedAt = Date.now();
           this.surprises.push(`it ended by itself (${code ?? signal}): ${this.lastWords()}`);
         }
         resolve(code ?? signal);

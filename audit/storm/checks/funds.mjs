@@ -20,7 +20,10 @@ export function funds(j) {
 // The storm's accounts have only their cross pools. answers.mjs holds the balance and the equity against the replay.
 function transferable(j, { node, sentAt, answer }) {
   const equity = micros(answer.equity);
-  const unrealisedProfit = largest(0n, equity - micros(answer.balance));
+  const unrealisedProfit = largest(
+    0n,
+    (answer.positions ?? []).reduce((sum, p) => sum + micros(p.unrealizedPnl), 0n),
+  );
   let free = largest(0n, equity - micros(answer.initialMargin) - unrealisedProfit);
   // An account with a position cannot be emptied, so it must keep the least deposit.
   if (answer.positions?.some((p) => micros(p.size)))

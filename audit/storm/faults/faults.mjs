@@ -152,6 +152,8 @@ export class Faults {
     const before = some.map((v) => ({ v, surprises: v.surprises.length, logged: fs.statSync(v.log).size }));
     await this.during("disk", some, what, act);
     for (const { v, surprises, logged } of before) {
+      const hasExited = v.surprises.length > surprises;
+      if (hasExited) this.record.spells.push({ node: v.index, kind: "down", what: "exit", from: v.endedAt, to: Infinity });
       for (const surprise of v.surprises.splice(surprises)) this.say(`${v.index}, as it may: ${surprise.slice(0, 200)}`);
       v.excusedLog.push([logged, fs.statSync(v.log).size]);
     }
