@@ -12,7 +12,7 @@ import (
 
 // Liars can have any number of rounds fail after the one whose polka they hide.
 func TestEveryCandidateIsKeptUntilTheNextHeight(t *testing.T) {
-	db, err := openDatabase(t.TempDir(), func(err error) { t.Error(err) })
+	db, err := openDatabase(t.TempDir(), noLog, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,38 +1,25 @@
 package engine
 
-// This file is the LevelDB database under CometBFT's stores. CometBFT's own adapter gives no say in how its files are synced.
+// This file is the database under CometBFT's stores. CometBFT's own adapter for Pebble gives no say in how it is opened.
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"log/slog"
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	dbm "github.com/cometbft/cometbft-db"
-	"github.com/syndtr/goleveldb/leveldb"
-	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
-	"github.com/syndtr/goleveldb/leveldb/iterator"
-	"github.com/syndtr/goleveldb/leveldb/opt"
-	"github.com/syndtr/goleveldb/leveldb/storage"
-	"github.com/syndtr/goleveldb/leveldb/util"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 )
 
-// The database is a folder with this name and suffix.
-const databaseName, databaseSuffix = "chain", ".db"
+// databaseDir is the database's folder, within the engine's.
+const databaseDir = "chain"
 
-// journalBytes is about how much LevelDB writes to one journal before it begins the next.
-// With its default of 4 MiB it would flush, and compact, every few blocks.
-const journalBytes = 16 << 20
-
-var (
-	// The database is nearly all blocks. Those are signatures and hashes, which do not compress.
-	databaseOptions = &opt.Options{Compression: opt.NoCompression, WriteBuffer: journalBytes}
-	synced          = &opt.WriteOptions{Sync: true}
-)
+var errDatabaseClosed = errors.New("the consensus database is closed")
 
 // A database is a dbm.DB in which a synced write makes every earlier write durable too. CometBFT counts on
 // that: it writes the parts of a large block with no sync, and then the block's header with one.
@@ -40,8 +27,7 @@ var (
 // It reads as empty once it is closed. CometBFT does not wait for its gossip goroutines when it stops,
 // and they panic if a read fails.
 type database struct {
-	level    *leveldb.DB
-	files    storage.Storage
+	kv       *kv.DB
 	onDamage func(error)
 
 	mu     sync.RWMutex
@@ -49,94 +35,57 @@ type database struct {
 }
 
 // openDatabase opens or creates the database in dir. It calls onDamage when a read finds any, whoever is reading.
-func openDatabase(dir string, onDamage func(error)) (*database, error) {
-	path := filepath.Join(dir, databaseName+databaseSuffix)
-	if err := createDatabase(path); err != nil {
-		return nil, fmt.Errorf("creating the database in %s: %w", dir, err)
-	}
-	files, err := storage.OpenFile(path, false)
-	if err != nil {
-		return nil, fmt.Errorf("opening %s (is another validator using it?): %w", dir, err)
-	}
-	level, err := leveldb.Open(&orderedJournals{Storage: files, dir: path}, databaseOptions)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening %s: %w", dir, nameDamage(err)), files.Close())
-	}
-	return &database{level: level, files: files, onDamage: onDamage}, nil
-}
-
-// createDatabase makes an empty database if there is none. LevelDB does that in several steps, and reports one that
-// a crash left half made as corrupted. So it is made under another name, and then moved into place.
-func createDatabase(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	dir := filepath.Dir(path)
-	draft := filepath.Join(dir, "new-"+filepath.Base(path))
-	if err := errors.Join(durable.MkdirAll(dir, 0o700), os.RemoveAll(draft)); err != nil {
-		return err
-	}
-	level, err := leveldb.OpenFile(draft, nil)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(level.Close(), durable.SyncDir(draft)); err != nil {
-		return err
-	}
-	return durable.Rename(draft, path)
-}
-
-// orderedJournals is LevelDB's folder, with the syncs that LevelDB leaves out when it begins a journal.
-// Without them, a synced write to the new journal could outlive earlier writes to the old one.
-type orderedJournals struct {
-	storage.Storage
-	dir     string
-	current storage.Writer // LevelDB begins journals one at a time, and closes each only once the next exists
-}
-
-func (o *orderedJournals) Create(file storage.FileDesc) (storage.Writer, error) {
-	if file.Type != storage.TypeJournal {
-		return o.Storage.Create(file)
-	}
-	// The sync is made here, since LevelDB ignores an error in closing the old journal.
-	if o.current != nil {
-		if err := o.current.Sync(); err != nil {
-			return nil, err
-		}
-	}
-	next, err := o.Storage.Create(file)
-	if err != nil {
+func openDatabase(dir string, logger *slog.Logger, onDamage func(error)) (*database, error) {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := durable.SyncDir(o.dir); err != nil {
-		return nil, errors.Join(err, next.Close())
+	db, err := kv.Open(filepath.Join(dir, databaseDir), kv.Options{
+		Logger: logger, Tune: forBlocks, OnDamage: func(err error) { onDamage(nameDamage(err)) },
+	})
+	if kv.ShowsDamage(err) || durable.IsFull(err) {
+		return nil, fmt.Errorf("opening %s: %w", dir, nameDamage(err))
+	} else if err != nil {
+		return nil, fmt.Errorf("opening %s (is another validator using it?): %w", dir, err)
 	}
-	o.current = next
-	return next, nil
+	if err := newMigration(dir, db, logger).run(); err != nil {
+		return nil, errors.Join(fmt.Errorf("moving the blocks in %s to the new database: %w", dir, err), db.Close())
+	}
+	return &database{kv: db, onDamage: onDamage}, nil
 }
 
-// nameDamage wraps ErrDamaged around an error of LevelDB that shows it.
+// forBlocks suits CometBFT's keys, which do not sort by height, and its values, which are signatures and hashes that do not compress.
+func forBlocks(options *pebble.Options) {
+	kv.ForOverlappingWrites(options)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+}
+
+// nameDamage wraps ErrDamaged around an error that shows it.
 func nameDamage(err error) error {
-	_, corrupted := errors.AsType[*leveldberrors.ErrCorrupted](err)
-	_, unreadable := errors.AsType[*storage.ErrCorrupted](err)
-	if (corrupted || unreadable || errors.Is(err, fs.ErrNotExist)) && !errors.Is(err, ErrDamaged) {
+	if kv.ShowsDamage(err) && !errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }
 
-// Get returns nil if the key is absent.
-func (db *database) Get(key []byte) ([]byte, error) {
+// use keeps the database open during a call. Pebble panics if it is closed.
+func (db *database) use(call func() error) error {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	if db.closed {
+		return errDatabaseClosed
+	}
+	return nameDamage(call())
+}
+
+// Get returns nil if the key is absent.
+func (db *database) Get(key []byte) (value []byte, err error) {
+	err = db.use(func() error {
+		value, err = db.kv.Get(key)
+		return err
+	})
+	if errors.Is(err, errDatabaseClosed) {
 		return nil, nil
 	}
-	value, err := db.level.Get(key, nil)
-	if errors.Is(err, leveldb.ErrNotFound) {
-		return nil, nil
-	}
-	err = nameDamage(err)
 	if errors.Is(err, ErrDamaged) {
 		db.onDamage(err)
 	}
@@ -148,32 +97,51 @@ func (db *database) Has(key []byte) (bool, error) {
 	return value != nil, err
 }
 
-func (db *database) Set(key, value []byte) error     { return db.level.Put(key, value, nil) }
-func (db *database) SetSync(key, value []byte) error { return db.level.Put(key, value, synced) }
-func (db *database) Delete(key []byte) error         { return db.level.Delete(key, nil) }
-func (db *database) DeleteSync(key []byte) error     { return db.level.Delete(key, synced) }
-func (db *database) NewBatch() dbm.Batch             { return &batch{level: db.level} }
+func (db *database) Set(key, value []byte) error     { return db.set(key, value, pebble.NoSync) }
+func (db *database) SetSync(key, value []byte) error { return db.set(key, value, pebble.Sync) }
+func (db *database) Delete(key []byte) error         { return db.delete(key, pebble.NoSync) }
+func (db *database) DeleteSync(key []byte) error     { return db.delete(key, pebble.Sync) }
+func (db *database) NewBatch() dbm.Batch             { return &batch{db: db, writes: db.kv.NewBatch()} }
+
+func (db *database) set(key, value []byte, o *pebble.WriteOptions) error {
+	return db.use(func() error { return db.kv.Set(key, value, o) })
+}
+
+func (db *database) delete(key []byte, o *pebble.WriteOptions) error {
+	return db.use(func() error { return db.kv.Delete(key, o) })
+}
 
 func (db *database) Iterator(start, end []byte) (dbm.Iterator, error) {
-	keys := db.level.NewIterator(&util.Range{Start: start, Limit: end}, nil)
-	keys.First()
-	return &cursor{Iterator: keys, start: start, end: end, step: keys.Next}, nil
+	return db.newCursor(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next)
 }
 
 func (db *database) ReverseIterator(start, end []byte) (dbm.Iterator, error) {
-	keys := db.level.NewIterator(&util.Range{Start: start, Limit: end}, nil)
-	keys.Last()
-	return &cursor{Iterator: keys, start: start, end: end, step: keys.Prev}, nil
+	return db.newCursor(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
 }
 
-func (db *database) Compact(start, end []byte) error {
-	return db.level.CompactRange(util.Range{Start: start, Limit: end})
+func (db *database) newCursor(start, end []byte, begin, step func(*pebble.Iterator) bool) (dbm.Iterator, error) {
+	c := &cursor{start: start, end: end, step: step}
+	err := db.use(func() (err error) {
+		c.Iterator, err = db.kv.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	begin(c.Iterator)
+	return c, nil
 }
+
+// Compact is only a hint, and Pebble compacts by itself.
+func (db *database) Compact(start, end []byte) error { return nil }
 
 func (db *database) Stats() map[string]string {
-	const property = "leveldb.stats"
-	stats, _ := db.level.GetProperty(property) // It is empty once the database is closed.
-	return map[string]string{property: stats}
+	stats := map[string]string{}
+	_ = db.use(func() error { // A closed database has none.
+		stats["pebble"] = db.kv.Metrics().String()
+		return nil
+	})
+	return stats
 }
 
 func (db *database) Print() error {
@@ -184,45 +152,44 @@ func (db *database) Print() error {
 func (db *database) Close() error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
+	if db.closed {
+		return errDatabaseClosed
+	}
 	db.closed = true
-	return errors.Join(db.level.Close(), db.files.Close())
+	return db.kv.Close()
 }
 
 // A batch is writes that take effect together.
 type batch struct {
-	level  *leveldb.DB
-	writes leveldb.Batch
+	db     *database
+	writes *kv.Batch // nil once closed
 }
 
-func (b *batch) Set(key, value []byte) error {
-	b.writes.Put(key, value)
-	return nil
+func (b *batch) Set(key, value []byte) error { return b.writes.Set(key, value, nil) }
+func (b *batch) Delete(key []byte) error     { return b.writes.Delete(key, nil) }
+func (b *batch) Write() error                { return b.commit(pebble.NoSync) }
+func (b *batch) WriteSync() error            { return b.commit(pebble.Sync) }
+
+func (b *batch) commit(o *pebble.WriteOptions) error {
+	return b.db.use(func() error { return b.writes.Commit(o) })
 }
 
-func (b *batch) Delete(key []byte) error {
-	b.writes.Delete(key)
-	return nil
-}
-
-func (b *batch) Write() error     { return b.level.Write(&b.writes, nil) }
-func (b *batch) WriteSync() error { return b.level.Write(&b.writes, synced) }
-
+// Close may be called twice, as CometBFT does when it prunes.
 func (b *batch) Close() error {
-	b.writes.Reset()
-	return nil
+	writes := b.writes
+	if writes == nil {
+		return nil
+	}
+	b.writes = nil
+	return writes.Close()
 }
 
 // A cursor walks a range of keys in one direction. Its key and value last until the next step.
 type cursor struct {
-	iterator.Iterator
+	*pebble.Iterator
 	start, end []byte
-	step       func() bool
+	step       func(*pebble.Iterator) bool
 }
 
 func (c *cursor) Domain() (start, end []byte) { return c.start, c.end }
-func (c *cursor) Next()                       { c.step() }
-
-func (c *cursor) Close() error {
-	c.Release()
-	return nil
-}
+func (c *cursor) Next()                       { c.step(c.Iterator) }

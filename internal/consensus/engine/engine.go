@@ -154,7 +154,7 @@ func Start(cfg Config, app App) (*Engine, error) {
 }
 
 func (e *Engine) start(app App) (err error) {
-	if e.stores, err = openStores(e.cfg.Dir, e.fail); err != nil {
+	if e.stores, err = openStores(e.cfg.Dir, e.cfg.Logger, e.fail); err != nil {
 		return err
 	}
 	e.onStop(e.stores.close)

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// The ledger is saved every 16 blocks, so after a kill the engine replays blocks that are only in LevelDB's journal.
-// One bit of that is wrong. The validator may start, or may say that it is damaged and so be fetched anew.
+// The ledger is saved every 16 blocks, so after a kill the engine replays blocks that are only in the database's log.
+// One bit of that is wrong. The validator must say that it is damaged, and so be fetched anew.
 // Any other error comes again at every start.
 func TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage(t *testing.T) {
 	const victim, unsaved, trials = 3, 15, 24
@@ -24,10 +24,8 @@ func TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage(t *testing.T) {
 		e.Stop()
 	}
 	had := w.apps[victim]
-	journals, _ := filepath.Glob(filepath.Join(w.configs[victim].Dir, databaseName+databaseSuffix, "*.log"))
-	if len(journals) != 1 {
-		t.Fatalf("the journals are %v", journals)
-	}
+	journals, _ := filepath.Glob(filepath.Join(w.configs[victim].Dir, databaseDir, "*.log"))
+	slices.Reverse(journals) // The newest comes first.
 	journal, err := os.ReadFile(journals[0])
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +34,7 @@ func TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage(t *testing.T) {
 	startOn := func(journal []byte) error {
 		cfg := w.configs[victim]
 		cfg.Dir = t.TempDir()
-		path := filepath.Join(cfg.Dir, databaseName+databaseSuffix, filepath.Base(journals[0]))
+		path := filepath.Join(cfg.Dir, databaseDir, filepath.Base(journals[0]))
 		if err := errors.Join(os.CopyFS(cfg.Dir, os.DirFS(w.configs[victim].Dir)), os.WriteFile(path, journal, 0o600)); err != nil {
 			t.Fatal(err)
 		}
@@ -49,15 +47,16 @@ func TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage(t *testing.T) {
 	if err := startOn(journal); err != nil {
 		t.Fatalf("the control, with no bit flipped: %v", err)
 	}
+	written := len(journal) // So few blocks do not bring an old log into use again.
 	var stuck []error
 	for trial := range trials {
 		flipped := slices.Clone(journal)
-		flipped[len(journal)*trial/trials+100] ^= 1
-		if err := startOn(flipped); err != nil && !errors.Is(err, ErrDamaged) {
+		flipped[written*trial/trials] ^= 1
+		if err := startOn(flipped); !errors.Is(err, ErrDamaged) {
 			stuck = append(stuck, err)
 		}
 	}
 	if len(stuck) > 0 {
-		t.Errorf("%d of %d flips leave a validator that never starts and is not called damaged, such as: %.200v", len(stuck), trials, stuck[0])
+		t.Errorf("%d of %d flips are not called damage, such as: %.200v", len(stuck), trials, stuck[0])
 	}
 }

@@ -109,7 +109,7 @@ func dropUnsyncedBytes(t *testing.T, trace string, dirs []string) {
 }
 
 // CometBFT writes the parts of a block of over 640 KiB without a sync, and counts on the synced write that follows.
-// But if LevelDB begins a new journal in between, that sync covers only the new one.
+// That must hold even if the database begins a new journal in between.
 func TestEveryValidatorStartsAgainAfterAPowerCut(t *testing.T) {
 	if _, err := exec.LookPath("strace"); err != nil {
 		t.Skip("strace is needed to see which bytes have been synced")

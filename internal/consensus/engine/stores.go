@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	dbm "github.com/cometbft/cometbft-db"
 	sm "github.com/cometbft/cometbft/state"
@@ -17,7 +18,7 @@ var ErrDamaged = errors.New("the consensus data is damaged")
 // stores are CometBFT's two databases, kept in one. Its file lock keeps a
 // second process out of the whole folder.
 type stores struct {
-	db      dbm.DB
+	db      *database
 	blockDB dbm.DB
 	stateDB dbm.DB
 	blocks  *store.BlockStore
@@ -25,8 +26,8 @@ type stores struct {
 }
 
 // openStores calls onDamage when a read finds any, whoever is reading.
-func openStores(dir string, onDamage func(error)) (*stores, error) {
-	db, err := openDatabase(dir, onDamage)
+func openStores(dir string, logger *slog.Logger, onDamage func(error)) (*stores, error) {
+	db, err := openDatabase(dir, logger, onDamage)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +41,7 @@ func openStores(dir string, onDamage func(error)) (*stores, error) {
 
 // HoldsNoBlock reports whether the stores in dir are known to have no block. No engine may be running on them.
 func HoldsNoBlock(dir string) bool {
-	s, err := openStores(dir, func(error) {})
+	s, err := openStores(dir, slog.Default(), func(error) {})
 	if err != nil {
 		return false
 	}
@@ -70,9 +71,10 @@ func (s *stores) agree(state sm.State, app int64) error {
 	return nil
 }
 
-// checkNewestBlocks loads each block that the app lacks, and each that may have been in one of LevelDB's two journals.
-// As it opens, LevelDB drops a damaged stretch of a journal without a word, and keeps what follows it.
+// checkNewestBlocks loads each block that the app lacks, and each that a migration may have read from LevelDB's two
+// journals. As it opens, LevelDB drops a damaged stretch of a journal without a word, and keeps what follows it.
 func (s *stores) checkNewestBlocks(app int64) error {
+	const journalBytes = 16 << 20
 	const leastOverhead = 2 << 10 // of a block in the journal: its header, commits and state
 	checked := 0
 	for height := s.blocks.Height(); height >= s.blocks.Base() && (height > app || checked < 2*journalBytes); height-- {
