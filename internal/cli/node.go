@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/base/collector"
@@ -60,7 +61,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 	err := node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
-		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow,
+		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow, DiskUsage: vfs.Default.GetDiskUsage,
 	})
 	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
 		err = missing // It does not matter which part found that out.

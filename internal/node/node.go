@@ -33,6 +33,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
@@ -63,6 +64,8 @@ type Config struct {
 	Taps              Taps
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
 	CPU func() cputime.Reading
+	// DiskUsage measures the disks of Dir. If it is nil, the node neither watches them nor keeps a reserve on them.
+	DiskUsage room.Gauge
 	// ReloadPrices, if set, gives the price settings as the operator has last saved them.
 	ReloadPrices func() (feed.Settings, error)
 	// ReloadFollow, if set, does the same for who may follow this node.
@@ -119,8 +122,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	if cfg.Settings.IsObserver() {
-		return runObserver(ctx, cfg)
+		return cfg.whileThereIsRoom(ctx, runObserver)
 	}
+	return cfg.whileThereIsRoom(ctx, runValidator)
+}
+
+// runValidator is Run for a validator.
+func runValidator(ctx context.Context, cfg Config) error {
 	self, ok := cfg.Genesis.Validators.Find(signature.KeyOf(cfg.Key))
 	if !ok {
 		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)

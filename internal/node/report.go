@@ -1,11 +1,11 @@
 package node
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -62,10 +62,9 @@ func (n *node) describeBackfill() health.Backfill {
 // report is all that the operator is told.
 func (n *node) report() health.Report {
 	r := n.readiness()
-	var disk syscall.Statfs_t
-	if syscall.Statfs(n.Dir, &disk) == nil {
-		r.Machine.DiskFreeBytes, r.Machine.DiskBytes = disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
-	}
+	disk := n.disks().Fullest()
+	r.Machine.DiskFreeBytes, r.Machine.DiskBytes = disk.Free, disk.Size
+	r.Machine.DiskLow = room.IsLow(disk.Free, disk.Size)
 	if r.Machine.DamagedFolders = dataFolder(n.Dir).keptAside(); n.certificate != nil {
 		r.Machine.CertificateExpires = n.certificate.Expires()
 	}

@@ -7,6 +7,7 @@ import (
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 )
 
@@ -29,6 +30,9 @@ func (l logger) Error(msg string, keyvals ...any) {
 			return
 		default:
 			l.engine.fail(asError(panicked))
+		}
+		if durable.IsFull(asError(panicked)) {
+			return // The node says so plainly, and CometBFT's stack would add nothing.
 		}
 	}
 	if err := comet.WALFailure(msg, keyvals); err != nil {

@@ -3,9 +3,12 @@ package engine
 // This file deletes the blocks that are older than Config.KeepBlocks.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
+
+	sm "github.com/cometbft/cometbft/state"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -26,6 +29,62 @@ func (e *Engine) prune() (retainHeight int64, err error) {
 	}
 	oldestKept := max(top-int64(e.cfg.KeepBlocks)+1, 0)
 	return min(oldestKept, base+maxPruned), e.stores.pruneStranded(oldestKept)
+}
+
+// Prune deletes now the blocks that cfg.KeepBlocks does not cover, and gives their room back to the disk until there is
+// enough. It keeps the block that the app has reached, and all later ones. No engine may be running on cfg.Dir.
+func Prune(ctx context.Context, cfg Config, applied uint64, isEnough func() bool) error {
+	if cfg.KeepBlocks == 0 {
+		return nil
+	}
+	s, err := openStores(cfg.Dir, cfg.Logger, func(error) {})
+	if err != nil {
+		return err
+	}
+	oldestKept := min(s.blocks.Height()-int64(cfg.KeepBlocks)+1, int64(applied))
+	for isDone := false; !isDone && err == nil && !isEnough(); {
+		err = catch(func() (err error) {
+			isDone, err = s.pruneSome(oldestKept)
+			return errors.Join(err, s.db.kv.Reclaim(ctx, isEnough), ctx.Err())
+		})
+	}
+	return errors.Join(err, s.close())
+}
+
+// pruneSome deletes blocks below a height, and reports whether none is left. A deletion takes room until it has been
+// compacted, so it stops after a few megabytes of them.
+func (s *stores) pruneSome(below int64) (isDone bool, err error) {
+	const steps = 128
+	state, err := s.state.Load()
+	if err != nil {
+		return false, err
+	}
+	for range steps {
+		spans, err := s.stranded()
+		switch base := s.blocks.Base(); {
+		case err != nil:
+		case len(spans) > 0 && spans[0].first < below:
+			err = s.pruneStranded(below)
+		case base < below:
+			err = s.pruneTo(min(below, base+maxPruned), state)
+		default:
+			return true, nil
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// pruneTo does what CometBFT does when it is told to retain that height.
+func (s *stores) pruneTo(retained int64, state sm.State) error {
+	base := s.blocks.Base()
+	_, headersFrom, err := s.blocks.PruneBlocks(retained, state)
+	if err != nil {
+		return err
+	}
+	return s.state.PruneStates(base, retained, headersFrom)
 }
 
 // strandedKey holds the spans of blocks from before jumps, oldest first. CometBFT prunes

@@ -87,8 +87,8 @@ func (e exporter) network(n Network) {
 }
 
 func (e exporter) machine(m Machine) {
-	e.gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(m.DiskFreeBytes))
-	e.gauge("disk_size_bytes", "The size of the data folder's disk.", float64(m.DiskBytes))
+	e.gauge("disk_free_bytes", "Room left on the fullest disk that holds data.", float64(m.DiskFreeBytes))
+	e.gauge("disk_size_bytes", "The size of that disk.", float64(m.DiskBytes))
 	e.gauge("damaged_folders", "How many data/damaged-* folders there are.", float64(m.DamagedFolders))
 	e.gauge("clock_ahead_seconds", "This clock less the median peer's, plus the way from that peer.", m.ClockAhead.Seconds())
 	if !m.CertificateExpires.IsZero() {

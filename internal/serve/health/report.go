@@ -121,6 +121,7 @@ type Network struct {
 type Machine struct {
 	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
 	DiskBytes      uint64 `json:"disk_bytes"`
+	DiskLow        bool   `json:"disk_low"`
 	DamagedFolders int    `json:"damaged_folders"`
 	// ClockAhead is against the median peer, and includes the way from it.
 	ClockAhead         time.Duration `json:"clock_ahead_ns"`
@@ -295,6 +296,7 @@ func (r *Report) warnings() (all []string) {
 	}
 	warn(r.Backfill.Unvouched > 0, "some finished orders cannot be had from the peers, so this node goes without them; "+
 		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
+	warn(r.Machine.DiskLow, "the disk is over 90%% full, with %d MiB left: enlarge it, or lower keep_blocks and history.keep", r.Machine.DiskFreeBytes>>20)
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all
 }

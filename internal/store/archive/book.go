@@ -178,8 +178,7 @@ func (a *Archive) writeBooks() {
 		leaps.observe(unit.TimeOf(now), now.Sub(started))
 		pruningIsDue := now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes)
 		if err == nil && pruningIsDue && a.mayPrune() {
-			cutoff := a.outcomesCutoff(now)
-			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings()), now
+			err, pruned = a.pruneOutcomes(now), now
 		}
 		if err != nil {
 			a.mu.Lock()

@@ -49,8 +49,8 @@ func (x *Index) replace(ctx context.Context) error {
 	if x.exists(x.dir + unfitSuffix) {
 		var err error
 		lostSince, err = x.salvage(ctx)
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if ctx.Err() != nil || durable.IsFull(err) { // The next start tries again.
+			return cmp.Or(ctx.Err(), err)
 		} else if err != nil {
 			x.options.Logger.Error("nothing of the old history index was carried over", "why", err)
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -195,4 +196,12 @@ func (x *Index) prune(now unit.Time) error {
 // pruneAfter prunes what is too old once a block of that time has been indexed.
 func (x *Index) pruneAfter(block unit.Time) error {
 	return x.prune(x.pruningClock.advance(block, unit.TimeOf(time.Now())))
+}
+
+// Prune drops now all that is too old, and gives its room back to the disk until there is enough. Run must not be running.
+func (x *Index) Prune(ctx context.Context, isEnough func() bool) error {
+	if x.db == nil || x.fills.time == 0 {
+		return nil
+	}
+	return errors.Join(x.pruneAfter(x.fills.time), x.db.Reclaim(ctx, isEnough))
 }
