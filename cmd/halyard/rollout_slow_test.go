@@ -43,6 +43,9 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 		r.fails("decree send "+decree, "bad_signature")
 		r.run("decree sign %s --key %s --genesis %s", decree, config.OperatorKeyOf(r.dir, seat), r.genesisFile())
 	}
+	if shown := r.run("decree show %s --genesis %s", decree, r.genesisFile()); !strings.Contains(shown, "a power of 5, and it needs 5") {
+		t.Errorf("offline, the decree shows as\n%s", shown)
+	}
 	r.fails("decree send --without-margin "+decree, "not_ready: the chain would halt")
 	for _, v := range r.validators[:6] {
 		r.fails("decree send "+decree, "not_ready")

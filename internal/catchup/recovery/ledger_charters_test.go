@@ -2,13 +2,18 @@ package recovery
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -28,5 +33,46 @@ func TestOnlyAProvedCharterShowsThatAnUpgradeIsNeeded(t *testing.T) {
 		if !errors.Is(err, ErrFalseLedger) || errors.Is(err, genesis.ErrUpgradeNeeded) {
 			t.Errorf("a liar's ledger gets %v", err)
 		}
+	}
+}
+
+// A prunedChain ends with an empty block at that height, and no peer has the blocks before it.
+type prunedChain struct {
+	pruningChain
+	height unit.Height
+}
+
+func (c prunedChain) Behind() (uint64, bool) { return uint64(c.height), true }
+
+func TestStateSyncStopsAValidatorThatLacksTheNextProtocol(t *testing.T) {
+	const begins = 1 + charter.Notice
+	g := testkit.WithOperators(testkit.Genesis(4, 1))
+	start := ledger.New(g)
+	draft := start.Begin(1, start.Time(), start.Cut())
+	draft.Act(new(testkit.Sign(testkit.Key("ana"), unit.ID(start.Time()), testkit.Enact(testkit.Decree(g))).Excerpt(0)))
+	state := draft.Seal().State
+	for name, test := range map[string]struct {
+		donors int
+		height unit.Height
+		want   error
+	}{
+		"all offer the ledger":              {3, begins - 1, genesis.ErrUpgradeNeeded},
+		"one offers it":                     {1, begins - 1, genesis.ErrUpgradeNeeded},
+		"the old protocol has a block left": {3, begins - 2, nil},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer time.Sleep(time.Second) // for the messages that are on their way
+			defer cancel()
+			all := newLedgerNetwork(t, g)
+			for _, donor := range all[1:][:test.donors] {
+				donor.Head.Store(voter.Head{Height: test.height, State: state})
+				go donor.Serve(ctx)
+			}
+			chain := prunedChain{pruningChain{began: time.Now(), root: state.Root()}, test.height}
+			if _, err := all[0].Seek(ctx, chain, 16); !errors.Is(err, test.want) {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
 	}
 }

@@ -34,9 +34,9 @@ after it commits, and cannot be taken back.`,
 		draftDecreeCommand(),
 		define(&cobra.Command{
 			Use: "show FILE...", Short: "Say what a decree changes, who has signed it, and whether it can be sent",
-			Long: "Check a decree against the network. Several files must be copies of one decree, whose signatures are then added up.",
+			Long: "Check a decree against the network, or with --genesis only against that and the upgrade.json beside it.\nSeveral files must be copies of one decree, whose signatures are then added up.",
 			Args: usage.Arguments(1, genesis.MaxValidators),
-		}, needsNetwork, showDecree),
+		}, prefersNetwork, showDecree),
 		signDecreeCommand(), sendDecreeCommand(),
 		define(&cobra.Command{
 			Use: "list", Short: "List the network's charters, past and pending", Args: usage.Arguments(0, 0),
@@ -101,7 +101,7 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := config.LoadUpgrade(s.genesisDir, s.genesis); err != nil {
+	if err := s.checkSignersOffline(d); err != nil {
 		return err
 	}
 	operators := s.genesis.Upgrade.Operators
@@ -113,9 +113,6 @@ func signDecree(_ context.Context, s *session, args []string) error {
 			d.Sign(s.genesis.ChainID, unit.Validator(seat), key)
 		}
 	}
-	if _, err := d.SignedPower(s.genesis, operators); err != nil {
-		return err
-	}
 	if err := writeDecree(args[0], d); err != nil {
 		return err
 	}
@@ -123,12 +120,26 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	return s.report(view, "%v\nAdded your signature to %s.", view, args[0])
 }
 
+// checkSignersOffline loads the operators' keys from beside the genesis, and refuses a signature that is not theirs.
+func (s *session) checkSignersOffline(d *charter.Decree) error {
+	if _, err := config.LoadUpgrade(s.genesisDir, s.genesis); err != nil {
+		return err
+	}
+	_, err := d.SignedPower(s.genesis, s.genesis.Upgrade.Operators)
+	return err
+}
+
 func showDecree(ctx context.Context, s *session, args []string) error {
 	d, err := s.readDecree(args)
 	if err != nil {
 		return err
 	}
-	view, err := s.reviewDecree(ctx, d)
+	view := s.viewDecree(d)
+	if s.client == nil {
+		err = s.checkSignersOffline(d)
+	} else {
+		view, err = s.reviewDecree(ctx, d)
+	}
 	if err != nil {
 		return err
 	}

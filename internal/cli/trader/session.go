@@ -53,10 +53,11 @@ type session struct {
 type needs int
 
 const (
-	needsKeys    needs = iota // the key files alone
-	needsGenesis              // those and the genesis, offline
-	needsNetwork              // a client that reads
-	needsSigner               // a client that signs
+	needsKeys      needs = iota // the key files alone
+	needsGenesis                // those and the genesis, offline
+	prefersNetwork              // a client that reads, unless --genesis is given
+	needsNetwork                // a client that reads
+	needsSigner                 // a client that signs
 )
 
 // define gives cmd the common flags, and makes it call run in a session.
@@ -67,10 +68,10 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 		flags.StringVar(&s.networkFlag, "network", "", "the network.json `FILE`, or its folder (default: $HALYARD_NETWORK, or the devnet)")
 		flags.StringVar(&s.keyFlag, "key", "", "the `KEY` to use: a name or a .key file (default: $HALYARD_KEY, or the default key)")
 	}
-	if level == needsGenesis {
+	if level == needsGenesis || level == prefersNetwork {
 		flags.StringVar(&s.genesisFlag, "genesis", "", "the genesis `FILE`, in place of --network")
 	}
-	if level >= needsNetwork {
+	if level >= prefersNetwork {
 		flags.StringVar(&s.viaFlag, "via", "", "use only this `VALIDATOR`: its number or URL (default: any that works)")
 		flags.DurationVar(&s.timeout, "timeout", 30*time.Second, "how long to wait")
 	}
@@ -89,7 +90,7 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 				return err
 			}
 		}
-		if level < needsNetwork {
+		if level < prefersNetwork || s.genesisFlag != "" {
 			return run(cmd.Context(), s, args)
 		}
 		if err := s.connect(level == needsSigner); err != nil {

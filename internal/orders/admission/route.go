@@ -168,12 +168,13 @@ func shedVerdict(w waiting) error {
 }
 
 // protectsAccount reports whether e is one deposit, top-up of margin or revocation of a key.
+// A decree ranks with those, since it may be the cure for whatever has closed the lanes.
 func protectsAccount(e *envelope.Envelope) bool {
 	if len(e.Actions) != 1 {
 		return false
 	}
 	switch a := &e.Actions[0]; a.Kind {
-	case envelope.Deposit, envelope.RevokeKey:
+	case envelope.Deposit, envelope.RevokeKey, envelope.Decree:
 		return true
 	case envelope.MoveMargin:
 		return a.Account.Amount > 0
