@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -36,13 +36,13 @@ func TestOnlyAProvedCharterShowsThatAnUpgradeIsNeeded(t *testing.T) {
 	}
 }
 
-// A prunedChain ends with an empty block at that height, and no peer has the blocks before it.
-type prunedChain struct {
+// A finishedChain ends with an empty block at that height, and no peer has the blocks before it.
+type finishedChain struct {
 	pruningChain
 	height unit.Height
 }
 
-func (c prunedChain) Behind() (uint64, bool) { return uint64(c.height), true }
+func (c finishedChain) Behind() (uint64, bool) { return uint64(c.height), true }
 
 func TestStateSyncStopsAValidatorThatLacksTheNextProtocol(t *testing.T) {
 	const begins = 1 + charter.Notice
@@ -66,10 +66,14 @@ func TestStateSyncStopsAValidatorThatLacksTheNextProtocol(t *testing.T) {
 			defer cancel()
 			all := newLedgerNetwork(t, g)
 			for _, donor := range all[1:][:test.donors] {
-				donor.Head.Store(voter.Head{Height: test.height, State: state})
-				go donor.Serve(ctx)
+				go func() {
+					defer donor.shelf.close()
+					for watch.Sleep(ctx, askEvery/2) == nil {
+						donor.shelf.restock(donor.prepare(Snapshot{test.height, state}, true))
+					}
+				}()
 			}
-			chain := prunedChain{pruningChain{began: time.Now(), root: state.Root()}, test.height}
+			chain := finishedChain{pruningChain{began: time.Now(), root: state.Root()}, test.height}
 			if _, err := all[0].Seek(ctx, chain, 16); !errors.Is(err, test.want) {
 				t.Errorf("%s: %v", name, err)
 			}
