@@ -275,11 +275,18 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 250 | [Cancelling on the screen hid a partial fill in Activity](bug-250-cancel-hid-a-fill.md) | fixed |
 | 251 | [A transfer to a subaccount's subaccount lost the money](bug-251-subaccount-of-a-subaccount.md) | fixed |
 | 252 | [After a crash loop in a halt, cancels were called received and then waited a block for each restart](bug-252-crash-loop-delays-cancels.md) | fixed |
-| 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | closed |
+| 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | [a stated limit](stated-limits.md) |
 | 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | fixed |
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |
 | 256 | [On a starved host, dials piled up until none could finish](bug-256-dials-pile-up.md) | fixed |
 | 257 | [A new order overtakes those that a quickly restarted upstream has lost](bug-257-order-overtakes-after-a-quick-restart.md) | fixed |
+| 300 | [Two modifications by cloid in one block destroyed the quote](bug-300-two-modifications.md) | fixed |
+| 301 | [A cancel of an order that the account never had said `success`](bug-301-cancel-of-nothing.md) | fixed |
+| 302 | [An account that was over its rate could not close its position](bug-302-no-exit-over-the-rate.md) | fixed |
+| 303 | [Batches cut the limit of open orders, and the error stated the whole limit](bug-303-batches-shrink-the-limit.md) | fixed |
+| 304 | [A busy account could not look up an order by its cloid](bug-304-busy-account-lookup.md) | fixed |
+| 305 | [A withdrawal that was signed on Hyperliquid's testnet moved real money](bug-305-testnet-signatures.md) | fixed |
+| 306 | [An unknown key in a signed action was ignored](bug-306-unknown-keys.md) | fixed |
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 253: a validator let an account's later envelopes overtake one that it held
 
-**Status: closed.** The promise of order that could not be kept has been withdrawn: see the last section.
+**Status: a stated limit.** The promise of order that could not be kept has been withdrawn: see the last section.
 
 ## How it showed
 
