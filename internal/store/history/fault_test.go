@@ -102,6 +102,9 @@ func TestAResetIsAGapInOrders(t *testing.T) {
 	c := newChain(t, 8, minute)
 	v := c.validator(forever).run()
 	c.grow(20)
+	for len(c.matcher.OpenOrders(ana)) == 0 {
+		c.grow(1)
+	}
 	lost, at := c.matcher.OpenOrders(ana)[0], c.state.Time()
 	c.reset()
 	if !must(v.follow().Updates(t.Context(), c.height())).Reset {
