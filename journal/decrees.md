@@ -62,6 +62,7 @@ laid over the source by `go build -overlay`. A build tag would have left a hook 
 | 1 | 883 ms | 34,920 | 11,040 |
 | 2 | 318 ms | 35,060 | 11,020 |
 | 3 | 323 ms | 37,060 | 11,040 |
+| 4 | 679 ms | 35,540 | 12,000 |
 
 In a trial by script, all four validators of a devnet lacked the protocol. All stopped before the height, and the new release went on from there with its resting order.
 

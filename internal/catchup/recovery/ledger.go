@@ -371,9 +371,13 @@ func ReadLedgerWithRoot(from io.Reader, g *genesis.Genesis, height unit.Height, 
 		return nil, fmt.Errorf("%w: %w", ErrFalseLedger, err)
 	}
 	if got != root {
-		return nil, fmt.Errorf("%w: its ledger has the root %v, but the block gives %v", ErrFalseLedger, got, root)
+		return nil, wrongRoot(got, root)
 	}
 	return loadLedger(encoded, g)
+}
+
+func wrongRoot(got, want unit.Hash) error {
+	return fmt.Errorf("%w: its ledger has the root %v, but the block gives %v", ErrFalseLedger, got, want)
 }
 
 // checkCharters reads the proof that begins a ledger, under an empty key. Its layout is the same in every protocol
@@ -385,8 +389,11 @@ func checkCharters(encoded []byte, root unit.Hash, height unit.Height) error {
 		return nil
 	}
 	proof, err := wire.Decode[block.CharterProof](r.Bytes(maxProofBytes))
-	if err != nil || proof.Root() != root {
-		return fmt.Errorf("%w: its charters are not those beneath the root %v", ErrFalseLedger, root)
+	if err != nil {
+		return fmt.Errorf("%w: the proof of its charters is %w", ErrFalseLedger, err)
+	}
+	if got := proof.Root(); got != root {
+		return wrongRoot(got, root)
 	}
 	return proof.Charters.CheckProtocol(height + 1)
 }
