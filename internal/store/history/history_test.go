@@ -45,7 +45,8 @@ func TestAnyPageOfAnyRangeIsWhatHappened(t *testing.T) {
 			trades := c.trades(1)
 			for range 4 {
 				a, b := trades[c.random.IntN(len(trades))].Time, trades[c.random.IntN(len(trades))].Time
-				v.whole(Page{From: min(a, b) + unit.Time(c.random.IntN(2)), To: max(a, b) + 1, Limit: 1 + c.random.IntN(20), Oldest: c.random.IntN(2) == 0})
+				end := min(max(a, b)+1, c.state.Time()) // A span that ends after the newest block rightly has a gap.
+				v.whole(Page{From: min(a, b) + unit.Time(c.random.IntN(2)), To: end, Limit: 1 + c.random.IntN(20), Oldest: c.random.IntN(2) == 0})
 			}
 		}
 		sum := c.candles(1, endOfTime, truncate(c.state.Time()-day, minute))[0]
