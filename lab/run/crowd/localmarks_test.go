@@ -1,0 +1,3 @@
+package crowd
+
+import _ "github.com/halyard-exchange/halyard/internal/testkit/localmarks"
