@@ -29,6 +29,7 @@ type run struct {
 	dir, node string
 	patience  time.Duration
 	keepHomes bool
+	coresEach int
 	overrides workload.Overrides
 	seed      int64
 	settings  []string
@@ -65,6 +66,10 @@ func runCommand() *cobra.Command {
 	// This lets you look into the stores of a run that passed; there is no gain to measure. It is off because they
 	// take gigabytes. Turn it on to study or restart them. No journal entry covers it.
 	cmd.Flags().BoolVar(&r.keepHomes, "keep-homes", false, "keep the validators' home folders even if the run passes")
+	// This makes one machine behave like several small hosts, which run out of processor time one by one. It is off
+	// because it needs a core for each validator. Turn it on to study overload. See journal/collapse-under-faults.md.
+	cmd.Flags().IntVar(&r.coresEach, "cores-each", 0,
+		"confine each validator to so many cores of its own, and the clients to the rest; needs Linux and taskset (default: all share all)")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -93,6 +98,9 @@ func (r *run) load(cmd *cobra.Command, file string) (err error) {
 	given := cmd.Flags().Changed
 	if given("scale") && r.overrides.Scale <= 0 || given("validators") && r.overrides.Validators <= 0 || r.patience <= 0 {
 		return errors.New("bad_flag: --validators, --scale and --patience must be above 0")
+	}
+	if r.coresEach < 0 {
+		return errors.New("bad_flag: --cores-each must not be negative")
 	}
 	if err := network.CheckSettings(r.settings); err != nil {
 		return fmt.Errorf("bad_flag: --set: %w", err)
@@ -150,6 +158,11 @@ func (r *run) prepare(fail func(error)) (cfg network.Config, err error) {
 		return cfg, err
 	}
 	cfg.Fail = fail
+	if r.coresEach > 0 {
+		if cfg.Cores, err = network.ReserveCores(w.Network.Nodes(), r.coresEach); err != nil {
+			return cfg, fmt.Errorf("bad_flag: --cores-each: %w", err)
+		}
+	}
 	if cfg.Genesis, err = network.Genesis(w, time.Now()); err != nil {
 		return cfg, err
 	}

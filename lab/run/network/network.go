@@ -14,9 +14,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -61,6 +59,8 @@ type Config struct {
 	Settings []string
 	// ProfileAt, unless 0, is when in the workload every validator is profiled.
 	ProfileAt time.Duration
+	// Cores is set if each validator has cores to itself.
+	Cores Cores
 	// Part is set if the network is spread over several machines.
 	Part *Part
 }
@@ -183,18 +183,11 @@ func (n *Network) newValidator(i int) *validator {
 			if mayLie(n.Workload, i) {
 				command = n.Liar
 			}
-			cmd := exec.Command(command[0], slices.Concat(command[1:], []string{"--home", home})...)
-			// The later of two settings wins, so the lab's own environment can overrule this.
-			cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads(runtime.GOMAXPROCS(0), len(n.validators)))}, os.Environ()...)
+			cmd := n.Cores.command(i, len(n.validators), slices.Concat(command, []string{"--home", home}))
 			return n.leash.start(cmd, log, func(err error) { n.exited(fmt.Errorf("validator %d %w", i, err)) })
 		},
 	}
 }
-
-// threads is the GOMAXPROCS of validators that share a machine: twice a fair share,
-// for bursts. With one for every core, idle threads would spend the machine on
-// looking for work.
-func threads(cores, validators int) int { return max(2, min(cores, 2*cores/validators)) }
 
 func (n *Network) watch(ctx context.Context) {
 	for _, v := range n.validators {
