@@ -24,8 +24,6 @@ type noLanes struct{ replica.Lanes }
 
 func (noLanes) Followed(unit.Height, block.Cut) {}
 
-func (noLanes) Matched(unit.Work, time.Duration) {}
-
 func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement, []unit.Market) {}
 
 func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, unit.Market))) func(unit.Time) {

@@ -24,8 +24,11 @@ import (
 )
 
 const (
-	// DesignCapacity is assumed of validators until they have measured their own.
+	// DesignCapacity is assumed of validators until a quorum has stated its own.
 	DesignCapacity unit.Work = 600_000
+
+	// WindowTime is how much of the budget may be uncommitted before origins stop taking placements.
+	WindowTime = 2 * unit.Second
 
 	// utilisationPercent is how much of the capacity is spent. The rest drains backlogs.
 	utilisationPercent = 70

@@ -5,30 +5,20 @@ package admission
 // So the share is corrected by what this validator sees at first hand.
 
 import (
+	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// A lane is overloaded while it is offered over overloadedPercent of its share. Orders are being shed
-	// anyway then, so it spends only overloadSpending percent. Blocks are shorter, and cancels commit sooner.
-	// But it spends all while blocks are prompt, or if the overload lasts. Shedding makes traders send more,
-	// and must not keep itself going.
+	// A lane is overloaded while it is offered over overloadedPercent of its share.
 	overloadedPercent = 150
-	overloadSpending  = 80
 
-	// While blocks leave batches behind that are older than maxLeftBehind, the lane spends only
-	// backlogSpending percent. That drains the backlog even if the budget is too high.
-	maxLeftBehind   = unit.Second
-	backlogSpending = 50
-
-	// After a long gap between cuts the lane spends only slowSpending percent. If the next gap is as long, what it takes until
-	// it stalls then fits in one block. A block that left a backlog would lack fresh reports, and so be cancel-only.
-	slowSpending = 20
-
-	// leastSpending keeps some orders coming, from which to learn that blocks are short again.
-	leastSpending = 10
+	// The lane fills what is left of the window over fillTime, so it slows down before the window is full.
+	// It never goes slower than if one part in leastFree were left, so that the lightest accounts still get through.
+	fillTime  = 250 * unit.Millisecond
+	leastFree = 64
 
 	// While all lanes together carry less than may be spent, a lane may go at up to maxBoost times its
 	// share, as when it has just been given a failed validator's traders. The boost falls in proportion
@@ -49,8 +39,6 @@ type pace struct {
 	offered unit.Work
 	// ahead is how far all lanes together have run ahead of what may be spent.
 	ahead cost
-	// blocksAreSlow says that the last two cuts were further apart than the halt gap.
-	blocksAreSlow bool
 
 	// These have been seen since the last update.
 	newlyOffered, newlyCarried cost
@@ -66,41 +54,19 @@ func (p *pace) update(terms Terms, now unit.Time) {
 	lately := p.offered.During(offeredMemory) + p.newlyOffered.work()
 	p.offered = lately.PerSecond(offeredMemory + elapsed)
 
-	spendable := p.spendable(terms)
-	ahead := p.ahead + p.newlyCarried - costOfWork(spendable.During(elapsed))
-	p.ahead = min(max(ahead, 0), costOfWork(spendable.During(2*roomTime)))
+	ahead := p.ahead + p.newlyCarried - costOfWork(terms.Total.During(elapsed))
+	p.ahead = min(max(ahead, 0), costOfWork(terms.Total.During(2*roomTime)))
 
 	p.newlyOffered = 0
 	p.newlyCarried = 0
 	p.updatedAt = now
 }
 
-// spending is the percentage of the budget that lanes should spend for now.
-func (p *pace) spending(terms Terms) unit.Work {
-	percent := unit.Work(100)
-	if p.overloaded(terms) && !terms.MaySpendAll {
-		percent = overloadSpending
-	}
-	if terms.leftBehind() > maxLeftBehind {
-		percent = backlogSpending
-	}
-	if p.blocksAreSlow {
-		percent = slowSpending
-	}
-	if terms.Affordable > 0 {
-		percent = min(percent, 100*terms.Affordable/max(terms.Total, 1))
-	}
-	return max(percent, leastSpending)
-}
-
 func (p *pace) overloaded(terms Terms) bool { return 100*p.offered > overloadedPercent*terms.Rate }
-
-// spendable is the work a second that all lanes together should carry at most.
-func (p *pace) spendable(terms Terms) unit.Work { return terms.Total * p.spending(terms) / 100 }
 
 // roomPercent is 100 while the lanes are not ahead at all, and 0 once they are roomTime ahead.
 func (p *pace) roomPercent(terms Terms) unit.Work {
-	whole := p.spendable(terms).During(roomTime)
+	whole := terms.Total.During(roomTime)
 	return 100 * max(whole-p.ahead.work(), 0) / max(whole, 1)
 }
 
@@ -108,12 +74,23 @@ func (p *pace) roomPercent(terms Terms) unit.Work {
 func (p *pace) networkIsFull(terms Terms) bool { return p.roomPercent(terms) < 50 }
 
 // rate is the work a second up to which the lane takes placements.
-func (p *pace) rate(terms Terms) unit.Work {
-	rate := terms.Rate * p.spending(terms) / 100
-	if terms.Room < terms.Rate.During(reserveTime) || terms.leftBehind() > maxLeftBehind {
-		return rate
+func (p *pace) rate(terms Terms) unit.Work { return min(p.boostedShare(terms), windowRate(terms)) }
+
+// Rate is the work a second up to which the lane takes placements just now.
+func (q *Queue) Rate() unit.Work { return q.pace.rate(q.terms) }
+
+func (p *pace) boostedShare(terms Terms) unit.Work {
+	if terms.Room < terms.Rate.During(reserveTime) {
+		return terms.Rate
 	}
-	return rate + (maxBoost-1)*rate*p.roomPercent(terms)/100
+	return terms.Rate + (maxBoost-1)*terms.Rate*p.roomPercent(terms)/100
+}
+
+// windowRate is the rate that the window allows. The lane may use what the others leave free, and always its own part.
+func windowRate(terms Terms) unit.Work {
+	own := terms.Rate.During(budget.WindowTime)
+	free := max(own-terms.Backlog, terms.Total.During(budget.WindowTime)-terms.TotalBacklog, own/leastFree)
+	return free.PerSecond(fillTime)
 }
 
 // demand measures what traders offer the lane, whether or not it is admitted, for the validator's reports.

@@ -56,11 +56,8 @@ var (
 type Terms struct {
 	// Rate is this lane's share of the Total. Both are work a second.
 	Rate, Total unit.Work
-	// Affordable is the work a second of all lanes that would make blocks short again.
-	// It is 0 while they are short.
-	Affordable unit.Work
-	// MaySpendAll says that an overload is no reason to leave part of the budget unspent.
-	MaySpendAll bool
+	// Backlog is the work that this lane has taken, and that has not committed. TotalBacklog is that of all lanes.
+	Backlog, TotalBacklog unit.Work
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.
@@ -264,7 +261,6 @@ func (q *Queue) Tick(now unit.Time) {
 func (q *Queue) SetTerms(terms Terms) {
 	if terms.CutTime != q.terms.CutTime {
 		q.trouble.lastBlock = q.lastTick
-		q.pace.blocksAreSlow = q.isLongAgo(q.terms.CutTime, terms.CutTime)
 	}
 	q.terms = terms
 }

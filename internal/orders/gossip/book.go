@@ -1,15 +1,12 @@
 package gossip
 
-// This file tells admission what the book does: which orders are open, which
-// envelopes blocks have taken, and how long matching takes.
+// This file tells admission what the book does: which orders are open, and which envelopes blocks have taken.
 
 import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -54,16 +51,6 @@ func (g *Gossip) postBookNews(tell func()) {
 	case g.bookNews <- tell:
 	case <-g.stopped:
 	}
-}
-
-// Matched says that the book took that long to match a block of that work.
-func (g *Gossip) Matched(work lane.Work, took time.Duration) {
-	g.postBookNews(func() {
-		g.write(func(now unit.Time) {
-			g.capacity.Matched(work, span(took))
-			g.updateTerms(now)
-		})
-	})
 }
 
 // Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,7 +80,9 @@ type Config struct {
 	Seal   lane.Sealer       // optional
 	// Wary, if set, reports whether liars may be spoiling turns just now; see branches.go.
 	Wary func() bool
-	// CPU, if set, gives the processor time that the whole validator has used, for its measure of its capacity.
+	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.
+	Capacity lane.Work
+	// CPU, if set, gives the processor time that the whole validator has used, which shows whether its cores are full.
 	CPU func() cputime.Reading
 	// RestoredTo is the newest block of the last archive that the operator restored from a copy, or 0; see Forgotten.
 	RestoredTo unit.Height
@@ -131,20 +134,20 @@ type Gossip struct {
 	terms      admission.Terms
 	shortLog   *rate.Limiter // of the lines that say that the lane is short of room
 	load       block.Load
-	capacity   capacity
+	cores      coreGauge
 	starvation starvation
 	relayed    []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
 
 	directUpload, forwardUpload *rate.Limiter // in bytes
 
-	vouchedWork atomic.Int64 // that was taken unverified since the last report
-	abstains    atomic.Bool  // see Abstain
-	isStarved   atomic.Bool  // see starved.go
+	abstains  atomic.Bool // see Abstain
+	isStarved atomic.Bool // see starved.go
 
 	runIsReached *watch.Value[bool] // see restarts.go
 
 	mu      sync.Mutex
 	store   *lane.Store
+	credits lane.Credits // as of the last block
 	peers   []peer
 	inbox   inbox
 	parking bool // the book trails, so pushed batches are not verified
@@ -166,6 +169,7 @@ func New(cfg Config) *Gossip {
 	cfg.DirectRate = cmp.Or(cfg.DirectRate, DefaultDirectRate)
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, DefaultRetainBytes)
 	cfg.RetainFor = cmp.Or(cfg.RetainFor, DefaultRetainFor)
+	cfg.Capacity = budget.Capacity(cfg.Capacity, runtime.GOMAXPROCS(0), cfg.Genesis.Rules.BlockInterval)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n, now := len(cfg.Genesis.Validators), time.Now()
 	g := &Gossip{
@@ -174,7 +178,6 @@ func New(cfg Config) *Gossip {
 		writer:   lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
 		shortLog: rate.NewLimiter(1, 1),
 		queue:    admission.New(cfg.Self, cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
-		capacity: capacity{Capacity: budget.NewCapacity(cfg.Genesis.Rules.BlockInterval)},
 		dueWake:  newSignal(),
 		diskWake: newSignal(),
 		bookNews: make(chan func(), maxBookNews),
@@ -324,23 +327,23 @@ type Ledger interface {
 func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage) {
 	cut := state.Cut()
 	share := state.Budget().Lanes[g.cfg.Self]
-	var work lane.Work
-	for _, used := range usage {
-		work += used.Work
-	}
-	g.write(func(now unit.Time) {
+	backlog := g.commitToStore(height, state, usage)
+	g.write(func(unit.Time) {
 		g.followCharter(state.Charters(), height+1)
 		g.writer.Committed(cut[g.cfg.Self], share.Credit)
 		g.reviewRestarts(cut[g.cfg.Self])
-		g.capacity.Committed(state.Budget(), state.Time(), work, state.CancelOnly())
-		g.terms = admission.Terms{
-			Rate: share.Rate, Total: state.Budget().Total, CancelOnly: state.CancelOnly(), CutTime: state.Time(),
-		}
-		g.updateTerms(now)
+		g.terms.Rate, g.terms.Total = share.Rate, state.Budget().Total
+		g.terms.CancelOnly, g.terms.CutTime = state.CancelOnly(), state.Time()
+		g.terms.TotalBacklog = backlog
+		g.updateTerms()
 	})
+}
 
+// commitToStore does the part of Committed that concerns all lanes. It returns the work that they still have uncommitted.
+func (g *Gossip) commitToStore(height unit.Height, state Ledger, usage []block.Usage) (backlog lane.Work) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	cut := state.Cut()
 	g.setShares(state.Budget())
 	g.store.Commit(height, cut, g.now())
 	for _, tip := range g.store.Vouch(height, usage) {
@@ -352,6 +355,20 @@ func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage
 	quorumPast := g.quorumBookHeight()
 	g.store.Prune(lane.Retention{For: span(g.cfg.RetainFor), Bytes: g.cfg.RetainBytes}, quorumPast, g.now())
 	g.cfg.Cuts.Committed(height, cut, quorumPast)
+	return g.store.Backlog(g.credits)
+}
+
+// setShares says how much of what each peer sends counts as the network's load, and how much
+// of it is forwarded: what its lane could commit.
+func (g *Gossip) setShares(b budget.Budget) {
+	g.credits = b.Credits()
+	now := time.Now()
+	for i, l := range b.Lanes {
+		for _, limiter := range []*rate.Limiter{g.peers[i].share, g.peers[i].entrustable} {
+			limiter.SetLimitAt(now, rate.Limit(l.Rate))
+			limiter.SetBurstAt(now, int(max(l.Credit, lane.MaxBatchWork)))
+		}
+	}
 }
 
 // Followed says that the book is now at this height and cut, by applying a

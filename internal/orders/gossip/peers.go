@@ -48,7 +48,7 @@ type peer struct {
 
 	allowance   *rate.Limiter // of bytes served to it
 	forkChecks  *rate.Limiter // of its proofs of forks that are verified
-	share       *rate.Limiter // of the work that it sends which counts in the capacity
+	share       *rate.Limiter // of the work that it sends which counts as the network's load
 	relayChecks *rate.Limiter // of the batches of its lane that are entrusted or forwarded to this validator
 	entrustable *rate.Limiter // of the work of its lane that this validator forwards
 }

@@ -39,21 +39,20 @@ func (g *Gossip) Report(prices []unit.Ticks) {
 	}
 	readAt := g.now()
 	g.write(func(now unit.Time) {
-		g.capacity.vouched += lane.Work(g.vouchedWork.Swap(0))
 		if g.cfg.CPU != nil {
-			g.capacity.noteCPU(cpu, g.queue.Overloaded(), now)
+			g.terms.CoresAreFull = g.cores.note(cpu, readAt)
 			g.isStarved.Store(g.starvation.note(cpu, readAt))
 		}
+		g.updateTerms()
 		g.load = g.queue.Load(now)
-		g.load.Capacity = g.capacity.Measure(now)
+		g.load.Capacity = g.cfg.Capacity
 		g.writer.Report(prices, g.load, now)
-		isShort := g.load.Demand > g.terms.Rate || g.terms.Affordable > 0 || g.load.BackedUp || g.terms.CancelOnly
+		isShort := g.load.Demand > g.queue.Rate() || g.load.BackedUp || g.terms.CancelOnly
 		if isShort && g.shortLog.Allow() {
 			g.cfg.Logger.Info("this lane is short of room",
-				"rate", g.terms.Rate, "demand", g.load.Demand, "cancel_demand", g.load.CancelDemand,
+				"rate", g.queue.Rate(), "demand", g.load.Demand, "cancel_demand", g.load.CancelDemand,
 				"backed_up", g.load.BackedUp, "cancel_only", g.terms.CancelOnly, "backlog", g.writer.Backlog(),
-				"can_verify", g.capacity.Verifying.Capacity(now), "can_match", g.capacity.Matching.Capacity(now),
-				"can_compute", g.capacity.Machine.Capacity(now), "budget", g.terms.Total, "affordable", g.terms.Affordable)
+				"total_backlog", g.terms.TotalBacklog, "budget", g.terms.Total, "share", g.terms.Rate, "cores_full", g.terms.CoresAreFull)
 		}
 	})
 }
@@ -77,20 +76,23 @@ func (g *Gossip) write(change func(now unit.Time)) {
 	}
 }
 
-// tickQueue tells admission that time has passed, and whether the other validators are there.
+// tickQueue tells admission that time has passed, how much is uncommitted, and whether the other validators are there.
 func (g *Gossip) tickQueue() {
 	heard := g.quorumHeard()
+	g.mu.Lock()
+	backlog := g.store.Backlog(g.credits)
+	g.mu.Unlock()
 	g.write(func(now unit.Time) {
+		g.terms.TotalBacklog = backlog
+		g.updateTerms()
 		g.queue.HeardQuorum(heard, now)
 		g.queue.Tick(now)
 	})
 }
 
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
-func (g *Gossip) updateTerms(now unit.Time) {
-	g.terms.Affordable = g.capacity.Affordable(now)
-	g.terms.CoresAreFull = g.capacity.CoresAreFull()
-	g.terms.MaySpendAll = g.capacity.MaySpendAll()
+func (g *Gossip) updateTerms() {
+	g.terms.Backlog = g.writer.Backlog()
 	g.terms.Room = g.writer.Room()
 	g.terms.Pending = g.writer.Pending()
 	g.queue.SetTerms(g.terms)
@@ -130,11 +132,10 @@ func (g *Gossip) seal(flush bool) {
 		now := unit.TimeOf(time.Now())
 		batch := g.writer.Seal(now)
 		g.queue.Sealed(batch)
-		g.capacity.work += batch.Work()
 		batches = append(batches, batch)
 		departures = append(departures, g.dispatch(batch)...)
 	}
-	g.updateTerms(unit.TimeOf(time.Now()))
+	g.updateTerms()
 	g.writerMu.Unlock()
 
 	for _, d := range departures {

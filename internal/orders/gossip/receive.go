@@ -150,6 +150,7 @@ func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
 	more = g.inbox.work > 0
 	g.markDuplicates(deliveries)
 	pools := g.pool(deliveries, cores)
+	carried := g.chargeSenders(deliveries)
 	g.mu.Unlock()
 
 	var verifying sync.WaitGroup
@@ -161,7 +162,6 @@ func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
 		}
 	}
 	verifying.Wait()
-	g.meter(pools, cores)
 
 	g.mu.Lock()
 	now := g.now()
@@ -171,7 +171,7 @@ func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
 	g.wakeReaders()
 	g.mu.Unlock()
 
-	g.tellQueue(deliveries)
+	g.tellQueue(deliveries, carried)
 	return more
 }
 
@@ -192,9 +192,10 @@ func (g *Gossip) markDuplicates(deliveries []*delivery) {
 
 // tellQueue lets admission know what other lanes carry. A batch that the store has refused will reach no block, and
 // costs its sender no credit, so admission must keep nothing of it either.
-func (g *Gossip) tellQueue(deliveries []*delivery) {
+func (g *Gossip) tellQueue(deliveries []*delivery, carried lane.Work) {
 	g.writerMu.Lock()
 	defer g.writerMu.Unlock()
+	g.queue.Carried(carried)
 	now := unit.TimeOf(time.Now())
 	for _, d := range deliveries {
 		isNews := d.kept && !d.overheard
@@ -204,43 +205,13 @@ func (g *Gossip) tellQueue(deliveries []*delivery) {
 	}
 }
 
-// meter counts pools that have been verified towards the capacity.
-func (g *Gossip) meter(pools []*pool, cores int) {
-	g.writerMu.Lock()
-	defer g.writerMu.Unlock()
-	for _, p := range pools {
-		if p.kind != withinShare {
-			g.capacity.unmetered += p.took
-			continue
-		}
-		g.capacity.Verifying.Observe(p.work, span(p.took/time.Duration(cores)))
-		g.capacity.work += p.work
-		g.queue.Carried(p.work)
-	}
-}
-
-// A pool is batches of one kind whose signatures are verified together.
+// A pool is batches whose signatures are verified together.
 type pool struct {
-	kind    poolKind
 	batches []*lane.Checked
 	work    lane.Work
-	took    time.Duration
 }
 
-type poolKind uint8
-
-const (
-	withinShare poolKind = iota
-	beyondShare          // the sender has sent more than its lane could commit
-	suspect              // the lane has had bad signatures, which would slow the others
-	poolKinds
-)
-
-func (g *Gossip) verify(p *pool) {
-	began := time.Now()
-	lane.Verify(g.cfg.Genesis, g.cfg.Known, p.batches)
-	p.took = time.Since(began)
-}
+func (g *Gossip) verify(p *pool) { lane.Verify(g.cfg.Genesis, g.cfg.Known, p.batches) }
 
 // pool divides the batches into about as many pools as there is work for cores. The suspects all share one.
 func (g *Gossip) pool(deliveries []*delivery, cores int) (pools []*pool) {
@@ -251,34 +222,44 @@ func (g *Gossip) pool(deliveries []*delivery, cores int) (pools []*pool) {
 		}
 	}
 	size := poolSize(total, cores, len(g.readers) > 0)
-	var filling [poolKinds]*pool
+	var usual, suspects *pool // those that are being filled
 	for _, d := range deliveries {
 		if !d.unverified() {
 			continue
 		}
-		kind := g.chargeSender(d)
-		p := filling[kind]
-		if p == nil || (p.work >= size && kind != suspect) {
-			p = &pool{kind: kind}
-			filling[kind] = p
-			pools = append(pools, p)
+		if usual != nil && usual.work >= size {
+			usual = nil
 		}
-		p.batches = append(p.batches, &d.checked)
-		p.work += d.work()
+		filling := &usual
+		if g.isSuspect(d) {
+			filling = &suspects
+		}
+		if *filling == nil {
+			*filling = new(pool)
+			pools = append(pools, *filling)
+		}
+		(*filling).add(d)
 	}
 	return pools
 }
 
-// chargeSender takes a batch's work from its sender's share if it can, and says in which kind of pool the batch belongs.
-func (g *Gossip) chargeSender(d *delivery) poolKind {
-	if g.now() < g.peers[d.checked.Origin].suspectUntil {
-		return suspect
+func (p *pool) add(d *delivery) {
+	p.batches = append(p.batches, &d.checked)
+	p.work += d.work()
+}
+
+// isSuspect reports whether a batch's lane has lately had bad signatures, which would slow the others of its pool.
+func (g *Gossip) isSuspect(d *delivery) bool { return g.now() < g.peers[d.checked.Origin].suspectUntil }
+
+// chargeSenders takes the work of new batches from their senders' shares, and returns how much of it those cover.
+func (g *Gossip) chargeSenders(deliveries []*delivery) (covered lane.Work) {
+	now := time.Now()
+	for _, d := range deliveries {
+		if d.unverified() && !g.isSuspect(d) && g.peers[d.from].share.AllowN(now, int(d.work())) {
+			covered += d.work()
+		}
 	}
-	covered := g.peers[d.from].share.AllowN(time.Now(), int(d.work()))
-	if covered {
-		return withinShare
-	}
-	return beyondShare
+	return covered
 }
 
 // poolSize divides work evenly into pools of about the size wanted, but no more than there are cores.

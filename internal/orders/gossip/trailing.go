@@ -74,6 +74,5 @@ func (g *Gossip) addVouched(b *lane.Batch, route lane.Route) (next block.Tip, ta
 	g.stats.Kept++
 	g.stats.KeptBytes += uint64(len(b.Raw))
 	g.stats.Vouched++
-	g.vouchedWork.Add(int64(b.Work()))
 	return next, true
 }

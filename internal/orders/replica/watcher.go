@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
@@ -14,7 +12,6 @@ import (
 
 // A Watcher hears what the book does, for the sake of admission; see package gossip.
 type Watcher interface {
-	Matched(work unit.Work, took time.Duration)
 	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market)
 	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time))
 }
@@ -44,17 +41,10 @@ type trial struct {
 	envelopes []*envelope.Envelope
 }
 
-// try matches a block with the matcher's Run or Stack, and tells the Watcher how long that took.
+// try matches a block with the matcher's Run or Stack.
 func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
-	began := time.Now()
 	in = in.After(parent) // so that the Watcher is not told of envelopes that were void
-	result := run(parent, in)
-	var work unit.Work
-	for _, ofLane := range in.Work {
-		work += ofLane
-	}
-	r.cfg.Lanes.Matched(work, time.Since(began))
-	return trial{result, in.Envelopes}
+	return trial{run(parent, in), in.Envelopes}
 }
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.

@@ -345,9 +345,6 @@ func (l *Lanes) Forgotten(height unit.Height, _ bool) bool {
 	return in != nil && in.lost
 }
 
-// Matched does nothing: an observer's speed has no part in the budget.
-func (l *Lanes) Matched(unit.Work, time.Duration) {}
-
 // Took passes on what a block took.
 func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement, _ []unit.Market) {
 	l.cfg.Took(cutTime, envelopes)
