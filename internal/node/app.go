@@ -127,7 +127,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	})
 	a.note(d, result)
 	a.standing.Decided(a.decision(d, parent, result), time.Now())
-	a.gossip.Committed(height, state, result.Witnessed())
+	a.gossip.Committed(height, state, result.Witnessed(), int(headerOf(d.Txs).Fills.Count))
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
 }
@@ -149,7 +149,7 @@ func (a *app) decision(d engine.Decided, parent voter.Head, result *ledger.Resul
 	for _, usage := range result.Witnessed() {
 		work += usage.Work
 	}
-	hadRoom := work < min(parent.State.Budget().BlockWork(), lane.MaxBlockWork)/2
+	hadRoom := work < a.gossip.CutWork(parent.State.Budget())/2
 	if hadRoom && !a.witness.WaitsForLaggards() {
 		decision.LeftWaiting = a.gossip.LeftWaiting(result.State.Cut())
 	}

@@ -1,14 +1,15 @@
 // Package budget decides how much work the exchange takes on, and whose.
 //
-// Every validator reports its capacity and its traders' demand with its prices,
+// Every validator reports its stated capacity and its traders' demand with its prices,
 // and blocks carry those reports. From them the ledger works out one total, in
 // work a second, and shares it among the lanes. Each lane earns credit at its
 // share's rate. An origin admits only what its rate covers, and witnesses refuse
 // a cut that reads more of a lane than its credit.
 //
 // So queues stay at the origins, which can put cancels first, and the validators
-// are never asked for more than most of them can do. Capacity does not depend on
-// the backlog, so the loop settles: a backlog drains, and does not feed itself.
+// are never asked for more than most of them say they can do. No capacity depends on
+// how the network is faring, so trouble cannot lower the budget. While blocks are slow,
+// a Window bounds the work that waits for them.
 //
 // The package is pure, and every validator gets the same result.
 package budget
@@ -26,9 +27,6 @@ import (
 const (
 	// DesignCapacity is assumed of validators until a quorum has stated its own.
 	DesignCapacity unit.Work = 600_000
-
-	// WindowTime is how much of the budget may be uncommitted before origins stop taking placements.
-	WindowTime = 2 * unit.Second
 
 	// utilisationPercent is how much of the capacity is spent. The rest drains backlogs.
 	utilisationPercent = 70
@@ -137,7 +135,7 @@ func (b Budget) isBusy(usage []block.Usage) bool {
 
 func creditLimit(rate unit.Work) unit.Work { return max(rate.During(creditTime), minCredit) }
 
-// BlockWork is the most that a proposer puts in one cut.
+// BlockWork is the most that one block should cost.
 func (b Budget) BlockWork() unit.Work { return b.Total.During(blockTime) }
 
 // Credits lists each lane's.

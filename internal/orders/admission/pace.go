@@ -1,11 +1,12 @@
 package admission
 
-// This file sets the rate at which the lane takes placements. The lane's share in the ledger rests on
-// reports that are a second or two old, and much older in a backlog, since they travel in the lanes.
-// So the share is corrected by what this validator sees at first hand.
+// This file sets the rate at which the lane takes placements. It is the lesser of two:
+//
+//   - The lane's share of the budget. That rests on reports which are a second or two old, so the
+//     lane may go faster while all lanes together carry less than the budget.
+//   - What fits in the window on uncommitted work.
 
 import (
-	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -62,16 +63,21 @@ func (p *pace) update(terms Terms, now unit.Time) {
 	p.updatedAt = now
 }
 
-func (p *pace) overloaded(terms Terms) bool { return 100*p.offered > overloadedPercent*terms.Rate }
-
 // roomPercent is 100 while the lanes are not ahead at all, and 0 once they are roomTime ahead.
 func (p *pace) roomPercent(terms Terms) unit.Work {
 	whole := terms.Total.During(roomTime)
 	return 100 * max(whole-p.ahead.work(), 0) / max(whole, 1)
 }
 
-// networkIsFull reports whether the lanes together carry all that they should, so that placements are being shed.
-func (p *pace) networkIsFull(terms Terms) bool { return p.roomPercent(terms) < 50 }
+// overloaded reports whether the lane is offered far more than the window has room for, or far more
+// than its share while the lanes together carry the whole budget.
+func (p *pace) overloaded(terms Terms) bool {
+	limit := windowRate(terms)
+	if networkIsFull := p.roomPercent(terms) < 50; networkIsFull {
+		limit = min(limit, terms.Rate)
+	}
+	return 100*p.offered > overloadedPercent*limit
+}
 
 // rate is the work a second up to which the lane takes placements.
 func (p *pace) rate(terms Terms) unit.Work { return min(p.boostedShare(terms), windowRate(terms)) }
@@ -88,8 +94,11 @@ func (p *pace) boostedShare(terms Terms) unit.Work {
 
 // windowRate is the rate that the window allows. The lane may use what the others leave free, and always its own part.
 func windowRate(terms Terms) unit.Work {
-	own := terms.Rate.During(budget.WindowTime)
-	free := max(own-terms.Backlog, terms.Total.During(budget.WindowTime)-terms.TotalBacklog, own/leastFree)
+	if terms.Window == 0 {
+		return unit.MaxWork
+	}
+	own := terms.Window * terms.Rate / max(terms.Total, 1)
+	free := max(own-terms.Backlog, terms.Window-terms.TotalBacklog, own/leastFree)
 	return free.PerSecond(fillTime)
 }
 

@@ -58,6 +58,8 @@ type Terms struct {
 	Rate, Total unit.Work
 	// Backlog is the work that this lane has taken, and that has not committed. TotalBacklog is that of all lanes.
 	Backlog, TotalBacklog unit.Work
+	// Window is the TotalBacklog at which lanes stop taking placements; see budget.Window. With 0 there is no such bound.
+	Window unit.Work
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.

@@ -88,8 +88,8 @@ func (q *Queue) unsettled(now unit.Time) bool {
 	return inTouchFor < settleTime || (cancelsStillCome || haltGoesOn) && inTouchFor < longestSettling
 }
 
-// Overloaded reports whether the lane is offered far more than its share, and the network has no room for that.
-func (q *Queue) Overloaded() bool { return q.pace.overloaded(q.terms) && q.pace.networkIsFull(q.terms) }
+// Overloaded reports whether the lane is offered far more than it has room for.
+func (q *Queue) Overloaded() bool { return q.pace.overloaded(q.terms) }
 
 // HeardQuorum tells the Queue that validators with a quorum of the power have all been heard from since that time.
 func (q *Queue) HeardQuorum(since, now unit.Time) {

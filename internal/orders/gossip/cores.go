@@ -1,15 +1,36 @@
 package gossip
 
 import (
+	"context"
 	"runtime"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// fullPercent is how much a validator uses of the processor time that it could have had, when its cores are full.
-const fullPercent = 95
+const (
+	// The processor time is read every coresInterval. An overload runs unchecked for about that long.
+	coresInterval = 250 * time.Millisecond
+	// The cores are full if the validator has used fullPercent of the processor time that it could have had.
+	fullPercent = 95
+)
+
+// watchCores reads the processor time until ctx ends.
+func (g *Gossip) watchCores(ctx context.Context) {
+	var gauge coreGauge
+	var host starvation
+	for watch.Sleep(ctx, coresInterval) == nil {
+		cpu := g.cfg.CPU()
+		readAt := g.now()
+		g.isStarved.Store(host.note(cpu, readAt))
+		g.write(func(unit.Time) {
+			g.terms.CoresAreFull = gauge.note(cpu, readAt)
+			g.updateTerms()
+		})
+	}
+}
 
 // A coreGauge tells from readings of the processor time whether the validator has any to spare. It reads no clock.
 type coreGauge struct {

@@ -128,15 +128,15 @@ type Gossip struct {
 	bookNews chan func()   // for followBook to carry out, in order
 	stopped  chan struct{} // closed when followBook has ended
 
-	writerMu   sync.Mutex // apart from mu, so that traders do not wait for peers
-	writer     *lane.Writer
-	queue      *admission.Queue
-	terms      admission.Terms
-	shortLog   *rate.Limiter // of the lines that say that the lane is short of room
-	load       block.Load
-	cores      coreGauge
-	starvation starvation
-	relayed    []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
+	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
+	writer   *lane.Writer
+	queue    *admission.Queue
+	terms    admission.Terms
+	shortLog *rate.Limiter // of the lines that say that the lane is short of room
+	load     block.Load
+	budget   budget.Budget
+	window   budget.Window
+	relayed  []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
 
 	directUpload, forwardUpload *rate.Limiter // in bytes
 
@@ -215,6 +215,9 @@ func (g *Gossip) Run(ctx context.Context) {
 	running.Go(func() { g.followBook(ctx) })
 	running.Go(func() { g.checkDueLoop(ctx) })
 	running.Go(func() { g.reloadLoop(ctx) })
+	if g.cfg.CPU != nil {
+		running.Go(func() { g.watchCores(ctx) })
+	}
 
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -241,6 +244,13 @@ func (g *Gossip) Choose(from block.Cut, credits lane.Credits, room lane.Work) bl
 	credits = g.holdBack(from, credits)
 	g.explainForks()
 	return g.store.Choose(from, credits, room)
+}
+
+// CutWork is the most that this validator would put in a cut under that budget.
+func (g *Gossip) CutWork(b budget.Budget) lane.Work {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	return min(g.window.CutWork(b), lane.MaxBlockWork)
 }
 
 // Fallback is the cut to try when that of Choose has failed; see lane.Store.Fallback.
@@ -323,15 +333,21 @@ type Ledger interface {
 }
 
 // Committed gives the newest state of the ledger: first at start-up, then after each block.
-// Usage is what that block's witnesses vouch for, and nil if it had none or is not at hand.
-func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage) {
+// Usage is what that block's witnesses vouch for, and nil if it had none or is not at hand. Fills is how many it made.
+func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage, fills int) {
 	cut := state.Cut()
 	share := state.Budget().Lanes[g.cfg.Self]
+	var work lane.Work
+	for _, used := range usage {
+		work += used.Work
+	}
 	backlog := g.commitToStore(height, state, usage)
 	g.write(func(unit.Time) {
 		g.followCharter(state.Charters(), height+1)
 		g.writer.Committed(cut[g.cfg.Self], share.Credit)
 		g.reviewRestarts(cut[g.cfg.Self])
+		g.budget = state.Budget()
+		g.window.Committed(state.Time(), work, fills, state.CancelOnly())
 		g.terms.Rate, g.terms.Total = share.Rate, state.Budget().Total
 		g.terms.CancelOnly, g.terms.CutTime = state.CancelOnly(), state.Time()
 		g.terms.TotalBacklog = backlog

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -33,17 +32,7 @@ func (g *Gossip) Appraise(e *envelope.Envelope) admission.Effect {
 
 // Report signs index prices, by market, into the next batch, together with this validator's load.
 func (g *Gossip) Report(prices []unit.Ticks) {
-	var cpu cputime.Reading
-	if g.cfg.CPU != nil {
-		cpu = g.cfg.CPU()
-	}
-	readAt := g.now()
 	g.write(func(now unit.Time) {
-		if g.cfg.CPU != nil {
-			g.terms.CoresAreFull = g.cores.note(cpu, readAt)
-			g.isStarved.Store(g.starvation.note(cpu, readAt))
-		}
-		g.updateTerms()
 		g.load = g.queue.Load(now)
 		g.load.Capacity = g.cfg.Capacity
 		g.writer.Report(prices, g.load, now)
@@ -52,7 +41,8 @@ func (g *Gossip) Report(prices []unit.Ticks) {
 			g.cfg.Logger.Info("this lane is short of room",
 				"rate", g.queue.Rate(), "demand", g.load.Demand, "cancel_demand", g.load.CancelDemand,
 				"backed_up", g.load.BackedUp, "cancel_only", g.terms.CancelOnly, "backlog", g.writer.Backlog(),
-				"total_backlog", g.terms.TotalBacklog, "budget", g.terms.Total, "share", g.terms.Rate, "cores_full", g.terms.CoresAreFull)
+				"total_backlog", g.terms.TotalBacklog, "window", g.terms.Window,
+				"budget", g.terms.Total, "share", g.terms.Rate, "cores_full", g.terms.CoresAreFull)
 		}
 	})
 }
@@ -92,6 +82,7 @@ func (g *Gossip) tickQueue() {
 
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
 func (g *Gossip) updateTerms() {
+	g.terms.Window = g.window.Size(g.budget, g.terms.CoresAreFull, g.cfg.Genesis.Rules.HaltGap)
 	g.terms.Backlog = g.writer.Backlog()
 	g.terms.Room = g.writer.Room()
 	g.terms.Pending = g.writer.Pending()

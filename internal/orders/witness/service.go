@@ -38,6 +38,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
+	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -54,6 +55,7 @@ import (
 // Lanes chooses, reads and judges cuts; see package gossip.
 type Lanes interface {
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
+	CutWork(budget.Budget) lane.Work
 	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
 	OnlyHeld(from block.Cut, credits lane.Credits, longest time.Duration) lane.Credits
@@ -232,8 +234,7 @@ func (s *Service) firstCut(head voter.Head) block.Cut {
 // faulty proposer's, and leaves a backlog that needs a large cut. More may mean that the
 // backlog is too large to witness, and it must not feed itself.
 func (s *Service) choose(head voter.Head) block.Cut {
-	budget := head.State.Budget()
-	room := min(budget.BlockWork(), lane.MaxBlockWork) >> min(max(head.Idle-1, 0), maxShrink)
+	room := s.Lanes.CutWork(head.State.Budget()) >> min(max(head.Idle-1, 0), maxShrink)
 	return s.Lanes.Choose(head.State.Cut(), s.credits(head), room)
 }
 
