@@ -144,6 +144,7 @@ func (a *app) decision(d engine.Decided, parent voter.Head, result *ledger.Resul
 		return decision
 	}
 	decision.CutTime = result.Header.Time.Clock()
+	decision.Asked = a.witness.AskedAt(result.Header.Hash())
 	decision.Renews = witness.IsDueForRenewal(parent)
 	var work lane.Work
 	for _, usage := range result.Witnessed() {

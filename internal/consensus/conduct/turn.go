@@ -42,7 +42,7 @@ const (
 	// A useful block is late if it was due for this long, and for lateFactor times as long as the median
 	// proposer's. That can happen only while the deadline is lengthened.
 	lateAfter = 1500 * time.Millisecond
-	// A cut is stale if it leaves out what had been waiting for this long when its turn began.
+	// A cut is stale if it leaves out what had been waiting for this long; see staleness.
 	staleAfter = time.Second
 	// calmAfter is how long after a wasted turn the network counts as calm again.
 	calmAfter = 10 * time.Second
@@ -242,6 +242,8 @@ type Decision struct {
 	IsFromEarlierRound bool
 	// CutTime is the time in the block's header.
 	CutTime time.Time
+	// Asked is when this validator was asked to witness that very block, or zero if it has not witnessed it.
+	Asked time.Time
 	// LeftWaiting is how long the batches that the cut left out, though it had room, have been waiting here.
 	LeftWaiting time.Duration
 	// Renews says that the block was due to renew the lanes' credit, so its cut need not have read anything.
@@ -278,12 +280,17 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 	s.lastMaker = d.Maker
 }
 
-// staleness is how long the batches that a block's cut left out had been waiting when its turn began.
+// staleness is how long the batches that a block's cut left out had been waiting when its turn began, or when it was
+// witnessed here if that was earlier. A cut is taken while its parent is being voted on, and a slow vote is not its proposer's fault.
 func (s *Standing) staleness(d Decision, now time.Time) time.Duration {
+	judgedAt := now
 	if s.turn.height == d.Height {
-		return d.LeftWaiting - now.Sub(s.turn.began)
+		judgedAt = s.turn.began
 	}
-	return d.LeftWaiting
+	if !d.Asked.IsZero() && d.Asked.Before(judgedAt) {
+		judgedAt = d.Asked
+	}
+	return d.LeftWaiting - now.Sub(judgedAt)
 }
 
 // isBlamedForStaleness allows for a proposer that has left out what it could not be sure that the witnesses have. Its cut

@@ -69,11 +69,18 @@ func (p *pace) roomPercent(terms Terms) unit.Work {
 	return 100 * max(whole-p.ahead.work(), 0) / max(whole, 1)
 }
 
+// networkIsFull reports whether the lanes together carry the whole budget or have nearly filled the window,
+// so that placements are being shed.
+func (p *pace) networkIsFull(terms Terms) bool {
+	windowIsFull := terms.Window > 0 && 8*terms.TotalBacklog > 7*terms.Window
+	return p.roomPercent(terms) < 50 || windowIsFull
+}
+
 // overloaded reports whether the lane is offered far more than the window has room for, or far more
-// than its share while the lanes together carry the whole budget.
+// than its share while the network is full.
 func (p *pace) overloaded(terms Terms) bool {
 	limit := windowRate(terms)
-	if networkIsFull := p.roomPercent(terms) < 50; networkIsFull {
+	if p.networkIsFull(terms) {
 		limit = min(limit, terms.Rate)
 	}
 	return 100*p.offered > overloadedPercent*limit

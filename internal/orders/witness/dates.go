@@ -30,9 +30,9 @@ func (s *Service) AwaitDate(ctx context.Context, cut unit.Time) bool {
 // IsOutdated reports whether a cut of that time is too old to begin a vote, given the usual deadline for a block.
 // Liars could otherwise keep a witnessed cut, which lacks every later cancel, and propose it only if prices moved their way.
 //
-// An honest cut is at most inheritLife old when its turn begins, and its block then comes within the deadline and the overtime.
+// An honest cut is at most cutLife old when its turn begins, and its block then comes within the deadline and the overtime.
 func (s *Service) IsOutdated(cut unit.Time, height unit.Height, deadline time.Duration) bool {
-	excess := time.Since(cut.Clock()) - inheritLife - deadline
+	excess := time.Since(cut.Clock()) - cutLife - deadline
 	if excess <= 0 {
 		return false
 	}

@@ -176,7 +176,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request, asked unit.
 	d.signed.Store(matched)
 	d.Rehearse(d.proposer, head.State, matched.Result)
 	hash := matched.Header.Hash()
-	d.noteSigned(hash)
+	d.noteSigned(signedHeader{hash, asked})
 	sig := signature.Sign(d.Key, block.WitnessMessage(d.Genesis.ChainID, hash))
 	d.send(d.proposer, mesh.KindVerdict, (&verdict{q.Time, true, hash, sig}).Append(nil))
 	if took >= longMatch {

@@ -90,7 +90,7 @@ func (s *Service) restsOnLaggard(head voter.Head, txs [][]byte) bool {
 	}
 	b, err := block.Decode(txs)
 	validators := s.Genesis.Validators
-	if err != nil || len(b.Body.Cut) != len(validators) || s.Lanes.LeftWaiting(b.Body.Cut) < earlyShelfLife {
+	if err != nil || len(b.Body.Cut) != len(validators) || s.Lanes.LeftWaiting(b.Body.Cut) < oldAfter {
 		return false
 	}
 	var power int64

@@ -35,12 +35,12 @@ const (
 	stallFactor = 3
 	// retryTime is the least time that another attempt needs. With less left, a stalled cut is awaited.
 	retryTime = 500 * time.Millisecond
-	// An early round is given up after earlyLife. Its block is used only within
-	// earlyShelfLife, after which a fresh cut serves traders better.
-	earlyLife      = 3 * time.Second
-	earlyShelfLife = 700 * time.Millisecond
-	// An earlier round's cut is taken over for so long. Witnesses allow maxBehind.
-	inheritLife = 2500 * time.Millisecond
+	// An early round is given up after earlyLife.
+	earlyLife = 3 * time.Second
+	// A cut that has been witnessed is proposed if it is no older than cutLife when the turn begins. Witnesses allow maxBehind.
+	cutLife = 2500 * time.Millisecond
+	// A cut is old if most lanes have batches that it leaves out, and that have waited for oldAfter.
+	oldAfter = 700 * time.Millisecond
 )
 
 // answer is a *loan, *verdict or *result, and its sender.
@@ -92,9 +92,9 @@ type early struct {
 	stop context.CancelFunc
 	done chan struct{}
 	// These are set before done is closed.
-	txs   [][]byte
-	err   error
-	ended time.Time
+	txs     [][]byte
+	err     error
+	cutTime unit.Time // of its last attempt
 }
 
 // Prepare begins the round for the block after expected, if this validator is
@@ -124,7 +124,7 @@ func (s *Service) Prepare(expected voter.Head) {
 			s.awaitCutTime(ctx, expected)
 		}
 		e.txs, e.err = s.round(ctx, expected)
-		e.ended = time.Now()
+		e.cutTime = s.lastRequest
 	}()
 }
 
@@ -162,7 +162,8 @@ func (s *Service) blockAfter(ctx context.Context, head voter.Head) ([][]byte, er
 		defer context.AfterFunc(ctx, e.stop)()
 		<-e.done
 		isFinal := e.txs != nil || errors.Is(e.err, errFewSigned) // After any other failure there is another round.
-		if isFinal && time.Since(e.ended) < earlyShelfLife {
+		// A fresher cut would have every book undo this match and make a larger one, while no block commits.
+		if isFinal && time.Since(e.cutTime.Clock()) < cutLife {
 			return e.txs, e.err
 		}
 	}
@@ -233,7 +234,7 @@ func (s *Service) inheritance(head voter.Head) *takenUp {
 	if q == nil || q.slot != slotAfter(head) || !s.Standing.IsLiar(q.proposer, time.Now()) {
 		return nil
 	}
-	if time.Since(q.Time.Clock()) >= inheritLife || s.Lanes.LeftWaiting(q.Cut) >= earlyShelfLife {
+	if time.Since(q.Time.Clock()) >= cutLife || s.Lanes.LeftWaiting(q.Cut) >= oldAfter {
 		return nil
 	}
 	return q

@@ -117,8 +117,8 @@ type Service struct {
 	laggardNeeded atomic.Pointer[time.Time] // when a block last needed one, or nil; see laggards.go
 	lastCommit    atomic.Pointer[time.Time] // when Committing was last called, or nil
 
-	signing       sync.Mutex                // held to change signedHeaders
-	signedHeaders *watch.Value[[]unit.Hash] // newest first
+	signing       sync.Mutex                   // held to change signedHeaders
+	signedHeaders *watch.Value[[]signedHeader] // newest first
 
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early
@@ -130,7 +130,7 @@ type Service struct {
 
 // New registers the round's messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]unit.Hash](nil)}
+	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]signedHeader](nil)}
 	s.savings = make(chan saving)
 	s.restart.begin(unit.TimeOf(time.Now()))
 	for v := range cfg.Genesis.Validators {

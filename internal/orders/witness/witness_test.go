@@ -277,7 +277,7 @@ func TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady(t *testing.T) 
 	// Two others are enough to certify the block. This test's turns would not let its proposer take it up after the commit.
 	meshtest.Eventually(t, "it has witnessed its own block", func() bool {
 		header, err := wire.Decode[block.Header](ready[0])
-		return err == nil && slices.Contains(v.signedHeaders.Load(), header.Hash())
+		return err == nil && indexOfHeader(v.signedHeaders.Load(), header.Hash()) >= 0
 	})
 	n.decide(0, first)
 	var own voter.Head
@@ -310,7 +310,7 @@ func TestALiarsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
 		return q != nil && bytes.Equal(n.propose(1)[0], failed[0]) && next.Replica.Position.Load().Next == held
 	})
 	stale := *next.lastMatched(n.first()).Load()
-	stale.Time -= unit.Time(inheritLife.Microseconds())
+	stale.Time -= unit.Time(cutLife.Microseconds())
 	stale.proposer = 0
 	next.lastMatched(n.first()).Store(&stale)
 	if r := n.commit(1); len(r.Fills) != 1 {
