@@ -39,6 +39,7 @@ type checker struct {
 	numbered map[uint32]*trader
 	told     map[unit.Height]*told
 	stale    staleFills
+	trades   trades
 }
 
 // Check judges the record in dir. An error means that it could not be judged.

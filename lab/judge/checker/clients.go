@@ -35,11 +35,13 @@ func (c *checker) addEntry(entry record.Entry) error {
 	switch e := entry.(type) {
 	case *record.Sent:
 		if !e.Bogus {
+			c.trades.noteSent(e)
 			return c.addSent(e)
 		}
 	case *record.Commit:
 		c.addCommit(e)
 	case *record.Delivery:
+		c.trades.noteDelivery(e)
 		c.addDelivery(e)
 	case *record.Gap:
 		if t := c.numbered[e.Account]; t != nil && e.Fills {

@@ -18,11 +18,11 @@ const maxGap = 10 * unit.Second
 // long it has to resume, after a spell with too many faults.
 const maxStall = 15 * unit.Second
 
-// maxClosed is the longest that such a network may go without a block in which an order can fill (P40 in
-// audit/promises.md). It is longer than maxStall, since blocks are cancel-only for a while after a stall.
+// maxClosed is the longest that it may go without a block in which an order can fill, whether or not any is sent.
+// It is longer than maxStall, since blocks are cancel-only for a while after a halt.
 const maxClosed = 30 * unit.Second
 
-// checkProgress checks that blocks kept committing, that they kept reading orders, and that those could fill.
+// checkProgress checks that blocks kept committing, that they kept reading orders, and that those filled.
 func (c *checker) checkProgress() {
 	if c.Zero == 0 {
 		return
@@ -40,6 +40,7 @@ func (c *checker) checkProgress() {
 	c.checkGaps(blocks, withinF)
 	c.checkShortFaults(cuts, withinF)
 	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCut)
+	c.checkFills(canCut)
 	c.checkPaceAfterLies(cuts, trading)
 	c.checkPaceAfterFaults(cuts, trading)
 	c.checkRestarts()
@@ -107,13 +108,15 @@ func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limi
 	}
 }
 
-// tolerableWaits are those throughout which progress was owed. Validators take time to come back, so that
-// must also have been so for maxStall before.
 func (c *checker) tolerableWaits(sightings []sighting, owed func(faulty, lagging int) bool) []wait {
-	return slices.DeleteFunc(c.waits(sightings), func(w wait) bool {
-		from := w.from - maxStall
-		return c.longestOwed(from, w.to, owed) < w.to-from
-	})
+	return slices.DeleteFunc(c.waits(sightings), func(w wait) bool { return !c.isTolerable(w, owed) })
+}
+
+// isTolerable reports whether progress was owed throughout a wait. Validators take time to come back, so that
+// must also have been so for maxStall before.
+func (c *checker) isTolerable(w wait, owed func(faulty, lagging int) bool) bool {
+	from := w.from - maxStall
+	return c.longestOwed(from, w.to, owed) >= w.to-from
 }
 
 // checkGaps holds a network that is not recovering from too many faults to maxGap.

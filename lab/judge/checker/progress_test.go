@@ -22,7 +22,8 @@ func faultOfOne(kind workload.FaultKind, from, to float64) record.Fault {
 }
 
 // judgeTimeline checks the progress of four validators. Each character is one second,
-// at whose end comes an ordinary block (o), a cancel-only one (c), or none (-).
+// at whose end comes a block that gives a client a fill (o), an ordinary one that does not (n or q), a cancel-only one (c),
+// or none (-). A crossing order is sent in every second but a quiet one (q).
 func judgeTimeline(seconds string, faults ...record.Fault) *Verdict {
 	file := fmt.Appendf(nil, "scale = 0.002\nphase = [{ duration_s = %d }]", len(seconds))
 	run := &record.Run{Genesis: testkit.Genesis(validators, 1), Workload: must(workload.Parse(file, workload.Overrides{}))}
@@ -32,6 +33,9 @@ func judgeTimeline(seconds string, faults ...record.Fault) *Verdict {
 	c.chain = newChain(run.Genesis, c.liar, c.Verdict)
 	r := &replay{checker: c}
 	for i, kind := range seconds {
+		if kind != 'q' {
+			c.trades.noteSent(&record.Sent{At: timelineZero + unit.Time(i)*unit.Second, Crossing: []byte{0}})
+		}
 		if kind == '-' {
 			continue
 		}
@@ -39,6 +43,9 @@ func judgeTimeline(seconds string, faults ...record.Fault) *Verdict {
 		header := &block.Header{Height: c.chain.height, Time: timelineZero + unit.Time(i+1)*unit.Second, CancelOnly: kind == 'c'}
 		c.chain.blocks[header.Height] = []*committed{{height: header.Height, header: header, seen: header.Time}}
 		r.checkCancelOnly(header)
+		if kind == 'o' {
+			c.trades.noteDelivery(&record.Delivery{At: header.Time, Height: header.Height, Fills: []record.HeldFill{{Fill: block.Fill{Kind: block.Trade}}}})
+		}
 	}
 	c.checkProgress()
 	return c.Verdict
@@ -65,10 +72,28 @@ func TestTradingTakesBlocksInWhichAnOrderCanFill(t *testing.T) {
 	twoDown := faultOfOne(workload.Crash, 1, 60)
 	twoDown.Validators = []int{0, 1}
 	judgeTimelines(t, Trading, map[string]timelineCase{
-		"a halt, and the longest spell after it": {"o------" + repeat("c", 20) + "o", nil, true},
+		"a halt and a spell of 15 s together":    {"o------" + repeat("c", 8) + "o", nil, true},
+		"a halt, and the longest spell after it": {"o------" + repeat("c", 20) + "o", nil, false},
 		"a spell after too many were down":       {"o" + repeat("-", 60) + repeat("c", 20) + "o", []record.Fault{twoDown}, true},
 		"every cut follows a halt":               {"o" + repeat("------c", 20), nil, false},
 		"slow blocks stretch a spell":            {"o" + repeat("---c", 12) + "o", nil, false},
+	})
+}
+
+func TestTradingTakesFillsThatClientsReallyGet(t *testing.T) {
+	repeat := strings.Repeat
+	downAndLagging := []record.Fault{faultOfOne(workload.Crash, 1, 60), faultOfOne(workload.GossipDelay, 1, 60)}
+	downAndLagging[1].Validators = []int{1}
+	twoDown := faultOfOne(workload.Crash, 1, 5)
+	twoDown.Validators = []int{0, 1}
+	judgeTimelines(t, Trading, map[string]timelineCase{
+		"15 s without a fill":                 {"o" + repeat("n", 14) + "o", nil, true},
+		"16 s without a fill":                 {"o" + repeat("n", 15) + "o", nil, false},
+		"the same with one down and one late": {"o" + repeat("n", 15) + "o", downAndLagging, false},
+		"no fill to the end":                  {"o" + repeat("n", 16), nil, false},
+		"nobody sends a crossing order":       {"o" + repeat("q", 40) + "no", nil, true},
+		"25 s after too many were down":       {"o----" + repeat("n", 24) + "o", []record.Fault{twoDown}, true},
+		"35 s after too many were down":       {"o----" + repeat("n", 34) + "o", []record.Fault{twoDown}, false},
 	})
 }
 

@@ -33,6 +33,8 @@ type history struct {
 	sent      uint64                   // the highest number of a request yet
 	fills     map[unit.Height]*big.Int // a bit for each sequence that a client holds
 	commitAt  map[unit.Height]time.Duration
+	// firstFillAt is when a client first held a trade of each block.
+	firstFillAt map[unit.Height]time.Duration
 
 	tallies                 []tally // by phase
 	outside                 tally   // takes what belongs to no phase
@@ -50,19 +52,20 @@ func readHistory(
 ) (*history, error) {
 	w := run.Workload
 	h := &history{
-		workload:  w,
-		zero:      run.Zero,
-		accounts:  make([]account, len(w.Population)),
-		byAddress: map[unit.Address]*account{},
-		requests:  requestTable{},
-		resigned:  map[uint64]*record.Sent{},
-		faults:    newFaultSchedule(w, faultOrder),
-		fills:     map[unit.Height]*big.Int{},
-		commitAt:  map[unit.Height]time.Duration{},
-		cuts:      map[unit.Height]time.Duration{},
-		outside:   newTally(),
-		dust:      newDustCount(),
-		timeline:  newTimeline(w.Duration()),
+		workload:    w,
+		zero:        run.Zero,
+		accounts:    make([]account, len(w.Population)),
+		byAddress:   map[unit.Address]*account{},
+		requests:    requestTable{},
+		resigned:    map[uint64]*record.Sent{},
+		faults:      newFaultSchedule(w, faultOrder),
+		fills:       map[unit.Height]*big.Int{},
+		commitAt:    map[unit.Height]time.Duration{},
+		firstFillAt: map[unit.Height]time.Duration{},
+		cuts:        map[unit.Height]time.Duration{},
+		outside:     newTally(),
+		dust:        newDustCount(),
+		timeline:    newTimeline(w.Duration()),
 	}
 	for i := range w.Population {
 		h.accounts[i] = account{Account: &w.Population[i]}
@@ -295,6 +298,9 @@ func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
 			h.tallyAt(h.since(d.At)).liquidationFills++
 		}
 		return
+	}
+	if _, known := h.firstFillAt[d.Height]; !known {
+		h.firstFillAt[d.Height] = h.since(d.At)
 	}
 	if taker == nil {
 		return

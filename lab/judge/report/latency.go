@@ -64,6 +64,12 @@ func (t *times) count(tenths int32) {
 	(*t)[tenths]++
 }
 
+func (t times) merge(other times) {
+	for tenths, n := range other {
+		t[tenths] += n
+	}
+}
+
 func (t times) summary() (l Latency) {
 	for _, n := range t {
 		l.Count += int(n)

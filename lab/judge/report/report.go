@@ -82,6 +82,9 @@ type Phase struct {
 
 	DurationS    float64 `json:"duration_s"`
 	IdealResting int     `json:"ideal_resting"`
+	// LongestWithoutFillMS is the longest time in which no client got a new fill. One that overlaps the phase counts whole.
+	LongestWithoutFillMS Millis `json:"longest_without_fill_ms"`
+	Spans                []Span `json:"spans,omitempty"`
 	// RestingByValidator has every validator that no fault touched.
 	RestingByValidator map[int]int `json:"resting_by_validator"`
 	// ByValidator is what each validator that no fault touched used. Validator has the worst of each figure.
@@ -264,6 +267,7 @@ func (h *history) figures(index int, want ideal.Phase) Phase {
 		Failovers:         t.failovers,
 		Forgeries:         t.forgeries,
 	}
+	p.LongestWithoutFillMS, p.Spans = h.longestWithoutFill(phase), h.spans(phase)
 	p.UsefulCancels.MS = t.usefulLatency.summary()
 	if t.staleFills > 0 {
 		p.StaleFillShare = float64(t.staleFills) / float64(t.fills-t.excusedFills)

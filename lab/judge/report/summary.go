@@ -53,6 +53,10 @@ func (p *Phase) summarise(b *strings.Builder) {
 	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump (ideal %d)",
 		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump, p.IdealMisses)
 	line("cancel ms", "%v", p.CancelMS)
+	for _, span := range p.Spans {
+		line("span", "%v", span)
+	}
+	line("fill gap", "at most %v ms passed without a fill", p.LongestWithoutFillMS)
 	useful := p.UsefulCancels
 	line("useful", "%d cancels, %v ms; refused and never received: %s; refused but received elsewhere: %d",
 		useful.Sent, useful.MS, counts(useful.RefusedByCode), useful.RefusedButReceived)

@@ -1,0 +1,74 @@
+package checker
+
+// This file checks that trading went on as clients saw it. Blocks in which an order could fill are not enough,
+// since validators may be refusing every order, or failing to deliver what they commit.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// maxWithoutFill is the longest that clients may send crossing orders and get no fill (P40 in audit/promises.md).
+	maxWithoutFill = 15 * unit.Second
+	// A wait is judged only if leastCrossing orders were sent in it. A few may all lack margin or find nothing to take.
+	leastCrossing = 10
+)
+
+// trades holds when clients asked for fills, and when they got them.
+type trades struct {
+	crossing  []unit.Time               // when each request with a crossing order was sent
+	firstFill map[unit.Height]unit.Time // when a client first held a trade of each block
+}
+
+func (t *trades) noteSent(s *record.Sent) {
+	if len(s.Crossing) > 0 {
+		t.crossing = append(t.crossing, s.At)
+	}
+}
+
+func (t *trades) noteDelivery(d *record.Delivery) {
+	isTrade := func(f record.HeldFill) bool { return f.Kind == block.Trade }
+	if !slices.ContainsFunc(d.Fills, isTrade) {
+		return
+	}
+	if t.firstFill == nil {
+		t.firstFill = map[unit.Height]unit.Time{}
+	}
+	t.firstFill[d.Height] = min(cmp.Or(t.firstFill[d.Height], d.At), d.At)
+}
+
+// checkFills checks each wait for a fill. One that follows too many faults may last maxClosed, since
+// validators must first come back, and blocks are then cancel-only for a while.
+func (c *checker) checkFills(owed func(faulty, lagging int) bool) {
+	var fills []sighting
+	for height, at := range c.trades.firstFill {
+		fills = append(fills, sighting{at, height})
+	}
+	slices.SortFunc(fills, func(a, b sighting) int { return cmp.Compare(a.at, b.at) })
+	crossing := slices.Sorted(slices.Values(c.trades.crossing))
+
+	var longest unit.Time
+	for _, w := range c.waits(fills) {
+		first, _ := slices.BinarySearch(crossing, w.from)
+		end, _ := slices.BinarySearch(crossing, w.to)
+		if first == end {
+			continue
+		}
+		w.from = crossing[first]
+		stall, limit := c.longestOwed(w.from, w.to, owed), maxClosed
+		if c.isTolerable(w, owed) {
+			limit = maxWithoutFill
+			longest = max(longest, stall)
+		}
+		c.expect(Trading, stall <= limit || end-first < leastCrossing, w.after,
+			"no client got a fill from %v to %v of the run, though %d crossing orders were sent, and for %v the faults were tolerable",
+			(w.from - c.Zero).Duration(), (w.to - c.Zero).Duration(), end-first, stall.Duration())
+	}
+	c.measured("the longest wait for a fill under tolerable faults was %v", longest.Duration().Round(time.Millisecond))
+}
