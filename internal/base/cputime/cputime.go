@@ -29,10 +29,21 @@ type Reading struct {
 	Lag time.Duration
 }
 
+// Detail says whether a Reading has Waited. That takes a file for each thread, which is slow when the cores are full.
+type Detail bool
+
+// The two details.
+const (
+	WithWaits    Detail = true
+	WithoutWaits Detail = false
+)
+
 // Read takes a Reading. In a flood that can take seconds, so Used is read last, and agrees with a clock that is read next.
-func Read() Reading {
+func Read(detail Detail) Reading {
 	var r Reading
-	r.Waited = waited()
+	if detail == WithWaits {
+		r.Waited = waited()
+	}
 	began := time.Now()
 	r.Spare, r.Interrupts = coreTimes()
 	r.Used = Used()

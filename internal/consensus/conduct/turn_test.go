@@ -113,9 +113,11 @@ func TestAPromptBlockCanStillWasteItsTurn(t *testing.T) {
 		decision  Decision
 		suspected bool
 	}{
-		"a fresh cut":     {Decision{LeftWaiting: wait + staleAfter, CutTime: now}, false},
-		"a stale cut":     {Decision{LeftWaiting: wait + staleAfter + 1}, true},
-		"a postdated cut": {Decision{CutTime: now.Add(1)}, true},
+		"a fresh cut":                            {Decision{LeftWaiting: wait + staleAfter, CutTime: now}, false},
+		"a stale cut":                            {Decision{LeftWaiting: wait + staleAfter + 1}, true},
+		"a fresh cut that waited for its parent": {Decision{LeftWaiting: 2*wait + staleAfter, Asked: now.Add(-2 * wait)}, false},
+		"a cut that was stale when witnessed":    {Decision{LeftWaiting: 2*wait + staleAfter + 1, Asked: now.Add(-2 * wait)}, true},
+		"a postdated cut":                        {Decision{CutTime: now.Add(1)}, true},
 	} {
 		s := newStanding()
 		s.Awaiting(0, 1, wait, now)

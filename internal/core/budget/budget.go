@@ -151,9 +151,10 @@ func (b Budget) Credits() []unit.Work {
 const maxTotal = unit.MaxWork / 8
 
 func bounded(capacity unit.Work, validators int) unit.Work {
-	least := minShared + minLaneRate*unit.Work(validators)
-	return min(max(capacity*utilisationPercent/100, least), maxTotal)
+	return min(max(capacity*utilisationPercent/100, leastTotal(validators)), maxTotal)
 }
+
+func leastTotal(validators int) unit.Work { return minShared + minLaneRate*unit.Work(validators) }
 
 // commonCapacity is the capacity that the budget is drawn from: that of the validator a third of
 // the way up from the slowest. Even if f of those above it boast, f+1 honest books keep pace.

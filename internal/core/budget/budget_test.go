@@ -149,31 +149,6 @@ func TestNoReportsBreakTheBudget(t *testing.T) {
 	}
 }
 
-func TestAMeterFollowsAStageThatIsBusyAndIgnoresOneThatIsIdle(t *testing.T) {
-	var m Meter
-	var now unit.Time
-	after := func(seconds int, work unit.Work, busy unit.Time) (capacity unit.Work) {
-		for range seconds {
-			now += unit.Second
-			m.Observe(work, busy)
-			capacity = m.Capacity(now)
-		}
-		return capacity
-	}
-	if got := after(30, 100, 20*unit.Millisecond); got != DesignCapacity {
-		t.Errorf("the fixed costs of idle blocks made the capacity %d", got)
-	}
-	if got := after(15, 50_000, unit.Second/2); got < 100_000 || got > 105_000 {
-		t.Errorf("a stage that does 100,000 a second has a capacity of %d", got)
-	}
-	if got := after(30, 0, 0); got > 105_000 {
-		t.Errorf("a halt raised the capacity to %d", got)
-	}
-	if got := after(90, 100, 20*unit.Millisecond); got < DesignCapacity {
-		t.Errorf("long after the load fell, the capacity is still %d", got)
-	}
-}
-
 // A modeChain makes blocks half a second apart, in which validators report at once.
 type modeChain struct {
 	Mode
@@ -250,18 +225,5 @@ func TestAfterAHaltTradingWaitsToHearFromAQuorum(t *testing.T) {
 	}
 	if c.block(interval, validators-faulty, 0) {
 		t.Error("f silent validators kept blocks cancel-only")
-	}
-}
-
-func TestAMeterMeasuresOnceItsClockIsRightAgain(t *testing.T) {
-	const start = 1_000_000 * unit.Second
-	var m Meter
-	m.Capacity(start + 3600*unit.Second)
-	for second := range unit.Time(30) {
-		m.Observe(1000, unit.Second)
-		m.Capacity(start + second*unit.Second)
-	}
-	if got := m.Capacity(start + 30*unit.Second); got > 2000 {
-		t.Errorf("a stage that does 1000 a second has a capacity of %d", got)
 	}
 }

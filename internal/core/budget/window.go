@@ -6,13 +6,12 @@ const (
 	// windowTime is how much of the budget may be uncommitted at once.
 	windowTime = 2 * unit.Second
 
-	// FillWork is the work that delays a block as much as one fill does. It is more than a
+	// fillWork is the work that delays a block as much as one fill does. It is more than a
 	// fill's part of the processor time, because fills are made and checked one after another.
-	FillWork unit.Work = 20
+	fillWork unit.Work = 20
 
-	// The window never shrinks to less than one part in maxShrink. Cores can be full
-	// with something that shedding does not relieve, such as a flood of requests.
-	maxShrink = 8
+	// Fills shrink the window to no less than one part in maxShrinkForFills, since one order can sweep a whole book.
+	maxShrinkForFills = 8
 
 	// recentTime is the time over which the contents of blocks are averaged.
 	recentTime = unit.Second
@@ -48,25 +47,29 @@ func (w *Window) Committed(cutTime unit.Time, work unit.Work, fills int, cancelO
 
 // Size is the work that may be uncommitted under a budget.
 //
-// The budget rests on what validators have stated. If this one's cores are full, or the last two cuts were more than
-// the halt gap apart, they may be unable to do that much. The window then goes by what blocks have really carried.
+// After two cuts that were more than the halt gap apart it is as small as with full cores, so that all
+// of it fits in the next block. One that left a backlog would lack fresh reports, and be cancel-only.
 func (w *Window) Size(b Budget, coresAreFull bool, haltGap unit.Time) unit.Work {
-	stated := b.Total.During(windowTime)
-	size := w.allowForFills(stated)
 	blocksAreSlow := haltGap > 0 && w.lastGap > haltGap
-	if coresAreFull || blocksAreSlow {
-		size = min(size, max(w.work.During(windowTime), stated/maxShrink))
-	}
-	return size
+	return w.speed(b, coresAreFull || blocksAreSlow).During(windowTime)
 }
 
 // CutWork is the most that a proposer puts in one cut.
-func (w *Window) CutWork(b Budget) unit.Work { return w.allowForFills(b.BlockWork()) }
+func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
+	return w.speed(b, coresAreFull).During(blockTime)
+}
 
-// allowForFills is the work that, together with the fills that it is likely to bring, costs as much as room.
-func (w *Window) allowForFills(room unit.Work) unit.Work {
-	if w.fills == 0 {
-		return room
+// speed is the work a second that blocks can be expected to take: the budget, less what its fills will cost.
+//
+// The budget rests on what validators have stated, which may be far too much for hosts that are slow or shared.
+// So when there is a sign of that, the speed is no more than what blocks have really carried.
+func (w *Window) speed(b Budget, budgetIsInDoubt bool) unit.Work {
+	speed := b.Total
+	if w.fills > 0 {
+		speed = max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
 	}
-	return max(room*w.work/(w.work+FillWork*w.fills), room/maxShrink)
+	if budgetIsInDoubt {
+		speed = min(speed, max(w.work, leastTotal(len(b.Lanes))))
+	}
+	return speed
 }

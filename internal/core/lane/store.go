@@ -94,10 +94,7 @@ func (s *Store) LooseWork() (total Work) {
 	return total
 }
 
-// Backlog is the part of LooseWork that the lanes' credits cover. A liar can send more, but no block will read it yet.
-func (s *Store) Backlog(credits Credits) (total Work) {
-	for i, l := range s.lanes {
-		total += min(l.looseWork, credits.of(i))
-	}
-	return total
+// LooseWorkOf is one lane's part of LooseWork.
+func (s *Store) LooseWorkOf(origin unit.Validator) Work {
+	return s.lanes[origin].looseWork
 }

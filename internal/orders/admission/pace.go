@@ -1,10 +1,7 @@
 package admission
 
-// This file sets the rate at which the lane takes placements. It is the lesser of two:
-//
-//   - The lane's share of the budget. That rests on reports which are a second or two old, so the
-//     lane may go faster while all lanes together carry less than the budget.
-//   - What fits in the window on uncommitted work.
+// This file sets the rate at which the lane takes placements. The lane's share in the ledger rests on reports that
+// are a second or two old. So the lane may go faster than that while all lanes together carry less than the budget.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -15,11 +12,6 @@ import (
 const (
 	// A lane is overloaded while it is offered over overloadedPercent of its share.
 	overloadedPercent = 150
-
-	// The lane fills what is left of the window over fillTime, so it slows down before the window is full.
-	// It never goes slower than if one part in leastFree were left, so that the lightest accounts still get through.
-	fillTime  = 250 * unit.Millisecond
-	leastFree = 64
 
 	// While all lanes together carry less than may be spent, a lane may go at up to maxBoost times its
 	// share, as when it has just been given a failed validator's traders. The boost falls in proportion
@@ -72,41 +64,28 @@ func (p *pace) roomPercent(terms Terms) unit.Work {
 // networkIsFull reports whether the lanes together carry the whole budget or have nearly filled the window,
 // so that placements are being shed.
 func (p *pace) networkIsFull(terms Terms) bool {
-	windowIsFull := terms.Window > 0 && 8*terms.TotalBacklog > 7*terms.Window
-	return p.roomPercent(terms) < 50 || windowIsFull
+	return p.roomPercent(terms) < 50 || terms.windowIsFull()
 }
 
 // overloaded reports whether the lane is offered far more than the window has room for, or far more
 // than its share while the network is full.
 func (p *pace) overloaded(terms Terms) bool {
-	limit := windowRate(terms)
+	limit := terms.windowRate()
 	if p.networkIsFull(terms) {
 		limit = min(limit, terms.Rate)
 	}
 	return 100*p.offered > overloadedPercent*limit
 }
 
-// rate is the work a second up to which the lane takes placements.
-func (p *pace) rate(terms Terms) unit.Work { return min(p.boostedShare(terms), windowRate(terms)) }
+// Rate is the work a second of placements for which both the budget and the window have room just now.
+func (q *Queue) Rate() unit.Work { return min(q.pace.rate(q.terms), q.terms.windowRate()) }
 
-// Rate is the work a second up to which the lane takes placements just now.
-func (q *Queue) Rate() unit.Work { return q.pace.rate(q.terms) }
-
-func (p *pace) boostedShare(terms Terms) unit.Work {
+// rate is the work a second that the budget allows the lane.
+func (p *pace) rate(terms Terms) unit.Work {
 	if terms.Room < terms.Rate.During(reserveTime) {
 		return terms.Rate
 	}
 	return terms.Rate + (maxBoost-1)*terms.Rate*p.roomPercent(terms)/100
-}
-
-// windowRate is the rate that the window allows. The lane may use what the others leave free, and always its own part.
-func windowRate(terms Terms) unit.Work {
-	if terms.Window == 0 {
-		return unit.MaxWork
-	}
-	own := terms.Window * terms.Rate / max(terms.Total, 1)
-	free := max(own-terms.Backlog, terms.Window-terms.TotalBacklog, own/leastFree)
-	return free.PerSecond(fillTime)
 }
 
 // demand measures what traders offer the lane, whether or not it is admitted, for the validator's reports.

@@ -88,6 +88,7 @@ type Queue struct {
 
 	pace      pace
 	allowance allowance
+	window    window
 	cancels   cancelBucket
 	demand    demand
 	orders    *openOrders
@@ -117,6 +118,7 @@ func New(self unit.Validator, haltGap, nonceBehind unit.Time) *Queue {
 		haltGap:   haltGap,
 		trouble:   trouble{cameLate: map[unit.Address]bool{}},
 		allowance: newAllowance(),
+		window:    window{newAllowance()},
 		orders:    newOpenOrders(nonceBehind),
 		copies:    newCopies(),
 		urgent:    newTurns(),
@@ -158,6 +160,7 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 // earn brings the lane's rates up to date.
 func (q *Queue) earn(now unit.Time) {
 	q.allowance.earn(q.pace.rate(q.terms), now)
+	q.window.earn(q.terms.windowRate(), now)
 	q.cancels.earn(q.terms.Rate, now)
 }
 
@@ -189,10 +192,12 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	q.orders.hear(now, w.Envelope)
 	if !way.isUrgent() {
 		q.allowance.take(w.Envelope)
+		q.window.take(w.Envelope)
 		q.ordinary.push(w)
 		return
 	}
 	q.allowance.takeUrgent(w.Envelope)
+	q.window.takeUrgent(w.Envelope)
 	q.orders.claim(w.Envelope, now)
 	q.urgent.push(w, now)
 }

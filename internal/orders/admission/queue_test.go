@@ -34,6 +34,8 @@ type rig struct {
 	room    unit.Work // of the lane's credit
 	halted  bool
 	carried []*envelope.Envelope
+
+	window, backlog, totalBacklog unit.Work
 }
 
 func newRig(t *testing.T) *rig {
@@ -49,7 +51,7 @@ func (r *rig) wait(d unit.Time) {
 		r.now += tick
 		if !r.halted {
 			r.SetTerms(Terms{
-				Rate: rate, Total: r.total, Affordable: r.terms.Affordable, Room: r.room,
+				Rate: rate, Total: r.total, Room: r.room, Window: r.window, Backlog: r.backlog, TotalBacklog: r.totalBacklog,
 				CutTime: r.now, CancelOnly: r.terms.CancelOnly,
 			})
 			r.Reached(r.now)
@@ -124,7 +126,7 @@ func (r *rig) hasCarried(e *envelope.Envelope) bool {
 	return slices.ContainsFunc(r.carried, func(c *envelope.Envelope) bool { return c.Fingerprint == e.Fingerprint })
 }
 
-func TestALaneUnderOverloadCarriesFourFifthsOfItsRate(t *testing.T) {
+func TestALaneUnderOverloadCarriesItsRateAndNoMore(t *testing.T) {
 	r := newRig(t)
 	const seconds = 30
 	for range seconds * unit.Second / tick {
@@ -137,7 +139,7 @@ func TestALaneUnderOverloadCarriesFourFifthsOfItsRate(t *testing.T) {
 	for _, e := range r.carried {
 		carried += costOf(e)
 	}
-	if got := carried.work() / seconds; got < rate*79/100 || got > rate*85/100 {
+	if got := carried.work() / seconds; got < rate*99/100 || got > rate*105/100 {
 		t.Errorf("it carried %d a second, at a rate of %d", got, rate)
 	}
 	r.wait(placementDebt)
@@ -170,19 +172,17 @@ func (r *rig) carriesOf(offered unit.Work, duration unit.Time, othersCarry unit.
 func TestALanesRateFollowsWhatTheNetworkCanTake(t *testing.T) {
 	const total, ample = 60 * rate, 6 * rate
 	for _, c := range []struct {
-		when                                   string
-		offered, othersCarry, affordable, room unit.Work
-		wantPercent                            unit.Work
+		when                       string
+		offered, othersCarry, room unit.Work
+		wantPercent                unit.Work
 	}{
-		{"the network has room", 3 * rate, total / 3, 0, ample, 300},
-		{"the network is full", rate * 5 / 4, total * 11 / 10, 0, ample, 100},
-		{"the rest of its credit is kept for cancels", rate * 5 / 4, total / 3, 0, rate, 100},
-		{"blocks are slow", rate, total * 2 / 3, total / 2, ample, 50},
+		{"the network has room", 3 * rate, total / 3, ample, 300},
+		{"the network is full", rate * 5 / 4, total * 11 / 10, ample, 100},
+		{"the rest of its credit is kept for cancels", rate * 5 / 4, total / 3, rate, 100},
 	} {
 		r := newRig(t)
 		r.total = total
 		r.room = c.room
-		r.terms.Affordable = c.affordable
 		percent := 100 * r.carriesOf(c.offered, 20*unit.Second, c.othersCarry) / rate
 		if percent < c.wantPercent-2 || percent > c.wantPercent+2 {
 			t.Errorf("when %s, the lane goes at %d%% of its share", c.when, percent)
@@ -192,9 +192,8 @@ func TestALanesRateFollowsWhatTheNetworkCanTake(t *testing.T) {
 
 // Fills make placements dear and leave cancels cheap, so what slows the one must not slow the other.
 func TestCancelsKeepTheirPaceWhenSlowBlocksHoldBackPlacements(t *testing.T) {
-	r := newRig(t)
-	r.total = 60 * rate
-	r.terms.Affordable = r.total / 10
+	r := newWindowRig(t)
+	r.fillWindow()
 	var id unit.ID
 	for range 5 * unit.Second / tick {
 		for from := range int(rate.During(tick) / 2) {

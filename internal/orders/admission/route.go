@@ -80,7 +80,8 @@ func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 
 // needsPriority reports whether w ends an open order, and might be held up or refused if it did not go first.
 func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
-	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && q.allowance.debt() <= 0 && !q.Overloaded()
+	owesNothing := q.allowance.debt() <= 0 && q.window.debt() <= 0
+	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && owesNothing && !q.Overloaded()
 	if laneIsIdle && q.whyNoOrders(w, now) == nil {
 		return false
 	}
@@ -93,10 +94,15 @@ func (q *Queue) whyNotWhole(w waiting, isUrgent bool, now unit.Time) error {
 	if whyNoOrders != nil && !protectsAccount(w.Envelope) {
 		return whyNoOrders
 	}
-	if !q.allowance.admits(w.Account, q.debtLimit(w, isUrgent)) {
+	if !q.admits(w.Account, q.debtLimit(w, isUrgent)) {
 		return ErrNoRoom
 	}
 	return nil
+}
+
+// admits reports whether both the budget and the window let an account add to a debt that is payable within limit.
+func (q *Queue) admits(account unit.Address, limit unit.Time) bool {
+	return q.allowance.admits(account, limit) && q.window.admits(account, limit)
 }
 
 // debtLimit ranks the kinds of envelope. As the lane's debt grows, those with the lowest limit are refused first.
@@ -156,7 +162,7 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 // An earlier cancel may have claimed their order and yet fail to end it, so they are better carried than kept.
 func (q *Queue) hasSpareRoomFor(w waiting) bool {
 	hasReserve := q.terms.Room >= q.terms.Rate.During(reserveTime)
-	return hasReserve && !q.Overloaded() && q.allowance.admits(w.Account, idleCancelDebt)
+	return hasReserve && !q.Overloaded() && q.admits(w.Account, idleCancelDebt)
 }
 
 // shedVerdict is the answer for an envelope of which only the cancels were taken.

@@ -70,24 +70,6 @@ func TestALaneTakesOrdersBetweenSlowBlocks(t *testing.T) {
 	}
 }
 
-func TestWhatALaneTakesBetweenSlowBlocksFitsInOne(t *testing.T) {
-	const rate = 10 * rate // so that its savings are small beside it
-	r := newRig(t)
-	r.halt()
-	r.hearQuorum(6 * unit.Second)
-	r.SetTerms(Terms{Rate: rate, CutTime: r.now, Pending: r.now})
-	for end := r.now + 6*unit.Second; r.now < end; r.hearQuorum(tick) {
-		r.fill()
-	}
-	var taken cost
-	for _, e := range r.carried {
-		taken += costOf(e)
-	}
-	if most := rate.During(1250 * unit.Millisecond); taken == 0 || taken.work() > most {
-		t.Errorf("the lane took %d, and its part of a block is %d", taken.work(), most)
-	}
-}
-
 // Consensus can take some seconds to resume once a quorum is back. The lane has been closed to
 // quotes all that time, so the gap must count as a halt, after which the book reopens gently.
 func TestAValidatorIsUnsettledUntilACutHasEndedTheHalt(t *testing.T) {

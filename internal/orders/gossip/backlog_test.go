@@ -42,7 +42,7 @@ func stepped(n int) []*Gossip {
 		nodes[i] = New(Config{
 			Genesis: lanetest.Genesis(keys), Self: i, Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
 		})
-		nodes[i].Committed(0, ampleLedger(n), nil)
+		nodes[i].Committed(0, ampleLedger(n), nil, 0)
 	}
 	return nodes
 }

@@ -124,10 +124,10 @@ func BenchmarkTrailing(b *testing.B) {
 					net.hand(batch, 0)
 				}
 				if role == "laggard" {
-					node.Committed(net.height(), net.ledger.at(to), usage)
+					node.Committed(net.height(), net.ledger.at(to), usage, 0)
 				}
 				net.span(0, from, to, 0)
-				node.Committed(net.height(), net.ledger.at(to), usage)
+				node.Committed(net.height(), net.ledger.at(to), usage, 0)
 				node.Followed(net.height(), to)
 				spent += cputime.Used() - before
 			}

@@ -91,7 +91,7 @@ func newSiege(t *testing.T) *siege {
 			Genesis: chain, Self: unit.Validator(i), Key: testkit.ValidatorKey(i),
 			Orders: meshes[i], Control: meshes[i], Cuts: cutlogtest.Empty(), Wary: func() bool { return true },
 		})
-		g.Committed(0, ampleLedger(siegeSize), nil)
+		g.Committed(0, ampleLedger(siegeSize), nil, 0)
 		g.Followed(0, make(block.Cut, siegeSize))
 		s.honest = append(s.honest, g)
 	}
@@ -262,7 +262,7 @@ func TestLiarsCannotSpoilAWaryCutWithWhatHasWaitedForABlock(t *testing.T) {
 				s.from[s.liars[0].Self] = committed
 				s.requireTheCutPasses("before the block commits")
 				for _, g := range s.honest {
-					g.Committed(1, ampleLedger(siegeSize).at(s.from), nil)
+					g.Committed(1, ampleLedger(siegeSize).at(s.from), nil, 0)
 					g.Followed(1, s.from)
 				}
 				for after := time.Duration(0); after < 2*time.Second; after += journey {

@@ -20,11 +20,9 @@ const (
 // watchCores reads the processor time until ctx ends.
 func (g *Gossip) watchCores(ctx context.Context) {
 	var gauge coreGauge
-	var host starvation
 	for watch.Sleep(ctx, coresInterval) == nil {
-		cpu := g.cfg.CPU()
+		cpu := g.cfg.CPU(cputime.WithoutWaits)
 		readAt := g.now()
-		g.isStarved.Store(host.note(cpu, readAt))
 		g.write(func(unit.Time) {
 			g.terms.CoresAreFull = gauge.note(cpu, readAt)
 			g.updateTerms()

@@ -55,7 +55,7 @@ func TestACutThatCommitsOnlyAfterARestartIsReadFromTheOwnDisk(t *testing.T) {
 	}
 	witness := net.nodes[0]
 	meshtest.Eventually(t, "it has looked at its disk", func() bool { return len(witness.diskWake) == 0 })
-	witness.Committed(1, net.ledger.at(cut), nil)
+	witness.Committed(1, net.ledger.at(cut), nil, 0)
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -72,7 +72,7 @@ func TestABookIsNotGivenUpWhileItsOwnDiskIsBeingRead(t *testing.T) {
 	stall.Lock()
 	defer stall.Unlock()
 	for _, node := range net.nodes {
-		node.Committed(1, net.ledger.at(cut), nil)
+		node.Committed(1, net.ledger.at(cut), nil, 0)
 	}
 
 	// The control has nothing on its disk. Both books count as blank, since those are given up soonest.

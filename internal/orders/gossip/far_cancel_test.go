@@ -87,7 +87,7 @@ func runFar(t *testing.T, size int, delay time.Duration, configure func(*Config,
 		}
 		configure(&cfg, link)
 		g := New(cfg)
-		g.Committed(0, ampleLedger(size), nil)
+		g.Committed(0, ampleLedger(size), nil, 0)
 		g.Followed(0, make(block.Cut, size))
 		nodes = append(nodes, g)
 		running.Go(func() { (&instantMesh{inbox: link.wire}).deliver(t.Context()) })
@@ -118,7 +118,7 @@ func (net *farNetwork) overfill() {
 func (net *farNetwork) commit() {
 	net.from = net.nodes[busyOrigin].Choose(net.from, nil, lane.MaxBlockWork)
 	for _, g := range net.nodes {
-		g.Committed(1, ampleLedger(relayedSize).at(net.from), nil)
+		g.Committed(1, ampleLedger(relayedSize).at(net.from), nil, 0)
 		g.Followed(1, net.from)
 	}
 }

@@ -82,8 +82,8 @@ type Config struct {
 	Wary func() bool
 	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.
 	Capacity lane.Work
-	// CPU, if set, gives the processor time that the whole validator has used, which shows whether its cores are full.
-	CPU func() cputime.Reading
+	// CPU, if set, gives the processor time that the whole validator has used. That shows whether its cores are full, or its host is starved.
+	CPU func(cputime.Detail) cputime.Reading
 	// RestoredTo is the newest block of the last archive that the operator restored from a copy, or 0; see Forgotten.
 	RestoredTo unit.Height
 }
@@ -128,15 +128,16 @@ type Gossip struct {
 	bookNews chan func()   // for followBook to carry out, in order
 	stopped  chan struct{} // closed when followBook has ended
 
-	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
-	writer   *lane.Writer
-	queue    *admission.Queue
-	terms    admission.Terms
-	shortLog *rate.Limiter // of the lines that say that the lane is short of room
-	load     block.Load
-	budget   budget.Budget
-	window   budget.Window
-	relayed  []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
+	writerMu   sync.Mutex // apart from mu, so that traders do not wait for peers
+	writer     *lane.Writer
+	queue      *admission.Queue
+	terms      admission.Terms
+	shortLog   *rate.Limiter // of the lines that say that the lane is short of room
+	load       block.Load
+	budget     budget.Budget
+	window     budget.Window
+	starvation starvation
+	relayed    []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
 
 	directUpload, forwardUpload *rate.Limiter // in bytes
 
@@ -244,13 +245,6 @@ func (g *Gossip) Choose(from block.Cut, credits lane.Credits, room lane.Work) bl
 	credits = g.holdBack(from, credits)
 	g.explainForks()
 	return g.store.Choose(from, credits, room)
-}
-
-// CutWork is the most that this validator would put in a cut under that budget.
-func (g *Gossip) CutWork(b budget.Budget) lane.Work {
-	g.writerMu.Lock()
-	defer g.writerMu.Unlock()
-	return min(g.window.CutWork(b), lane.MaxBlockWork)
 }
 
 // Fallback is the cut to try when that of Choose has failed; see lane.Store.Fallback.
@@ -371,7 +365,7 @@ func (g *Gossip) commitToStore(height unit.Height, state Ledger, usage []block.U
 	quorumPast := g.quorumBookHeight()
 	g.store.Prune(lane.Retention{For: span(g.cfg.RetainFor), Bytes: g.cfg.RetainBytes}, quorumPast, g.now())
 	g.cfg.Cuts.Committed(height, cut, quorumPast)
-	return g.store.Backlog(g.credits)
+	return g.totalBacklog()
 }
 
 // setShares says how much of what each peer sends counts as the network's load, and how much

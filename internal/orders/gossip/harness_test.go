@@ -90,7 +90,7 @@ func (net *network) start(i int) {
 		net.configure(&cfg)
 	}
 	g := New(cfg)
-	g.Committed(net.height(), net.ledger.at(net.cut()), nil)
+	g.Committed(net.height(), net.ledger.at(net.cut()), nil, 0)
 	cfg.Orders.Start()
 	cfg.Control.Start()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -155,7 +155,7 @@ func (net *network) commit(proposer int, cut block.Cut) {
 	net.spans = append(net.spans, lanetest.Nonces(span))
 	net.cuts = append(net.cuts, cut)
 	for _, node := range net.nodes {
-		node.Committed(net.height(), net.ledger.at(cut), usage)
+		node.Committed(net.height(), net.ledger.at(cut), usage, 0)
 	}
 }
 

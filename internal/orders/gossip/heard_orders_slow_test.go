@@ -41,7 +41,7 @@ func hearOrdersForLong(t *testing.T, cutsCommit bool) {
 	cut[liar] = block.Tip{Incarnation: 2, Number: 1}
 	ledger := datedLedger{net.ledger.at(cut), unit.TimeOf(time.Now())}
 	height := unit.Height(1)
-	g.Committed(height, ledger, nil)
+	g.Committed(height, ledger, nil, 0)
 	g.Followed(height, cut)
 	g.Took(ledger.time, nil, nil, nil)
 
@@ -74,7 +74,7 @@ func hearOrdersForLong(t *testing.T, cutsCommit bool) {
 			if height++; cutsCommit {
 				ledger.time = unit.TimeOf(time.Now())
 			}
-			g.Committed(height, ledger, nil)
+			g.Committed(height, ledger, nil, 0)
 			g.Followed(height, cut)
 			g.Took(ledger.time, nil, nil, nil)
 		}

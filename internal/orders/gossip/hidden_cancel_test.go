@@ -79,7 +79,7 @@ func runRelayed(t *testing.T, drops ...mesh.Kind) []*Gossip {
 			cfg.DirectRate = 1
 		}
 		nodes[i] = New(cfg)
-		nodes[i].Committed(0, ampleLedger(relayedSize), nil)
+		nodes[i].Committed(0, ampleLedger(relayedSize), nil, 0)
 		nodes[i].Followed(0, make(block.Cut, relayedSize))
 	}
 	meshes[lyingRelay].drops = drops

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -32,7 +33,15 @@ func (g *Gossip) Appraise(e *envelope.Envelope) admission.Effect {
 
 // Report signs index prices, by market, into the next batch, together with this validator's load.
 func (g *Gossip) Report(prices []unit.Ticks) {
+	var cpu cputime.Reading
+	if g.cfg.CPU != nil {
+		cpu = g.cfg.CPU(cputime.WithWaits)
+	}
+	readAt := g.now()
 	g.write(func(now unit.Time) {
+		if g.cfg.CPU != nil {
+			g.isStarved.Store(g.starvation.note(cpu, readAt))
+		}
 		g.load = g.queue.Load(now)
 		g.load.Capacity = g.cfg.Capacity
 		g.writer.Report(prices, g.load, now)
@@ -70,7 +79,7 @@ func (g *Gossip) write(change func(now unit.Time)) {
 func (g *Gossip) tickQueue() {
 	heard := g.quorumHeard()
 	g.mu.Lock()
-	backlog := g.store.Backlog(g.credits)
+	backlog := g.totalBacklog()
 	g.mu.Unlock()
 	g.write(func(now unit.Time) {
 		g.terms.TotalBacklog = backlog

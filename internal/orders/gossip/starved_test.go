@@ -97,7 +97,7 @@ func TestASlowReadingDoesNotStarveAValidator(t *testing.T) {
 // starve has a validator on a fake clock find that it has waited a whole second for a core. It then gets all that it wants.
 func (g *Gossip) starve() {
 	var cpu cputime.Reading
-	g.cfg.CPU = func() cputime.Reading { return cpu }
+	g.cfg.CPU = func(cputime.Detail) cputime.Reading { return cpu }
 	g.Report(nil)
 	time.Sleep(starvationWindow.Duration())
 	cpu.Waited += time.Second

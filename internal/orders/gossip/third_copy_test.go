@@ -34,12 +34,12 @@ func TestABlockThatTwoHonestValidatorsHoldSoonReachesAThird(t *testing.T) {
 			}
 		}
 		for _, g := range liars {
-			g.Committed(1, ampleLedger(size).at(cut), nil)
+			g.Committed(1, ampleLedger(size).at(cut), nil, 0)
 			g.Followed(1, cut)
 		}
 		time.Sleep(2 * time.Second) // The liars' claims arrive, and the links are measured.
 		for _, g := range nodes[faulty:] {
-			g.Committed(1, ampleLedger(size).at(cut), nil)
+			g.Committed(1, ampleLedger(size).at(cut), nil, 0)
 		}
 
 		committed := time.Now()

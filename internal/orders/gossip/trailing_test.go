@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/cputime"
-	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -95,34 +93,5 @@ func TestTrailingBookStillFindsAVoidBatch(t *testing.T) {
 	}
 	if got := net.read(3, from, net.cut(), 0); !slices.Equal(got, []unit.ID{100}) {
 		t.Errorf("the trailing book read %v, want only the envelope that was signed", got)
-	}
-}
-
-func TestUncheckedWorkDoesNotRaiseTheCapacity(t *testing.T) {
-	// measured is the capacity after two minutes, in the second of which the work was verified or vouched for.
-	measured := func(verified bool) (result lane.Work) {
-		const work = 100_000
-		otherCPU, verifyCPU := halfOfTheCores()/2, halfOfTheCores()/2
-		c := capacity{Capacity: budget.NewCapacity(0)}
-		var cpu cputime.Reading
-		for second := range unit.Time(120) {
-			now := (1 + second) * unit.Second
-			cpu.Used += otherCPU
-			if verified || second < 60 {
-				cpu.Used += verifyCPU
-				c.work += work
-				c.Verifying.Observe(work, span(verifyCPU)/unit.Time(verifyCores()))
-			} else {
-				c.vouched += work
-			}
-			c.noteCPU(cpu, false, now)
-			c.Measure(now)
-			result = c.Machine.Capacity(now)
-		}
-		return result
-	}
-	asWitness, asLaggard := measured(true), measured(false)
-	if asLaggard > asWitness*102/100 || asLaggard < asWitness*98/100 {
-		t.Errorf("the capacity is %d while trailing, and %d while verifying", asLaggard, asWitness)
 	}
 }

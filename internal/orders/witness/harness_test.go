@@ -70,7 +70,7 @@ func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 		g := gossip.New(gossip.Config{
 			Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c, Cuts: cutlogtest.Empty(),
 		})
-		g.Committed(0, state, nil)
+		g.Committed(0, state, nil, 0)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
 		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
@@ -162,7 +162,7 @@ func (n *network) decide(proposer int, txs [][]byte) (result *ledger.Result) {
 		}
 		v.voter.Advance(result)
 		state := v.Head.Load().State
-		v.gossip.Committed(height, state, result.Witnessed())
+		v.gossip.Committed(height, state, result.Witnessed(), 0)
 		v.Replica.Committed(height, unit.Validator(proposer), result, state)
 	}
 	return result
@@ -188,7 +188,7 @@ func (n *network) prepare(next int, txs [][]byte) [][]byte {
 		<-v.early.done
 		return v.early.txs != nil
 	})
-	v.early.ended = time.Now().Add(time.Hour) // however slow the machine
+	v.early.cutTime += 3600 * unit.Second // however slow the machine
 	return v.early.txs
 }
 

@@ -84,6 +84,20 @@ func TestAnEarlyBlockDiesWithItsParent(t *testing.T) {
 	n.awaitBooks(0, 1, 2, 3)
 }
 
+// With a third of the validators down, a vote and the skipped rounds after it often take a second.
+func TestAnEarlyBlockOutlastsASlowVoteOnItsParentButNotAStall(t *testing.T) {
+	for wait, isKept := range map[time.Duration]bool{800 * time.Millisecond: true, cutLife: false} {
+		n := newNetwork(t)
+		first := n.propose(0)
+		early := n.prepare(1, first)
+		n.decide(0, first)
+		n.validators[1].early.cutTime = unit.TimeOf(time.Now().Add(-wait))
+		if got := slices.Equal(n.propose(1)[0], early[0]); got != isKept {
+			t.Errorf("after %v, that the early block is proposed is %v", wait, got)
+		}
+	}
+}
+
 func TestWhatAWitnessRefuses(t *testing.T) {
 	for name, spoil := range map[string]func(*network, *request){
 		"a time in the future": func(_ *network, q *request) { q.Time += 3600 * unit.Second },

@@ -30,8 +30,8 @@ type spender struct {
 func (w *world) runSpenders() {
 	w.count("seeds in which liars spend their credit")
 	w.corrupt(false)
+	w.settings.Gossip.Capacity = 300_000 // With the usual figure every lane would have ample credit.
 	w.begin()
-	go w.limitCapacity()
 	usual := w.judge.measurePace()
 
 	mute := &act{mutes: true}
@@ -54,19 +54,6 @@ func (w *world) runSpenders() {
 	w.endLies()
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
-}
-
-// limitCapacity has the validators believe that matching takes time. Otherwise they would find no bound to their
-// capacity, and every lane would have ample credit.
-func (w *world) limitCapacity() {
-	const work, takes = 30_000, 100 * time.Millisecond
-	for ; ; time.Sleep(250 * time.Millisecond) {
-		for _, m := range w.machines {
-			if parts := m.running(); parts != nil {
-				parts.Gossip.Matched(work, takes)
-			}
-		}
-	}
 }
 
 // spendCredit empties the spenders' credit, and then has each lane restart while some validators hold one more batch.

@@ -58,6 +58,7 @@ func newWorld(validators int, hasHalts bool) *world {
 	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
+	w.settings.Gossip.Capacity = 2_000_000 // Work takes no time here, and a seed must not depend on the number of cores.
 	w.settings.StateSyncAfter = dice.OneOf(8, w.settings.StateSyncAfter)
 	if dice.Chance(0.25) {
 		w.settings.Gossip.DirectKiB = 1 // so that every lane goes through relays

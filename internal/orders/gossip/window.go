@@ -1,0 +1,26 @@
+package gossip
+
+// This file supplies what the window on uncommitted work needs; see budget.Window.
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// totalBacklog is the work of all lanes that has come here and has not committed, whether or not it has been verified.
+// A lane counts for no more than its credit, since a liar can send any amount that no block will read.
+func (g *Gossip) totalBacklog() (total lane.Work) {
+	for origin, credit := range g.credits {
+		waiting := &g.inbox.queues[origin]
+		total += min(g.store.LooseWorkOf(unit.Validator(origin))+waiting.work+waiting.parkedWork, credit)
+	}
+	return total
+}
+
+// CutWork is the most that this validator would put in a cut under that budget.
+func (g *Gossip) CutWork(b budget.Budget) lane.Work {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	return min(g.window.CutWork(b, g.terms.CoresAreFull), lane.MaxBlockWork)
+}
