@@ -14,6 +14,8 @@
 //     failovers. It goes to another validator after each Patience, whatever the last one
 //     said, and is signed again before its nonce is too old. A new Client can send one in a halt,
 //     through any node that answers.
+//   - A Client does not change validators merely because the whole chain is slow. It leaves a
+//     silent one when another has a newer block, or cannot be asked.
 //   - When a validator is busy, the Client holds back all of its placements for about half
 //     a second, and then for up to about two. Cancels do not wait for that.
 //   - An order is not sent once it is older than Config.StaleAfter. If it was to replace

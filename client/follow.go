@@ -256,7 +256,8 @@ type watchdog struct {
 }
 
 // watch returns when a stream stalls. In each span of patience the stream must give a block, and reach the
-// height that was proved when the span began.
+// height that was proved when the span began. It is excused if another validator has no newer block either. The whole
+// chain is slow then, and if every client moved at once they would only add to the validators' work.
 //
 // A validator could also send true blocks ever later. A block's age shows that, but it proves nothing, since the
 // chain may be slow or our clock wrong. So an old block makes us ask another validator for its newest, which the
@@ -271,16 +272,21 @@ func (w *watchdog) watch(ctx context.Context) error {
 		if w.suspect.Load() || spans == spansPerOpinion {
 			spans = 0
 			other = w.nextAfter(other)
-			err = w.askOpinion(span, other)
+			_, err = w.askOpinion(span, other)
 		}
 		if err == nil {
 			<-span.Done()
 		}
 		cancel()
+		var chainIsSlow bool
+		if err == nil && w.next.Load() <= due && !w.isBehind() {
+			other = w.nextAfter(other)
+			chainIsSlow, err = w.confirmSlowChain(ctx, other)
+		}
 		switch {
 		case err != nil:
 			return err
-		case w.next.Load() <= due:
+		case w.next.Load() <= due && !chainIsSlow:
 			return ErrStalled
 		case w.leads && c.preferred.Load() != int64(w.serving):
 			return errPassedOver
@@ -298,15 +304,27 @@ func (w *watchdog) nextAfter(index int) int {
 	return index
 }
 
+// isBehind reports whether the block that the stream is to give next is known to exist.
+func (w *watchdog) isBehind() bool { return w.client.head.Load() >= w.next.Load() }
+
+// confirmSlowChain reports whether another validator promptly says that it lacks the stream's next block too.
+func (w *watchdog) confirmSlowChain(ctx context.Context, other int) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, w.patience/2)
+	defer cancel()
+	answered, err := w.askOpinion(ctx, other)
+	return answered && !w.isBehind(), err
+}
+
 // askOpinion raises the Client's head to another validator's. It fails only if that shows a fork.
-func (w *watchdog) askOpinion(ctx context.Context, other int) error {
+func (w *watchdog) askOpinion(ctx context.Context, other int) (answered bool, err error) {
 	if other == w.serving {
-		return nil
+		return false, nil
 	}
-	if _, err := w.client.conns[other].Block(ctx, 0); errors.Is(err, ErrFork) {
-		return err
+	_, err = w.client.conns[other].Block(ctx, 0)
+	if errors.Is(err, ErrFork) {
+		return false, err
 	}
-	return nil
+	return err == nil, nil
 }
 
 // passOver yields stand-ins up to a height. Their headers are still fetched and checked, so that a reset

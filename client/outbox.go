@@ -65,6 +65,7 @@ type outbox struct {
 	tickets *tracker
 
 	parcels    []*parcel
+	lastCut    unit.Time // of the newest block
 	quietUntil time.Time // placements wait until then
 	backoffs   int       // in a row
 	// narrowing is how far the window is below maxWindow. A busy validator narrows it to one envelope,
@@ -100,11 +101,18 @@ func (o *outbox) withdraw(tickets []*Ticket, now time.Time) {
 
 // noteBlock makes due the envelopes that a block with that time should have taken.
 func (o *outbox) noteBlock(cut unit.Time, now time.Time) {
+	o.lastCut = max(o.lastCut, cut)
 	for _, p := range o.parcels {
 		if !p.awaitedBy.IsZero() && cut.Clock().After(p.awaitedBy) {
 			p.due = now
 		}
 	}
+}
+
+// wasLeftOut reports whether a block has been cut since a validator received the parcel. Until one has, the
+// want of an outcome says nothing against that validator.
+func (o *outbox) wasLeftOut(p *parcel) bool {
+	return !p.awaitedBy.IsZero() && o.lastCut.Clock().After(p.awaitedBy.Add(-o.config.Patience))
 }
 
 // take returns the parcels to offer now, and the time at which to call it again at the latest.

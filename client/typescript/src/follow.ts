@@ -166,7 +166,8 @@ class Follower<B extends { height: number; time?: Time }> {
 
   /**
    * Ends a stream that stalls. In each span of patience it must give a block, and reach the height that was proved
-   * when the span began.
+   * when the span began. It is excused if another validator has no newer block either. The whole chain is slow then, and
+   * if every client moved at once they would only add to the validators' work.
    *
    * A validator could also send true blocks ever later. A block's age shows that, but it proves nothing, since the chain
    * may be slow or our clock wrong. So an old block makes us ask another validator for its newest, which the stream must
@@ -186,8 +187,25 @@ class Follower<B extends { height: number; time?: Time }> {
         pool.attempt((signal) => other.block(0, signal), patienceMs, stream.signal).catch(() => {}); // it raises the pool's height
       }
       await sleep(patienceMs, stream.signal);
-      if (this.next <= due) stream.end(new Error("it is silent, or behind the others"));
+      const mayBeExcused = others.length > 0 && this.next <= due && !this.#isBehind;
+      const chainIsSlow = mayBeExcused && (await this.#confirmSlowChain(others[opinions++ % others.length]!, stream));
+      if (this.next <= due && !chainIsSlow) stream.end(new Error("it is silent, or behind the others"));
       else if (this.source.leads && pool.preferred !== serving) stream.end(PASSED_OVER);
+    }
+  }
+
+  /** Whether the block that the stream is to give next is known to exist. */
+  get #isBehind(): boolean {
+    return this.pool.height >= this.next;
+  }
+
+  /** Whether another validator promptly says that it lacks the stream's next block too. */
+  async #confirmSlowChain(other: Conn, stream: Scope): Promise<boolean> {
+    try {
+      await this.pool.attempt((signal) => other.block(0, signal), this.#rota.patienceMs / 2, stream.signal);
+      return !this.#isBehind;
+    } catch {
+      return false;
     }
   }
 

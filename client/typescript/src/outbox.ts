@@ -94,6 +94,7 @@ export class Outbox {
   #parcels: Parcel[] = [];
   /** Placements wait until then. */
   #quietUntil: Time = 0;
+  #lastCut: Time = 0;
   #backoffs = 0; // in a row
   /**
    * A busy validator narrows this to one envelope, and each receipt widens it by one, so that what has piled up in a
@@ -134,7 +135,13 @@ export class Outbox {
   /** Makes due the envelopes that a block with that time should have taken. */
   noteBlock(cut: Time, now: Time): void {
     this.#followClock(now);
+    this.#lastCut = Math.max(this.#lastCut, cut);
     for (const p of this.#parcels) if (p.awaitedBy !== undefined && cut > p.awaitedBy) p.due = now;
+  }
+
+  /** Whether a block has been cut since a validator received the parcel. Until then its silence says nothing against it. */
+  wasLeftOut(p: Parcel): boolean {
+    return p.awaitedBy !== undefined && this.#lastCut > p.awaitedBy - this.options.patience;
   }
 
   /** The parcels to offer now, and the time at which to ask again at the latest. */

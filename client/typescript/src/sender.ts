@@ -197,7 +197,7 @@ export class Sender {
 
     const byValidator = new Map<Conn, Parcel[]>();
     for (const parcel of due) {
-      if (parcel.awaitedBy !== undefined) pool.demote(pool.conns[parcel.tried.at(-1)!]!); // its receipt led to nothing
+      if (this.#outbox.wasLeftOut(parcel)) pool.demote(pool.conns[parcel.tried.at(-1)!]!); // its receipt led to nothing
       const conn = pool.conns[this.#outbox.choose(parcel, pool.conns.indexOf(pool.preferred))]!;
       if (!byValidator.has(conn)) byValidator.set(conn, []);
       byValidator.get(conn)!.push(parcel);

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
@@ -32,6 +33,28 @@ test("a new client can cancel through an observer in a halt, and sends nothing e
   );
   const [ticket] = await client.send({ kind: "cancel_all" });
   assert.equal((await ticket.first).status, "done");
+});
+
+test("a stream stays with its validator while no other has a newer block", async (t) => {
+  const reader = new Client({ ...net, patienceMs: 10_000 });
+  t.after(() => reader.close());
+  const { height } = await reader.head();
+  let opinions = 0;
+  const slowChain: Interceptor = (next) => async (request) => {
+    if (request.stream) await once(request.signal, "abort");
+    if (request.method.name === "GetBlock") {
+      (request.message as api.GetBlockRequest).height = BigInt(height);
+      opinions++;
+    }
+    return next(request);
+  };
+  let failovers = 0;
+  const client = new Client({ ...net, transport: through(slowChain, ...net.endpoints), onFailover: () => failovers++ });
+  t.after(() => client.close());
+  const stream = client.fills({ from: height + 1 });
+  stream.next().catch(() => {}); // it ends with the client
+  while (opinions < 3 && failovers === 0) await sleep(50);
+  assert.equal(failovers, 0);
 });
 
 test("a client that starts from an old block in order to cancel does not give its listeners the past", async (t) => {

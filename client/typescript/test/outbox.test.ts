@@ -50,6 +50,18 @@ class Rehearsal {
   }
 }
 
+test("a validator is blamed for a cancel with no outcome only once a block has left it out", () => {
+  const r = new Rehearsal();
+  r.send(cancel);
+  const sent = r.now;
+  r.run(2, receiving);
+  const parcel = r.outbox.take(r.now).due[0]!;
+  r.outbox.noteBlock(sent - 1, r.now);
+  assert.equal(r.outbox.wasLeftOut(parcel), false);
+  r.outbox.noteBlock(sent + SECOND, r.now);
+  assert.equal(r.outbox.wasLeftOut(parcel), true);
+});
+
 test("a cancel goes round the validators through a long halt", async () => {
   for (const action of [cancel, { kind: "cancel_all" } as const]) {
     const r = new Rehearsal();
