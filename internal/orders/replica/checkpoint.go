@@ -40,7 +40,7 @@ func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.
 		return refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
 	}
 	defer checkpoint.Release()
-	_, err := checkpoint.WriteTo(w)
+	_, err := checkpoint.WriteTo(r.yielding(w))
 	return err
 }
 

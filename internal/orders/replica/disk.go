@@ -230,7 +230,7 @@ func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *cap
 	draft, err := r.cfg.Disk.Store.Begin(ctx, height, c.state)
 	if err == nil {
 		defer draft.Close()
-		_, err = c.WriteTo(draft)
+		_, err = c.WriteTo(r.yielding(draft))
 	}
 	if err == nil {
 		err = r.commitDraft(draft)
