@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -65,6 +66,51 @@ func TestACutCanStopAtWhatEnoughValidatorsHold(t *testing.T) {
 		}
 		if got := g.IsHeld(from, cut); got != c.isHeld {
 			t.Errorf("if %s, IsHeld is %v", name, got)
+		}
+	}
+}
+
+// With a third down and a third lagging, no lane is held by most validators. A busy honest lane that had once
+// come late was then left out of every cut for two minutes, and all the witnesses refused those cuts.
+func TestAHeldBackLaneDoesNotSpoilTheCutWhileHalfAreDownOrLag(t *testing.T) {
+	for name, c := range map[string]struct {
+		advertised [6]int
+		isRead     bool
+	}{
+		"two lag, and two are down":    {[6]int{2, 2, 1, 1, -1, -1}, true},
+		"all keep up with other lanes": {[6]int{2, 2, 2, 2, 2, 2}, false},
+	} {
+		g := holdingTwoEach(t, c.advertised)
+		head, _ := g.store.Head(1)
+		busy := lanetest.Origin{Self: 1, Key: testkit.ValidatorKey(1), Tip: head}
+		for range 3 {
+			full := busy.Next(0, slices.Repeat([]*envelope.Envelope{lanetest.Cancels(1, 128)}, 14)...)
+			g.store.Add(lane.Checked{Batch: full, Verdict: lane.Sound}, lane.Direct, g.now()-60*unit.Second)
+		}
+		g.noteWithheld([]unit.Validator{1}, slowPull)
+		from := make(block.Cut, len(g.peers))
+		cut := g.Choose(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)), lane.MaxBlockWork)
+		if got := cut[1] == busy.Tip; got != c.isRead {
+			t.Errorf("if %s, that the lane's old batches are read is %v", name, got)
+		}
+	}
+}
+
+func TestASmallerCutHelpsOnlyIfSomePeerHoldsJustThat(t *testing.T) {
+	for name, c := range map[string]struct {
+		advertised [6]int
+		helps      bool
+	}{
+		"all hold the whole":                      {[6]int{2, 2, 2, 2, 2, 2}, false},
+		"the rest hold neither, or are down":      {[6]int{2, 2, 0, 0, -1, -1}, false},
+		"one lacks only what the part leaves out": {[6]int{2, 2, 2, 2, 2, 1}, true},
+	} {
+		g := holdingTwoEach(t, c.advertised)
+		upTo := func(number uint64) block.Cut {
+			return slices.Repeat(block.Cut{{Incarnation: 1, Number: number}}, len(g.peers))
+		}
+		if got := g.HoldsOnlyPart(upTo(0), upTo(1), upTo(2)); got != c.helps {
+			t.Errorf("if %s, HoldsOnlyPart is %v", name, got)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 			readsAFork = widely > 0
 		}
 	}
-	for _, l := range g.worthReading(rare) {
+	for _, l := range g.worthReading(from, rare) {
 		spread[l.origin] += l.work
 	}
 	for origin := range spread {
@@ -106,9 +106,11 @@ type rareLane struct {
 }
 
 // worthReading picks the rare lanes whose old batches the witnesses should have all the same. Liars can give this
-// validator more than it can pass on in time, so that is one batch's worth in all. If the lanes are too many to be
-// liars', it is the peers that lag, and all are read.
-func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
+// validator more than it can pass on in time, so that is one batch's worth in all.
+//
+// All are read if the lanes are too many to be liars', or if half of the validators are down or lag. No lane can be
+// held by most of them then, and the witnesses that are left would refuse a cut without these batches.
+func (g *Gossip) worthReading(from block.Cut, rare []rareLane) (picked []rareLane) {
 	validators := g.cfg.Genesis.Validators
 	var power int64
 	room := lane.MaxBatchWork
@@ -119,7 +121,7 @@ func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 			picked = append(picked, l)
 		}
 	}
-	if power >= validators.OneHonest() {
+	if len(picked) < len(rare) && (power >= validators.OneHonest() || !g.mostKeepUp(from)) {
 		return rare
 	}
 	return picked

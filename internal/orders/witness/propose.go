@@ -277,20 +277,20 @@ func (s *Service) loanLooksFalse(head voter.Head, q *request) bool {
 
 func (s *Service) isCalm() bool { return s.Calm != nil && s.Calm() && !s.WaitsForLaggards() }
 
-// fallbackMayDoBetter reports whether a stalled cut is worth giving up. It is if a
-// witness has refused it, and so has sent what it lacked. It is also if it names
-// batches that the fallback does not, since liars may have given those to this
-// validator alone. Otherwise the witnesses are only slow, and should be left to finish.
+// fallbackMayDoBetter reports whether a stalled cut is worth giving up. It is if a witness has refused it, and so
+// has sent what it lacked. It is also if some validator lacks only the batches that the fallback leaves out, since liars
+// may have given those to this validator alone. Otherwise the witnesses are only slow, and should be left to finish.
 func (s *Service) fallbackMayDoBetter(head voter.Head, cut block.Cut, t *tally) bool {
 	if t.refusing > 0 {
 		return true
 	}
+	inBoth := slices.Clone(cut)
 	for i, tip := range s.fallback(head) {
 		if tip.Before(cut[i]) {
-			return true
+			inBoth[i] = tip
 		}
 	}
-	return false
+	return s.Lanes.HoldsOnlyPart(head.State.Cut(), inBoth, cut)
 }
 
 func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {

@@ -60,6 +60,7 @@ type Lanes interface {
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
 	OnlyHeld(from block.Cut, credits lane.Credits, longest time.Duration) lane.Credits
 	IsHeld(from, cut block.Cut) bool
+	HoldsOnlyPart(from, part, whole block.Cut) bool
 	NeedsLaggard(from block.Cut) bool
 	Lags(v unit.Validator, from block.Cut) bool
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
