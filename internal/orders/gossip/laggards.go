@@ -22,13 +22,11 @@ func (g *Gossip) Lags(v unit.Validator, from block.Cut) bool {
 	return g.lags(g.lackedSince(v, from))
 }
 
-func (g *Gossip) lags(lackedSince []unit.Time) bool { return g.lagsBy(lackedSince, lagAfter) }
-
-func (g *Gossip) lagsBy(lackedSince []unit.Time, delay unit.Time) bool {
+func (g *Gossip) lags(lackedSince []unit.Time) bool {
 	validators := g.cfg.Genesis.Validators
 	var power int64
 	for origin, since := range lackedSince {
-		if since < g.now()-delay {
+		if since < g.now()-lagAfter {
 			power += validators[origin].Power
 		}
 	}
@@ -96,18 +94,6 @@ func (g *Gossip) heldUntil(from block.Cut) (until unit.Time, needsLaggard bool) 
 	}
 	enough := g.enoughHolders()
 	return reachedBy(enough, validators, func(v int) unit.Time { return holdsUntil[v] }), keepingUp < enough
-}
-
-// mostKeepUp reports whether over half of the power is heard from, and does not lag after from.
-func (g *Gossip) mostKeepUp(from block.Cut) bool {
-	validators := g.cfg.Genesis.Validators
-	var power int64
-	for v := range unit.Validator(len(validators)) {
-		if g.isHeard(v) && !g.lagsBy(g.lackedSince(v, from), spreadTime) {
-			power += validators[v].Power
-		}
-	}
-	return 2*power > validators.Power()
 }
 
 // HoldsOnlyPart reports whether some peer advertises all that part reads after from, but not all that whole does.

@@ -72,23 +72,28 @@ func TestACutCanStopAtWhatEnoughValidatorsHold(t *testing.T) {
 
 // With a third down and a third lagging, no lane is held by most validators. A busy honest lane that had once
 // come late was then left out of every cut for two minutes, and all the witnesses refused those cuts.
-func TestAHeldBackLaneDoesNotSpoilTheCutWhileHalfAreDownOrLag(t *testing.T) {
+func TestAHeldBackLaneIsReadIfMostWitnessesWouldInsistOnIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		advertised [6]int
 		isRead     bool
 	}{
-		"two lag, and two are down":    {[6]int{2, 2, 1, 1, -1, -1}, true},
-		"all keep up with other lanes": {[6]int{2, 2, 2, 2, 2, 2}, false},
+		"two lag, and two are down":       {[6]int{5, 5, 0, 0, -1, -1}, true},
+		"two liars and one other have it": {[6]int{5, 5, 1, 1, 1, 1}, false},
 	} {
 		g := holdingTwoEach(t, c.advertised)
+		from := g.Choose(make(block.Cut, len(g.peers)), slices.Repeat(lane.Credits{12}, len(g.peers)), lane.MaxBlockWork)
+		if from[1].Number != 1 {
+			t.Fatalf("the parent's cut is %v, and should read one batch of each lane", from)
+		}
 		head, _ := g.store.Head(1)
 		busy := lanetest.Origin{Self: 1, Key: testkit.ValidatorKey(1), Tip: head}
 		for range 3 {
 			full := busy.Next(0, slices.Repeat([]*envelope.Envelope{lanetest.Cancels(1, 128)}, 14)...)
 			g.store.Add(lane.Checked{Batch: full, Verdict: lane.Sound}, lane.Direct, g.now()-60*unit.Second)
 		}
+		g.peers[0].advert = g.ownAdvert()
+		g.peers[1].heads[1] = place{1, busy.Tip.Number}
 		g.noteWithheld([]unit.Validator{1}, slowPull)
-		from := make(block.Cut, len(g.peers))
 		cut := g.Choose(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)), lane.MaxBlockWork)
 		if got := cut[1] == busy.Tip; got != c.isRead {
 			t.Errorf("if %s, that the lane's old batches are read is %v", name, got)

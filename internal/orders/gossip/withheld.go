@@ -80,6 +80,9 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 			spread[origin] = 0 // Those who were on another branch have yet to fetch this one.
 		case !isForked:
 			spread[origin] = max(widely, min(old, byMost))
+			if g.mostWouldRefuse(origin, from[origin], spread[origin]) {
+				spread[origin] = old
+			}
 			if old > spread[origin] {
 				rare = append(rare, rareLane{origin, old - spread[origin]})
 			}
@@ -90,13 +93,34 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 			readsAFork = widely > 0
 		}
 	}
-	for _, l := range g.worthReading(from, rare) {
+	for _, l := range g.worthReading(rare) {
 		spread[l.origin] += l.work
 	}
 	for origin := range spread {
 		spread[origin] = min(spread[origin], credits[origin])
 	}
 	return spread
+}
+
+// mostWouldRefuse reports whether a cut that read only so much of a lane would not be level for most of its witnesses.
+// It goes by the newest adverts, and leaves out validators that lack even the committed part of the lane. Otherwise
+// a busy honest lane would count as rare whenever many validators are down or lag.
+func (g *Gossip) mostWouldRefuse(origin unit.Validator, from block.Tip, read lane.Work) bool {
+	if g.store.WorkHeldSince(origin, from, g.now()-lane.LevelTolerance) <= read {
+		return false
+	}
+	var all, holdingMore int64
+	for v, validator := range g.cfg.Genesis.Validators {
+		isAdvertised := func(tip block.Tip) bool { return g.peers[v].reaches(origin, tip) }
+		if !g.isHeard(unit.Validator(v)) || !isAdvertised(from) {
+			continue
+		}
+		all += validator.Power
+		if g.store.WorkWhile(origin, from, isAdvertised) > read {
+			holdingMore += validator.Power
+		}
+	}
+	return 2*holdingMore > all && holdingMore >= g.cfg.Genesis.Validators.OneHonest()
 }
 
 // A rareLane has so much work that has long been here, though most validators do not say that they have it.
@@ -106,11 +130,9 @@ type rareLane struct {
 }
 
 // worthReading picks the rare lanes whose old batches the witnesses should have all the same. Liars can give this
-// validator more than it can pass on in time, so that is one batch's worth in all.
-//
-// All are read if the lanes are too many to be liars', or if half of the validators are down or lag. No lane can be
-// held by most of them then, and the witnesses that are left would refuse a cut without these batches.
-func (g *Gossip) worthReading(from block.Cut, rare []rareLane) (picked []rareLane) {
+// validator more than it can pass on in time, so that is one batch's worth in all. If the lanes are too many to be
+// liars', it is the peers that lag, and all are read.
+func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 	validators := g.cfg.Genesis.Validators
 	var power int64
 	room := lane.MaxBatchWork
@@ -121,7 +143,7 @@ func (g *Gossip) worthReading(from block.Cut, rare []rareLane) (picked []rareLan
 			picked = append(picked, l)
 		}
 	}
-	if len(picked) < len(rare) && (power >= validators.OneHonest() || !g.mostKeepUp(from)) {
+	if power >= validators.OneHonest() {
 		return rare
 	}
 	return picked

@@ -44,7 +44,8 @@ type trial struct {
 // try matches a block with the matcher's Run or Stack.
 func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
 	in = in.After(parent) // so that the Watcher is not told of envelopes that were void
-	return trial{run(parent, in), in.Envelopes}
+	result := run(parent, in)
+	return trial{result, in.Envelopes}
 }
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.
