@@ -7,9 +7,11 @@ package witness
 // block with too few signatures fails, and an empty one commits. It is over once blocks have done without laggards for a while.
 
 import (
+	"context"
 	"errors"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -47,6 +49,22 @@ func (s *Service) needsMoreSigners(parent voter.Head, cut block.Cut) bool {
 
 // signingTimeLeft is how much longer to wait for more signatures, if they are wanted, when f+1 took that long.
 func signingTimeLeft(took time.Duration) time.Duration { return max(leastSigningTime-took, took/2) }
+
+// endOfSigning gives a channel that is closed when a certified block has waited that long for more signatures, and its
+// parent's height has been decided. The block cannot be proposed sooner. With f+2 signatures a validator that lacks its
+// batches can prevote at once, and with only f+1 it must first wait for the prevotes of f+2 others.
+func (s *Service) endOfSigning(ctx context.Context, parent voter.Head, wait time.Duration) <-chan struct{} {
+	ended := make(chan struct{})
+	go func() {
+		if watch.Sleep(ctx, wait) != nil {
+			return
+		}
+		if _, err := s.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= parent.Height }); err == nil {
+			close(ended)
+		}
+	}()
+	return ended
+}
 
 // Committing is told of each block and its maker before the head moves on to it. It begins, prolongs or ends the wait
 // for laggards. Proposals do not count, since even a liar that is passed over can send one.

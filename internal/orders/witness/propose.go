@@ -353,7 +353,7 @@ func (s *Service) gather(
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var signingOver <-chan time.Time // nil until there is a block that could do with more signatures
+	var signingOver <-chan struct{} // nil until there is a block that could do with more signatures
 	saved := make(chan bool, 1)
 	// Laggards can sign an old cut, and may be the first to. Only the later signatures would show that they are not needed.
 	wantsAll := s.WaitsForLaggards() && s.Lanes.NeedsLaggard(head.State.Cut())
@@ -413,7 +413,7 @@ func (s *Service) gather(
 			if wantsAll || s.needsMoreSigners(head, q.Cut) {
 				wait = signingTimeLeft(time.Since(began))
 			}
-			signingOver = time.After(wait)
+			signingOver = s.endOfSigning(ctx, head, wait)
 		}
 		if t.lost(time.Since(began) < refusalWait) {
 			return nil, errors.New("the witnesses refused it")

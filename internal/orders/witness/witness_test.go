@@ -98,6 +98,14 @@ func TestAnEarlyBlockOutlastsASlowVoteOnItsParentButNotAStall(t *testing.T) {
 	}
 }
 
+func TestAnEarlyBlockGathersEnoughSignaturesToSpareLaggardsAWait(t *testing.T) {
+	n := newNetwork(t)
+	early := n.prepare(1, n.propose(0))
+	if n.validators[1].headerToSave(early) != nil {
+		t.Error("fewer than f+2 have signed it, though all four could and its parent has not committed")
+	}
+}
+
 func TestWhatAWitnessRefuses(t *testing.T) {
 	for name, spoil := range map[string]func(*network, *request){
 		"a time in the future": func(_ *network, q *request) { q.Time += 3600 * unit.Second },
