@@ -100,12 +100,14 @@ storm-undone: go ## Have validators trust a volume that was rolled back, and req
 	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone
 	@$(TIDILY) HALYARD=bin/halyard-undone node audit/storm/storm.mjs --schedule rollback --seconds 60 $(ARGS) | grep -B 100 -A 1 '^BROKEN: P4 fork'
 
-upgrade: build $(FIRST_RELEASE)/bin/maker ## Upgrade networks that the first release made, under load, and check that nothing is lost; pass flags in ARGS
+upgrade: build $(FIRST_RELEASE) ## Upgrade networks that the first release made, under load, and check that nothing is lost; pass flags in ARGS
 	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) $(ARGS)
 
-$(FIRST_RELEASE)/bin/maker:
-	mkdir -p $(FIRST_RELEASE) && git archive db3998e8 | tar -x -C $(FIRST_RELEASE)
-	cd $(FIRST_RELEASE) && $(MAKE) $(TS_CLIENT) && $(GO) build -buildvcs=false -o bin/ ./cmd/halyard ./examples/maker
+# Only what is built is kept, since other targets would find the old tests.
+$(FIRST_RELEASE):
+	$(TIDILY) git archive --prefix=src/ db3998e8 | tar -x -C "$$TMPDIR" && cd "$$TMPDIR/src" && $(MAKE) $(TS_CLIENT) && \
+		$(GO) build -buildvcs=false -o built/bin/ ./cmd/halyard ./examples/maker && \
+		mkdir -p built/client $(CURDIR)/out && mv client/typescript built/client && mv built $(CURDIR)/$@
 
 faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 6 GB of disk
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults

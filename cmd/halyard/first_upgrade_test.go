@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // These tests upgrade devnets that the first release really made. "make upgrade" does the same under load.
@@ -24,10 +25,15 @@ import (
 // newUserOfFirstRelease has the home folder in testdata/db3998e8 of that name.
 func newUserOfFirstRelease(t *testing.T, fixture string) *user {
 	u := newUser(t, 1)
-	if out, err := exec.Command("tar", "--no-same-owner", "-xzf", "testdata/db3998e8/"+fixture+".tar.gz", "-C", u.home).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	u.unpack(fixture, ".")
 	return u
+}
+
+func (u *user) unpack(fixture, folder string) {
+	tar := exec.Command("tar", "--no-same-owner", "-xzf", "testdata/db3998e8/"+fixture+".tar.gz", "-C", u.home, folder)
+	if out, err := tar.CombinedOutput(); err != nil {
+		u.t.Fatalf("%v: %s", err, out)
+	}
 }
 
 // saveOutput runs a command that must succeed, and returns the file that holds its standard output.
@@ -82,6 +88,15 @@ func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
 	for i, maker := range []string{"ben", "cy", "cy", "ana", "ben"} {
 		if fills[i].Maker.Account != u.run("keys show %s", maker) {
 			u.t.Errorf("fill %d is not with %s: %+v", i, maker, fills)
+		}
+	}
+	agreed, err := config.ReadUpgrade(filepath.Join(u.home, "devnet", config.UpgradeFile))
+	must(u.t, err)
+	for _, height := range []unit.Height{agreed.Height - 2, agreed.Height - 1} {
+		var block struct{ Txs [][]byte }
+		must(u.t, answers.Call(fmt.Sprint("http://127.0.0.1:", u.apiPort), "GetBlock", fmt.Sprintf(`{"height":%d,"withTxs":true}`, height), &block))
+		if len(block.Txs) > 0 {
+			u.t.Errorf("this release made block %d by protocol 1", height)
 		}
 	}
 	u.run("receipt verify %s/receipt.json --genesis %[1]s/devnet/genesis.json", u.home)
@@ -155,4 +170,11 @@ func TestOperatorsUpgradeANetworkThatTheFirstReleaseLeftStopped(t *testing.T) {
 	u.fails("upgrade agree --home "+first+" "+agreed, "archive")
 	must(t, stop(syscall.SIGINT))
 	u.fails("upgrade agree --home "+first+" "+strings.Join(other, " "), "wrong_upgrade")
+
+	// A validator that has signed beyond the upgrade goes back to its data from before.
+	must(t, os.RemoveAll(filepath.Join(first, "data")))
+	u.unpack("stopped", "./devnet/validator-0/data")
+	u.fails("node --home "+first, "not_upgraded")
+	u.run("upgrade agree --home %s %s", first, agreed)
+	u.run("check --home %s", first)
 }

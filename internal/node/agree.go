@@ -20,6 +20,18 @@ const UpgradeMargin unit.Height = 5
 // Reached is the highest block that a stopped node has saved or voted on. The home may also be that of a
 // remote signer, and needs only its Dir and Genesis. It changes nothing, and fails if the node is running.
 func Reached(home *config.Home) (unit.Height, error) {
+	saved, err := savedHeight(home)
+	if err != nil {
+		return 0, err
+	}
+	record, err := signrecord.Read(home.Record(), home.Genesis.ChainID)
+	if err != nil {
+		return 0, err
+	}
+	return max(saved, unit.Height(record.Record().Last().Height)), nil
+}
+
+func savedHeight(home *config.Home) (unit.Height, error) {
 	if err := CheckFormat(home.DataDir()); errors.Is(err, ErrOtherFormat) {
 		return 0, err
 	}
@@ -27,11 +39,7 @@ func Reached(home *config.Home) (unit.Height, error) {
 	if err != nil && !damaged(err) { // The next start sets a damaged archive aside.
 		return 0, fmt.Errorf("%w (is the node still running?)", err)
 	}
-	record, err := signrecord.Read(home.Record(), home.Genesis.ChainID)
-	if err != nil {
-		return 0, err
-	}
-	return max(saved, unit.Height(record.Record().Last().Height)), nil
+	return saved, nil
 }
 
 // Agree commits a stopped node to an upgrade that binds its network. From then on this release opens the home
@@ -49,7 +57,11 @@ func Agree(home *config.Home, f *upgrade.File) error {
 	if err := data.checkOwner(); err != nil {
 		return err
 	}
-	reached, err := Reached(home)
+	measure := Reached
+	if hasAgreed(home, g.Upgrade) {
+		measure = savedHeight // Its votes since then followed the upgrade, even if its data has been put back to before.
+	}
+	reached, err := measure(home)
 	if err != nil {
 		return err
 	}
@@ -70,6 +82,12 @@ func Agree(home *config.Home, f *upgrade.File) error {
 		return err
 	}
 	return data.archive().mark(upgradePrefix, upgradeMarker(g.Upgrade))
+}
+
+func hasAgreed(home *config.Home, u genesis.Upgrade) bool {
+	g := *home.Genesis
+	_, err := config.LoadUpgrade(home.Dir, &g)
+	return err == nil && g.Upgrade.Hash() == u.Hash()
 }
 
 // partsFrom is the first height at which the rules that wrote the folder differ from those of an upgrade, if any do.

@@ -41,7 +41,7 @@ func (n *network) newestLock() (newest lock, holders int64) {
 
 // freezeWhileLocked freezes the validators at a moment when too few are locked on a block to decide it,
 // and too many for any other to be decided.
-func (n *network) freezeWhileLocked() {
+func (n *network) freezeWhileLocked(running []*node) {
 	await("a block that is locked and not decided", func() error {
 		last, _ := n.newestLock()
 		for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
@@ -49,10 +49,10 @@ func (n *network) freezeWhileLocked() {
 				break
 			}
 		}
-		signalAll(syscall.SIGSTOP, n.validators...)
+		signalAll(syscall.SIGSTOP, running...)
 		// Let one run at a time. Those that have the prevotes waiting in their sockets will lock too.
 		var holders int64
-		for _, v := range n.validators {
+		for _, v := range running {
 			time.Sleep(10 * time.Millisecond)
 			if _, holders = n.newestLock(); holders >= n.genesis.Validators.OneHonest() {
 				break
@@ -64,7 +64,7 @@ func (n *network) freezeWhileLocked() {
 		if holders >= n.genesis.Validators.OneHonest() && holders < n.genesis.Validators.Quorum() {
 			return nil
 		}
-		signalAll(syscall.SIGCONT, n.validators...)
+		signalAll(syscall.SIGCONT, running...)
 		return fmt.Errorf("%d validators were locked", holders)
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	oldTree    = flag.String("old", "out/db3998e8", "a checkout of the first release, with bin/halyard, bin/maker and its TypeScript client built")
+	oldTree    = flag.String("old", "out/db3998e8", "the folder with the first release's bin/halyard, bin/maker and client/typescript, all built")
 	newBinary  = flag.String("new", "bin/halyard", "this release's binary")
 	outDir     = flag.String("out", "out/upgrade", "the folder for each trial's nodes, which is kept if the trial fails")
 	chosen     = flag.String("trials", "stopped,killed,founded", "those to run; there are also timed and fixtures")

@@ -14,23 +14,25 @@ import (
 )
 
 // upgradeUnderLoad upgrades seven validators and an observer, which end in the middle of a block.
-// Five start again at once. One has lost all but its keys, and one comes late.
+// Five start again at once. One has lost all but its keys, and one stops early and comes late.
 func upgradeUnderLoad(n *network, end func(...*node)) {
 	n.found(oldBinary(), 7)
 	n.addObserver(oldBinary())
 	first, wiped, late := n.validators[0], n.validators[5], n.validators[6]
-	prompt := append(slices.Clone(n.validators[:6]), n.observer)
-	all := append(slices.Clone(prompt), late)
+	prompt := n.validators[:6]
+	all := append(slices.Clone(n.validators), n.observer)
 
 	load := n.startLoad()
 	n.leaveBelongings()
 	load.awaitFills(0, 500)
 	entries := n.enter()
+	end(late)
 	n.startClocks()
 	recorded := append(n.recordAnswers(first.api), n.recordLoad(first.api)...)
 
-	n.freezeWhileLocked()
-	end(all...)
+	n.freezeWhileLocked(prompt)
+	end(prompt...)
+	end(n.observer)
 	locked, holders := n.newestLock()
 	log.Printf("ended with %d validators locked on block %d, %d orders filled and %d answers recorded", holders, locked.height, load.filled(0), len(recorded))
 
@@ -60,11 +62,16 @@ func upgradeUnderLoad(n *network, end func(...*node)) {
 		log.Panic("agreeing must vouch for a record of signatures that is there, and for no other")
 	}
 
-	n.start(oldBinary(), late)
+	n.start(oldBinary(), late, n.observer)
+	await("the old observer to be told why it is refused", func() error { return n.observer.hasLogged("of the follow protocol") })
 	await("the old release to be refused by name", func() error {
 		return first.hasLogged(`validator=6 why="it runs a release that speaks \"halyard-mesh/1\"`)
 	})
-	end(late)
+	end(late, n.observer)
+	n.agree(signed, n.observer)
+	n.start(*newBinary, n.observer)
+	n.checkAnswers(recorded, n.observer)
+
 	first.awaitHeight(height + *lateBlocks)
 	n.agree([]string{agreed}, late)
 	started = time.Now()
@@ -77,6 +84,7 @@ func upgradeUnderLoad(n *network, end func(...*node)) {
 	n.useBelongings(height)
 	load.awaitFills(first.status().Height, 100)
 	load.finish()
+	n.observer.awaitHeight(first.status().Height)
 	log.Printf("%d orders filled after the upgrade", load.filled(height))
 }
 
