@@ -168,7 +168,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 143 | [Both exits of a bracket filled, if one taker met both](bug-143-both-exits-fill.md) | fixed |
 | 144 | [An interrupted go-ahead was called "not taken", though it was](bug-144-interrupted-go-ahead.md) | fixed |
 | 145 | [At the cap on open interest, anyone can hold the funding premium at 0](bug-145-premium-held-at-the-cap.md) | fixed |
-| 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | **partly fixed** |
+| 146 | [After a short halt, a stop was sold to a stranger's far bid, or was ended](bug-146-stop-after-a-short-halt.md) | fixed |
 | 147 | [A cancel that was received in a halt was kept back, and its quote was taken](bug-147-cancel-shelved-in-a-halt.md) | fixed |
 | 148 | [History listed the fills of blocks that had been given up](bug-148-history-of-given-up-blocks.md) | fixed |
 | 149 | [An observer that jumped threw away the cancels that it had received](bug-149-jump-drops-cancels.md) | fixed |

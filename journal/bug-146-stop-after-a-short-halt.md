@@ -1,6 +1,6 @@
 # Bug 146: after a short halt, a stop was sold to a stranger's far bid, or was ended
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -11,11 +11,11 @@ After a pause of 2.5 s with no such bid, it was dropped with `no_liquidity`. Wit
 
 After 1.5 s of silence validators take cancels and no orders, so a maker that requotes loses its quote. But the book [reopened gently](bug-62-stops-after-a-pause.md) only after cancel-only blocks, which take a gap of 5 s.
 
-## Fix
+## The first fix
 
 The book also reopens after any gap of over 1.5 s between cuts (`Mode.Next` in `internal/core/budget`). The ledger and the lanes share that constant. The model, `lab/judge/checker`, both audits and the thief have the rule.
 
-**What is left.** The ledger sees gaps between cuts, and not silence. A proposer that is still running can date a cut inside a halt, which then falls across two shorter gaps.
+**What that left.** The ledger sees gaps between cuts, and not silence. A proposer that is still running can date a cut inside a halt, which then falls across two shorter gaps.
 Four real validators were paused 11 times for between 1.48 and 2.08 s, and shed orders each time. Twice no gap was over 1.5 s: once it was 1.33 s, and once there were two, of 1.15 and 0.67 s.
 By arithmetic a halt of up to about 3 s can be split so. A stop that is due just then can still be harmed. These were considered, and not built:
 
@@ -35,9 +35,49 @@ The thief's games with halts had a minute between one pair of blocks in five, an
 ## Tests
 
 `TestAStopWaitsForQuotesAfterAShortHalt` failed, and passes. The tester's two pauses now leave the stop filled at the maker's quote.
-`TestAStopWaitsForQuotesAfterAHaltThatFallsAcrossTwoGaps` is an expected failure.
+`TestAStopWaitsForQuotesAfterAHaltThatFallsAcrossTwoGaps` was an expected failure until the second fix.
 
-## Attempts to break the fix
+## Attempts to break the first fix
 
 A tester paused two of four real validators for 1.8, 2.5, 3 and 3.5 s, once each. The stop filled at the maker's quote every time, so those runs did not meet what is left.
 With the new rule taken out, `TestAStopWaitsForQuotesAfterAShortHalt` fails, and so do the thief's games. [The changes to the checks](changed-tests.md#the-changes-for-bugs-140-143-and-146-and-the-spenders) were read too.
+
+## The second fix
+
+Every guess at whether makers were shed has a hole. So under protocol 2 every stop and take-profit is held near the index for 5 s from the block in which it falls due (`match/hold.go`).
+That also covers an overload that sheds quotes and leaves no gap.
+
+The prototype counted 20 blocks instead, and would have done away with reopening. But slow blocks would then hold a stop for far longer than 5 s, and protocol 1 and slices need reopening anyway.
+Time is enough: a halt that reopening misses lasts at most about 3 s.
+
+### What stops lose under each rule
+
+We feared that the hold would cost more in a real fall than it saves. We recorded the inputs of all 788 blocks of one run of `crash-day.toml` (4 validators, `--scale 0.03 --variety 8`),
+and matched them again under each rule. The lab's traders never look at outcomes, so the comparison is exact. The variety has no stops in the markets that fall by 11%,
+so we also gave the flow's longs stops for their whole positions, 1% to 10% below the index. In some rows we also withdrew the bids near the index at each fall.
+
+A figure is the loss against the index at which a trigger fell due, in basis points of its value. It counts fees and the forced fills of the next 10 s, and values what is left at the index then.
+Below 0 is a gain, from quotes that the jump left behind.
+
+| Triggers | Bids withdrawn | No hold | Hold | Hold, unless the pool is due for liquidation |
+|---|---|---|---|---|
+| The variety's 1,450 stops, $715,000 | None | −96.6 | −102.3 | −102.3 |
+| Its 1,162 take-profits, $679,000 | None | 77.7 | 5.2 | 5.2 |
+| A tenth of the longs, $1.2 million | None | −162.6 | −162.6 | −162.6 |
+| | Within 2%, for 10 s | 219.2 | 63.8 | 63.8 |
+| | Within 5%, for 2 s | 398.0 | 55.4 | 55.4 |
+| All the longs, $42 million | None | 0.8 | −3.0 | −4.8 |
+| | Within 2%, for 10 s | 96.9 | 84.2 | 82.5 |
+| | Within 5%, for 2 s | 75.1 | 65.1 | 65.0 |
+
+The hold lost in no row, so it was not narrowed. Releasing the stops of pools that are due gains under 2 basis points, which is not worth a special case.
+Our first count had the hold losing 17 points with all the longs. It had left out the liquidations that follow once a stop has been dropped unfilled.
+
+These falls are single jumps. If the index keeps falling while no bid is within 1.25% of it, a stop loses up to 5 s of that fall. No workload has such a fall, so that was not measured.
+
+### What else it costs
+
+An entry with a trigger that fills in part near the index loses its rest, in any block. A slice is held only while the book reopens, so after a split halt it can trade as far as its own slippage.
+The book defers one note for each trigger that stays due.
+
+`TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds` has the end of the hold. The matcher's model, the history checker, the thief and the storm have the rule.

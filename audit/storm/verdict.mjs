@@ -66,6 +66,19 @@ export function report({ cases, broken, figures }) {
   return Object.keys(broken).length ? 1 : 0;
 }
 
+// HOLD is how long a trigger that has fallen due trades only near the index, and stays armed if it cannot.
+const HOLD = 5e6;
+
+const isReached = (o, index) => ((o.trigger === STOP) === (o.side === 0) ? index >= o.triggerPrice : index <= o.triggerPrice);
+
+// hasQuoteNearIndex is whether an order from before a block, and still open, is within the reach of a trigger that is held.
+function hasQuoteNearIndex(trigger, open, height, market, index) {
+  const reach = Math.floor((Number(index) * Number(micros(market.maintenance_margin))) / 2e6),
+    accepts = (price) =>
+      trigger.side ? price >= Math.max(trigger.price, Number(index) - reach) : price <= Math.min(trigger.price, Number(index) + reach);
+  return [...open].some((o) => o.rests < height && o.market === trigger.market && o.side !== trigger.side && accepts(o.price));
+}
+
 // cancelWentAhead is whether an earlier block carried out only the cancel in this request's replacement of an order.
 // A validator that sheds the placement asks for that, and the new order is placed if the request later comes whole.
 function cancelWentAhead(j, old, request) {
@@ -358,7 +371,7 @@ function replay(j) {
         if (o.trigger && index)
           check(
             54,
-            (o.trigger === STOP) === (side === 0) ? index[o.market] >= o.triggerPrice : index[o.market] <= o.triggerPrice,
+            isReached(o, index[o.market]),
             "not triggered",
             where,
           );
@@ -436,7 +449,7 @@ function replay(j) {
       if (a.trigger && a.armed && !a.link)
         check(
           55,
-          ![24, 50].includes(o.reason) && !([17, 19].includes(o.reason) && time < reopened + 5e6),
+          ![24, 50].includes(o.reason) && !([17, 19].includes(o.reason) && (time < reopened + 5e6 || (a.wasSeenNotDue && !dark))),
           "a stop was ended",
           where,
         );
@@ -477,14 +490,15 @@ function replay(j) {
       const account = accountOf(o.account);
       if (account.sweeps.length)
         check(60, !account.sweeps.slice(-30).some((s) => reaches(s, o)), "still open", () => `${at}: order ${o.id}`);
-      if (o.trigger && o.armed < height && index && !header.cancelOnly && time >= reopened + 5e6) {
-        check(
-          54,
-          !((o.trigger === STOP) === (o.side === 0) ? index[o.market] >= o.triggerPrice : index[o.market] <= o.triggerPrice),
-          "due, and still armed",
-          () => `${at}: order ${o.id}`,
-        );
+      const mayFire = o.trigger && o.armed < height && index && !header.cancelOnly,
+        isDue = mayFire && isReached(o, index[o.market]);
+      o.dueSince = isDue ? (o.dueSince ?? time) : undefined;
+      if (mayFire && time >= reopened + 5e6) {
+        const isHeld = isDue && time < o.dueSince + HOLD,
+          mayWait = isHeld && (o.style === FOK || !hasQuoteNearIndex(o, open, height, markets[o.market], index[o.market]));
+        check(54, !isDue || mayWait, "due, and still armed", () => `${at}: order ${o.id}`);
       }
+      o.wasSeenNotDue = mayFire && !isDue;
       if (o.link === ENTRY_EXIT && o.armed)
         check(
           56,

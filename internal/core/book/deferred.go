@@ -24,7 +24,9 @@ type Deferred struct {
 func (n note) deferred() Deferred { return Deferred{Account: n.account, Scope: n.scope, Number: n.id} }
 
 // isOfSweep reports whether work that is deferred in this scope is part of a sweep.
-func (s Scope) isOfSweep() bool { return s != Review && s != LostKey && s.kind != cappedKind }
+func (s Scope) isOfSweep() bool {
+	return s != Review && s != LostKey && s.kind != cappedKind && s.kind != dueKind
+}
 
 // Defer keeps work for later blocks. Unlike a mark, it is never forgotten.
 func (b *Book) Defer(a *Account, scope Scope, number unit.ID) {

@@ -155,6 +155,7 @@ func (r *run) play(in Input) {
 		r.dropOrphans(d)
 		r.closeThrottles(d)
 		r.deferSweeps(d)
+		r.deferDueTimes(d)
 	})
 	r.markDead()
 	r.hideSecondExits()

@@ -197,6 +197,9 @@ func (m *model) fireInPasses(due []*modelOrder) {
 	}
 	for due = slices.DeleteFunc(due, isNotDue); len(due) > 0; due = slices.DeleteFunc(m.woken, isNotDue) {
 		m.woken = nil
+		for _, o := range due {
+			o.dueSince, o.listedAt = cmp.Or(o.dueSince, m.Time), m.Height
+		}
 		m.fireAll(due)
 	}
 }

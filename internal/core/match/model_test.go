@@ -67,6 +67,9 @@ type modelOrder struct {
 	armed    bool
 	claimed  bool
 
+	dueSince unit.Time   // or 0, if the last block did not list its trigger as due
+	listedAt unit.Height // the last block that did
+
 	slicesGone int64 // of a TWAP: how many had come due when it last took one
 
 	bracket     unit.ID
@@ -199,6 +202,11 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 		m.trigger()
 		m.keptTrades, m.keptRequests = 0, 0
 		m.takeSlices()
+	}
+	for _, o := range m.orders {
+		if o.listedAt != m.Height {
+			o.dueSince = 0
+		}
 	}
 	m.evicted = 0
 	m.draft.Liquidate(m.liquidate)
@@ -768,14 +776,18 @@ func (m *model) enter(o *modelOrder, arm bool) refusal.Code {
 }
 
 func (m *model) mayWaitForQuotes(o *modelOrder) bool {
-	return m.reopening() && !o.IsTWAP()
+	return m.isHeld(o) && !o.IsTWAP()
+}
+
+func (m *model) isHeld(o *modelOrder) bool {
+	return m.reopening() || !o.IsTWAP() && m.Time < o.dueSince+5*unit.Second
 }
 
 func (m *model) reopening() bool { return m.Time < m.reopened+5*unit.Second }
 
 // limitOf is the worst price that a taker may have now.
 func (m *model) limitOf(o *modelOrder) unit.Ticks {
-	if !o.armed || !m.reopening() {
+	if !o.armed || !m.isHeld(o) {
 		return o.Price
 	}
 	index := m.draft.Price(o.Market)

@@ -28,7 +28,7 @@ type placement struct {
 	fired  *envelope.Excerpt // in place of an envelope
 	share  *share            // of the room for triggers
 	filled unit.Lots         // before it last ran out of room
-	heldTo unit.Ticks        // or 0: a limit that is nearer than its own, while the book reopens
+	heldTo unit.Ticks        // or 0: a limit that is nearer than its own; see hold.go
 
 	visibility book.Visibility // an order that was marked as dead stays so if it moves to another ladder
 }

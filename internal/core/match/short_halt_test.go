@@ -5,7 +5,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -39,24 +38,38 @@ func stopAfterGaps(t *testing.T, farBid bool, gaps ...unit.Time) (first, next st
 // Bug 146. Validators take no orders after 1.5 s of silence, so a halt empties the book long before it makes blocks cancel-only.
 func TestAStopWaitsForQuotesAfterAShortHalt(t *testing.T) {
 	const longestOrdinaryGap = 1500 * unit.Millisecond
-	for _, gap := range []unit.Time{longestOrdinaryGap + 1, 3500 * unit.Millisecond, 5 * unit.Second} {
+	for _, gap := range []unit.Time{250 * unit.Millisecond, longestOrdinaryGap, longestOrdinaryGap + 1, 3500 * unit.Millisecond, 5 * unit.Second} {
 		for _, farBid := range []bool{false, true} {
 			if first, next := stopAfterGaps(t, farBid, gap); next != "filled" {
 				t.Errorf("after %v, where a far bid is %v, the stop is %q before the maker is back", gap.Duration(), farBid, first)
 			}
 		}
 	}
-	if first, _ := stopAfterGaps(t, false, longestOrdinaryGap); first != "dropped no_liquidity" {
-		t.Errorf("after a gap that closes no lane, the stop is %q", first)
-	}
 }
 
 // A proposer that is still running can date a cut in the middle of a halt. No header then shows how long the halt was.
 func TestAStopWaitsForQuotesAfterAHaltThatFallsAcrossTwoGaps(t *testing.T) {
-	if knownbug.Open(t, 146, "before the maker is back") {
-		return
-	}
 	if first, next := stopAfterGaps(t, true, 1151*unit.Millisecond, 666*unit.Millisecond); next != "filled" {
 		t.Errorf("the stop is %q before the maker is back", first)
+	}
+}
+
+// The book is restored before each block, so the time since which the stop has been due must be in its checkpoint.
+func TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds(t *testing.T) {
+	v := newGuardedVenue(t)
+	stop := v.sign("long", testkit.Place(stopLoss(envelope.IOC, 89_100)))
+	v.commit(stop, v.bid(50, 89_200))
+	v.index = 98_000
+	v.commit()
+	v.index = 100_000 // The stop is no longer due, so its time will begin again.
+	v.commit()
+	v.index = 98_000
+	for end := v.time + 5*unit.Second; v.time < end; {
+		if got := v.outcome(v.commitBesideARestart(nil, nil), stop); got != "none" {
+			t.Fatalf("%v before the end of its hold, the stop is %q", (end - v.state.Time()).Duration(), got)
+		}
+	}
+	if got := v.outcome(v.commitBesideARestart(nil, nil), stop); got != "filled" {
+		t.Errorf("at the end of its hold, the stop is %q", got)
 	}
 }

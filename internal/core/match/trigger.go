@@ -65,6 +65,9 @@ func (r *run) fireTriggers() {
 func (r *run) fireInPasses(due []dueTrigger) {
 	for ; len(due) > 0; due = r.dueWokenExits() {
 		r.wokenExits = nil
+		for _, d := range due {
+			d.trader.desk.dueTriggers = append(d.trader.desk.dueTriggers, subject{d.trader, d.id})
+		}
 		serveByShares(&r.ration, due, r.roomToFire, r.fire)
 	}
 }
@@ -175,7 +178,7 @@ func (r *run) fire(d dueTrigger) bool {
 	if r.stranded(armed.Market, tagged(armed.Tag).Side.Opposite()) {
 		return true // it would be wasted on a book that cannot trade in this block
 	}
-	mayWait := r.draft.Reopening() && armed.Ladder != book.Scheduled // a TWAP waits for its next slice instead
+	mayWait := armed.Ladder != book.Scheduled && r.isHeld(d) // a TWAP waits for its next slice instead
 	if mayWait && r.hasNothingToTake(h) {
 		return true // it pays no step, or those that wait would use up the room of those that can fill
 	}
@@ -187,7 +190,9 @@ func (r *run) fire(d dueTrigger) bool {
 		return r.takeSlice(h, p)
 	}
 	terms := TermsOf(&p.order) // before an exit of the whole position is given its size
-	p.heldTo = r.heldLimit(terms.Market, terms.Side, terms.Price)
+	if mayWait {
+		p.heldTo = r.heldLimit(terms.Market, terms.Side, terms.Price)
+	}
 	out := r.enter(p)
 	wouldGoUnguarded := terms.Link == envelope.Entry && out.Filled > 0                 // its exits wait until it ends
 	waitsForIndex := out.Reason == refusal.StalePrices && !r.draft.Stale(terms.Market) // of another market
@@ -203,34 +208,6 @@ func (r *run) fire(d dueTrigger) bool {
 	}
 	r.settleExits()
 	return out.Reason != refusal.BlockFull
-}
-
-// heldLimit is the limit to which a reopening book holds a trigger or a slice, or 0 if its own will do.
-// Makers may not be back yet, and a stranger's standing bid far from the index must not get the order instead.
-func (r *run) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
-	if !r.draft.Reopening() {
-		return 0
-	}
-	limit := r.draft.ReopeningLimit(market, side)
-	if side.Accepts(limit, own) {
-		return 0
-	}
-	return limit
-}
-
-// hasNothingToTake reports whether an armed order can neither rest nor meet a resting one.
-func (r *run) hasNothingToTake(h book.Handle) bool {
-	armed, _ := r.book.Order(h)
-	t := termsAt(r.book, h, &armed, &r.evidence)
-	if limit := r.heldLimit(t.Market, t.Side, t.Price); limit != 0 {
-		return !r.crosses(t.Market, t.Side, limit)
-	}
-	return !t.TimeInForce.Rests() && !r.crosses(t.Market, t.Side, t.Price)
-}
-
-// lacksQuotes reports whether a taker stopped because the book had no more within its limit and the band.
-func lacksQuotes(reason refusal.Code) bool {
-	return reason == refusal.NoLiquidity || reason == refusal.OutsideBand
 }
 
 // chargeTriggerStep uses room that the ration allows, for firing a trigger or for one

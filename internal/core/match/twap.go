@@ -78,7 +78,9 @@ func (r *run) tradeSlice(p *placement) (filled unit.Lots, reason refusal.Code) {
 	o := &p.order
 	size := sliceSize(o, p.id, p.filled, r.time)
 	limit := o.SliceLimit(r.draft.Price(o.Market))
-	limit = cmp.Or(r.heldLimit(o.Market, o.Side, limit), limit)
+	if r.draft.Reopening() {
+		limit = cmp.Or(r.heldLimit(o.Market, o.Side, limit), limit)
+	}
 	switch {
 	case r.draft.Stale(o.Market):
 		return p.filled, refusal.StalePrices

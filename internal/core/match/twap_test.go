@@ -117,12 +117,16 @@ func TestStopsThatUseEveryStepDoNotDelayASlice(t *testing.T) {
 	idle := testkit.Place(envelope.Order{
 		Side: unit.Sell, TimeInForce: envelope.IOC, Price: 200_000, Size: 1, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 200_000,
 	})
-	twap := v.sign("taker", testkit.Place(twapSelling(2)))
-	envelopes := []*envelope.Envelope{v.sign("maker", testkit.Place(bidAt(100_000))), twap}
+	envelopes := []*envelope.Envelope{v.sign("maker", testkit.Place(bidAt(100_000)))}
 	for range stops / envelope.MaxActions {
 		envelopes = append(envelopes, v.sign("thief", slices.Repeat([]envelope.Action{idle}, envelope.MaxActions)...))
 	}
-	r := v.commit(append(envelopes, v.sign("thief", idle))...)
+	fellDue := v.commit(append(envelopes, v.sign("thief", idle))...).Header.Time
+	for v.time < fellDue+5*unit.Second { // They are held until then, and take no steps.
+		v.commit()
+	}
+	twap := v.sign("taker", testkit.Place(twapSelling(2)))
+	r := v.commit(twap)
 	if left := v.matcher.OpenOrders(testkit.Address("thief")); len(left) != 1 {
 		t.Fatalf("the stops should use every step and leave one of them armed, but %d are", len(left))
 	}

@@ -11,7 +11,7 @@ import (
 // checkDrops checks the reasons that a block gives for dropping orders, where the record
 // can tell. Priority excuses a dropped order, so a false reason would be a way round it.
 // The model must be as the block left it, and floor is that of the last reset.
-func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor unit.ID, reopening bool) {
+func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor unit.ID) {
 	traded := map[unit.Address]bool{}
 	for _, f := range b.fills {
 		traded[f.Maker.Account], traded[f.Taker.Account] = true, true
@@ -42,8 +42,8 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 				crosses := taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 				return crosses && !taker.isTWAP()
 			})
-			triggersMayWait := reopening || l.staleValue(l.account(r.account.address)) > 0
-			metInSilence := l.sliceMayHaveMet(b, r, floor) || triggersMayWait && m.waitingTriggerMayHaveMet(r, floor)
+			hasStalePosition := l.staleValue(l.account(r.account.address)) > 0
+			metInSilence := l.sliceMayHaveMet(b, r, floor) || m.waitingTriggerMayHaveMet(r, floor, hasStalePosition)
 			fair = fair || metInSilence && !book.hadBetterThan(r.order, b.height)
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
 			together := append(r.account.restingWith(r.order, b.height), m.approvedAndCrossed(r.order, own)...)

@@ -120,7 +120,7 @@ func (s *story) play() {
 	s.place("ana", "a3", envelope.Order{Side: unit.Sell, Size: 100, Price: 100_300, Expiry: 2})
 	s.place("ana", "a4", envelope.Order{Side: unit.Sell, Size: 100, Price: 100_400})
 	s.place("dee", "d1", envelope.Order{Side: unit.Buy, Size: 600, Price: 95_900})
-	s.commit(100_000) // 1
+	s.commit(100_200) // 1: a1 beats the index here and in 2, so 3 pays funding
 
 	s.place("ben", "b1", envelope.Order{Side: unit.Sell, Size: 100, Price: 100_100})
 	s.send("ben", "deposit", testkit.Deposit(1, s.address("ben"), 50*unit.USD))

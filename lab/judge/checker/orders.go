@@ -317,7 +317,7 @@ func (s *orders) checkTraded() {
 // block. It then rests the new orders, and checks the book that results.
 func (s *orders) checkBook(count uint64) {
 	for _, r := range s.reported {
-		if r.Reason != refusal.NoLiquidity || r.isTWAP() { // see checkLastSlice
+		if r.Reason != refusal.NoLiquidity || r.isTWAP() || r.isOpenedTriggerEntry() { // see checkLastSlice and checkEntryRanOutOfQuotes
 			continue
 		}
 		if best := s.book.best(r.market, r.side.Opposite()); s.fails(Priority, best == nil || !r.side.Accepts(r.price, best.price)) {

@@ -16,7 +16,7 @@ import (
 
 // In this story the index reaches a stop in block 3, and the only bid is below the stop's limit. A stop with a
 // distant trigger stays armed, so giving it a near one in the record stands for a matcher that holds it back.
-func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
+func TestOnlyAHeldStopThatTheBookCannotFillStaysArmed(t *testing.T) {
 	t.Parallel()
 	const near, distant, bid = 99_000, 50_000, 97_000
 	const reopening = int(reopeningTime / interval) // in blocks
@@ -24,11 +24,15 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 		trigger, limit unit.Ticks
 		blocks         int // ordinary ones, after the one that is cancel-only
 		want           string
+		halts          bool
 	}{
-		"it waits while the book reopens": {distant, bid + 1, reopening, ""},
-		"it waits for too long":           {distant, bid + 1, reopening + 1, "still armed"},
-		"it waits, though it could fill":  {distant, bid, 1, "still armed"},
-		"it ends unfilled":                {near, bid + 1, 1, "while the book was reopening"},
+		"it waits while the book reopens": {distant, bid + 1, reopening, "", true},
+		"it waits for too long":           {distant, bid + 1, reopening + 1, "still armed", true},
+		"it waits, though it could fill":  {distant, bid, 1, "still armed", true},
+		"it ends unfilled":                {near, bid + 1, 1, "while it was held", true},
+		"with no halt, it waits":          {distant, bid + 1, reopening, "", false},
+		"with no halt, it waits too long": {distant, bid + 1, reopening + 1, "still armed", false},
+		"with no halt, it could fill":     {distant, bid, 1, "still armed", false},
 	} {
 		s := blankStory(t, func(g *genesis.Genesis) {
 			g.Accounts = []genesis.Account{
@@ -42,9 +46,13 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 		})
 		s.commit(100_000)
 		s.commit(100_000)
-		s.at(2).Header.CancelOnly = true
+		s.at(2).Header.CancelOnly = c.halts
 		for range c.blocks {
 			s.commit(98_000)
+		}
+		if c.trigger == near {
+			ended := block.Outcome{ID: s.ids["stop"], Status: block.Dropped, Reason: refusal.NoLiquidity}
+			s.at(3).Statements = []block.Statement{{Account: testkit.Address("cy"), Outcomes: []block.Outcome{ended}}}
 		}
 		r := s.tell()
 		r.sentAs("stop").Actions[0].Order.TriggerPrice = near

@@ -30,6 +30,8 @@ type terms struct {
 	dead                   bool      // its position has closed, in a block that had no room to end it
 	traded                 unit.Lots // as far as the model of the money has got
 
+	hold hold
+
 	// slicesGone is how many of a TWAP's slices some block was bound to take.
 	slicesGone uint16
 }
@@ -116,16 +118,17 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 		if report.terms != nil {
 			r.followOutcome(b.height, report)
 		}
-		if reopening && (report.mayWaitForQuotes() || report.isTWAP()) {
+		if report.isHeld() && (report.mayWaitForQuotes() || report.isTWAP()) {
 			r.checkWaitedForQuotes(b.height, report)
+		}
+		if report.isOpenedTriggerEntry() && report.Reason == refusal.NoLiquidity {
+			r.checkEntryRanOutOfQuotes(b.height, report.order)
 		}
 		if report.isTWAP() && report.Reason == refusal.NoLiquidity {
 			r.checkLastSlice(b, report)
 		}
 	}
-	if reopening {
-		r.checkHeldNearIndex(b)
-	}
+	r.checkHeldNearIndex(b)
 	r.markDeadExits()
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
 	for _, w := range r.watched {
@@ -138,9 +141,9 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 		if w.isTWAP() {
 			r.checkTWAPEnds(b.height, w.order, hadRoom, reopening)
 		} else if w.hasTrigger() {
-			waitsForQuotes := reopening && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
+			waitsForQuotes := w.terms.hold.maybe && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
 			mayWait := waitsForQuotes || r.staleMayHoldBack(b, w.account.address, w.order)
-			r.checkTrigger(b.height, w.order, hadRoom && !mayWait, reopening)
+			r.checkTrigger(b.height, w.order, hadRoom && !mayWait)
 		}
 		if w.reduceOnly && w.ended == 0 && r.orders.book != nil {
 			r.checkExitMayStay(b.height, w)

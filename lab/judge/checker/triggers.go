@@ -32,7 +32,7 @@ func (o *order) isReached(index unit.Ticks) bool {
 
 // checkTrigger checks that o has met the book only if the index has reached its trigger since it was
 // armed, and that it does not stay armed once that has happened.
-func (r *replay) checkTrigger(h unit.Height, o *order, couldFire, reopening bool) {
+func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
 	if int(o.market) >= len(r.money.markets) {
 		return
 	}
@@ -47,7 +47,7 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire, reopening bool
 	}
 	if isDue && o.ended == 0 && o.rested == 0 && couldFire && !m.stale {
 		t.overdue++
-		excused := t.overdue <= maxTriggerDelay && r.mayFireLate(h, o, reopening)
+		excused := t.overdue <= maxTriggerDelay && r.mayFireLate(h, o)
 		r.expect(Triggers, excused, h,
 			"%v is still armed, though the index, %d, reached its trigger of %d at height %d",
 			o, m.index, t.triggerPrice, t.reached)
@@ -55,16 +55,21 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire, reopening bool
 }
 
 // mayFireLate reports whether a block with room to spare may have had a cause to leave a due trigger armed.
-func (r *replay) mayFireLate(h unit.Height, o *order, reopening bool) bool {
-	t := o.terms
-	hasEntry := t.waited != 0 || t.bracket != nil && len(t.bracket.entries) > 0
-	if hasEntry && t.armed == h {
-		return true // Its entry may have ended after the block's triggers had fired.
+func (r *replay) mayFireLate(h unit.Height, o *order) bool {
+	if o.mayHaveMissedTriggers(h) {
+		return true
 	}
-	if reopening && (o.timeInForce == envelope.FOK || r.aTriggerCameToRest(o.market)) {
+	if o.terms.hold.maybe && (o.timeInForce == envelope.FOK || r.aTriggerCameToRest(o.market)) {
 		return true // The quotes that the block leaves may be unable to fill it whole, or may have come after its turn.
 	}
 	return r.waitsForBand(o)
+}
+
+// mayHaveMissedTriggers reports whether o is an exit whose entry may have armed it after the triggers of block h had fired.
+func (o *order) mayHaveMissedTriggers(h unit.Height) bool {
+	t := o.terms
+	hasEntry := t.waited != 0 || t.bracket != nil && len(t.bracket.entries) > 0
+	return hasEntry && t.armed == h
 }
 
 // waitsForBand reports whether the side that o would meet is closed, until its bids above the band
@@ -131,80 +136,6 @@ func (r *replay) staleMayHoldBack(b *contents, address unit.Address, o *order) b
 		return false
 	}
 	return mayLack(unit.Micros(abs(a.held(o.market))) * m.lot)
-}
-
-// mayWaitForQuotes reports whether o is of a kind that stays armed if a reopening book cannot fill it.
-func (o *order) mayWaitForQuotes() bool {
-	isOpenedEntry := o.isEntry() && o.filled > 0
-	return o.hasTrigger() && !o.isTWAP() && !isOpenedEntry && o.rested == 0
-}
-
-// reopeningLimit is the worst price at which a trigger or a slice of that side may trade, or come to rest, while the book reopens.
-func (m *market) reopeningLimit(side unit.Side) unit.Ticks {
-	return m.index + unit.Ticks(side.Signed(1))*(m.reach(m.MaintenanceMargin)/2)
-}
-
-// checkHeldNearIndex checks that a reopening book has let no trigger or slice trade or come to rest beyond that limit.
-func (r *replay) checkHeldNearIndex(b *contents) {
-	for sequence, f := range b.fills {
-		if f.Kind != block.Trade {
-			continue
-		}
-		taker := r.trader(f.Taker.Account).order(f.Taker.Order)
-		if taker != nil && taker.hasTrigger() {
-			r.expect(Triggers, f.TakerSide.Accepts(r.money.markets[f.Market].reopeningLimit(f.TakerSide), f.Price), b.height,
-				"fill %d of %v is far from the index while the book was reopening", sequence, taker)
-		}
-	}
-	for _, o := range r.orders.reported {
-		if o.hasTrigger() && o.Status == block.Resting {
-			r.expect(Triggers, o.side.Accepts(r.money.markets[o.market].reopeningLimit(o.side), o.price), b.height,
-				"%v came to rest far from the index while the book was reopening", o.order)
-		}
-	}
-}
-
-// checkWaitedForQuotes checks that a reopening book has not ended a trigger by failing to fill it.
-func (r *replay) checkWaitedForQuotes(h unit.Height, outcome report) {
-	unfilled := outcome.Reason == refusal.NoLiquidity || outcome.Reason == refusal.OutsideBand
-	r.expect(Triggers, !unfilled, h, "%v ended with %v while the book was reopening", outcome.order, outcome.Reason)
-}
-
-// waitingTriggerMayHaveMet reports whether a due trigger that has stayed armed could have met
-// a resting order of the same account. Such a trigger has no outcome unless it trades.
-// The last reset has ended every order whose ID is at most floor.
-func (m *market) waitingTriggerMayHaveMet(resting report, floor unit.ID) bool {
-	if !resting.timeInForce.Rests() {
-		return false
-	}
-	return slices.ContainsFunc(resting.account.orders, func(o filed) bool {
-		staysArmed := o.mayWaitForQuotes() && o.terms.armed != 0 && o.ended == 0 && o.id > floor
-		crosses := o.market == resting.market && o.side != resting.side && o.side.Accepts(o.price, resting.price)
-		return staysArmed && crosses && o.isReached(m.index)
-	})
-}
-
-// lacksQuotes reports whether o could neither trade nor rest, if it fired into the book as the block left it.
-func (r *replay) lacksQuotes(o *order) bool {
-	if r.orders.book == nil || int(o.market) >= len(r.money.markets) {
-		return false
-	}
-	m := &r.money.markets[o.market]
-	limit := m.reopeningLimit(o.side)
-	if bandEdge := m.index + unit.Ticks(o.side.Signed(1))*m.reach(m.Band); o.side.Accepts(limit, bandEdge) {
-		limit = bandEdge
-	}
-	if o.side.Accepts(limit, o.price) {
-		if o.timeInForce.Rests() {
-			return false
-		}
-		limit = o.price
-	}
-	needed := unit.Lots(1)
-	if o.timeInForce == envelope.FOK {
-		needed = o.size
-	}
-	return !r.orders.book.offers(o.market, o.side, limit, needed)
 }
 
 // A closedPosition names an account's long or short in one market.

@@ -15,7 +15,7 @@ import (
 // The stop fires at 98,000. The record gives it a trigger that the index reached one block before.
 func TestAStopThatFiresOneBlockLateIsCaught(t *testing.T) {
 	s := blankStory(t)
-	s.place("ben", "bid", envelope.Order{Side: unit.Buy, Size: 10, Price: 97_000})
+	s.place("ben", "bid", envelope.Order{Side: unit.Buy, Size: 10, Price: 97_900})
 	s.place("cy", "stop", envelope.Order{
 		Side: unit.Sell, Size: 10, Price: 97_000, TimeInForce: envelope.IOC, Trigger: envelope.Stop, TriggerPrice: 98_000,
 	})

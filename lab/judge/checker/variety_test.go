@@ -83,6 +83,7 @@ func newVariedStory(t *testing.T) *story {
 	s.commit(100_000) // 3: the revoked key's bid is dropped, and dusty is left with 98 cents, after its fee
 
 	s.send("dusty", "late grant", accountAction(envelope.GrantKey, key("dusty")))
+	s.place("bidder", "near bid", envelope.Order{Side: unit.Buy, Size: 50, Price: 98_800})
 	s.commit(98_900) // 4: the stop-loss closes its position, which ends the take-profit
 	s.commit(91_000) // 5: the isolated position is bankrupt, and the stop fires
 

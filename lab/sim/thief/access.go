@@ -3,6 +3,7 @@ package thief
 // This file checks that the gang cannot crowd honest traders out of a block.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -18,6 +19,9 @@ const reopeningTime = 5 * unit.Second
 
 // reopeningGap is the gap between cuts beyond which the same holds, though no block is cancel-only.
 const reopeningGap = 1500 * unit.Millisecond
+
+// holdTime is how long it holds for any stop, from when that falls due.
+const holdTime = 5 * unit.Second
 
 // fillsThatSurelyFit is half of what a block is sure to have room for.
 const fillsThatSurelyFit = 5_600
@@ -50,18 +54,26 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 		r.reopened = result.Header.Time
 	}
 	reopening := result.Header.Time < r.reopened+reopeningTime
+	wereDue := r.dueSince
+	r.dueSince = map[block.Party]unit.Time{}
 	for _, s := range stops {
-		if reopening {
+		index := result.State.Price(s.Order.Market)
+		reached := index <= s.Order.TriggerPrice
+		if s.Order.TriggersOnRise() {
+			reached = index >= s.Order.TriggerPrice
+		}
+		held := reopening
+		if reached && !s.Order.IsTWAP() && !result.Header.CancelOnly {
+			name := block.Party{Account: s.account, Order: s.ID}
+			r.dueSince[name] = cmp.Or(wereDue[name], result.Header.Time)
+			held = held || result.Header.Time < r.dueSince[name]+holdTime
+		}
+		if held {
 			r.checkHeldNearIndex(s, result)
 		}
 		if s.Order.IsTWAP() {
 			r.checkTWAP(s, result)
 			continue
-		}
-		index := result.State.Price(s.Order.Market)
-		reached := index <= s.Order.TriggerPrice
-		if s.Order.TriggersOnRise() {
-			reached = index >= s.Order.TriggerPrice
 		}
 		if !reached || result.State.Stale(s.Order.Market) {
 			continue
@@ -75,10 +87,10 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			continue
 		}
 		r.report.Seen["stop reached"]++
-		if reopening && (outcome.Reason == refusal.NoLiquidity || outcome.Reason == refusal.OutsideBand) {
-			r.breach(StopsFire, "the stop of %v ended with %v while the book was reopening", s.account, outcome.Reason)
+		if held && (outcome.Reason == refusal.NoLiquidity || outcome.Reason == refusal.OutsideBand) {
+			r.breach(StopsFire, "the stop of %v ended with %v while it was held", s.account, outcome.Reason)
 		}
-		if reopening && !told && !r.hadQuoteFor(s, result) {
+		if held && !told && !r.hadQuoteFor(s, result) {
 			r.report.Seen["stop that waits for quotes"]++
 			continue
 		}
@@ -86,10 +98,11 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			r.report.Seen["stop that a stale position holds back"]++
 			continue
 		}
-		if !reopening && outcome.Status == block.Armed {
-			r.checkWall(s, result)
+		if outcome.Status == block.Armed {
+			r.checkWall(s, held, result)
 		}
-		if !reopening && outcome.Status == block.Armed && len(result.Fills) < fillsThatSurelyFit {
+		lacksQuotes := reopening || held && !r.hadQuoteFor(s, result)
+		if !lacksQuotes && outcome.Status == block.Armed && len(result.Fills) < fillsThatSurelyFit {
 			r.breach(StopsFire, "the stop of %v was cut short in a block of only %d fills", s.account, len(result.Fills))
 		}
 		if !told && r.usedItsOwnShare(s.account, result) {
@@ -237,19 +250,19 @@ func (r *referee) quoteFor(s stop, result *match.Result) (best unit.Ticks, isQuo
 	return best, o.Side.Accepts(o.Price, best) && !triggerRestedAt(result, o.Market, best)
 }
 
-// isNearIndex reports whether a reopening book may let a stop or a slice trade at a price.
+// isNearIndex reports whether a stop or a slice that is held may trade at a price.
 func (r *referee) isNearIndex(o *envelope.Order, price, index unit.Ticks) bool {
 	market := &r.genesis.Markets[o.Market]
 	reach := index * unit.Ticks(min(2*market.Band, market.MaintenanceMargin)) / (2 * unit.Million)
 	return unit.Ticks(o.Side.Signed(1))*(price-index) <= reach
 }
 
-// checkHeldNearIndex requires that a reopening book has not handed a stop or a slice to a far quote.
+// checkHeldNearIndex requires that a stop or a slice that is held has not gone to a far quote.
 func (r *referee) checkHeldNearIndex(s stop, result *match.Result) {
 	index := result.State.Price(s.Order.Market)
 	for _, f := range result.Fills {
 		if f.Taker.Account == s.account && f.Taker.Order == s.ID && !r.isNearIndex(&s.Order, f.Price, index) {
-			r.breach(StopsFire, "while the book was reopening, the stop of %v was filled at %d, with the index at %d", s.account, f.Price, index)
+			r.breach(StopsFire, "while it was held, the stop of %v was filled at %d, with the index at %d", s.account, f.Price, index)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (t *gang) placeInTheWay(member player, o *envelope.Order, envelopes int) {
 }
 
 // checkWall is for a stop that the block has cut short. A poorer trader's wall must not have kept it from the honest maker's quote.
-func (r *referee) checkWall(s stop, result *match.Result) {
+func (r *referee) checkWall(s stop, held bool, result *match.Result) {
 	builder := r.gang.wallBuilder.address
 	metWall := slices.ContainsFunc(result.Fills, func(f block.Fill) bool { return f.Taker.Account == s.account && f.Maker.Account == builder })
 	after, _ := result.State.View(s.account)
@@ -83,7 +83,8 @@ func (r *referee) checkWall(s stop, result *match.Result) {
 	}
 	for _, quote := range r.matcher.OpenOrders(r.honest.maker.address) {
 		o := &quote.Order
-		if o.Market == s.Order.Market && o.Side != s.Order.Side && s.Order.Side.Accepts(s.Order.Price, o.Price) {
+		isTooFar := held && !r.isNearIndex(&s.Order, o.Price, result.State.Price(o.Market))
+		if !isTooFar && o.Market == s.Order.Market && o.Side != s.Order.Side && s.Order.Side.Accepts(s.Order.Price, o.Price) {
 			r.breach(StopsFire, "a wall that took $%v kept the stop of %v, who has $%v, from a quote", wallEquity, s.account, after.Equity)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -47,6 +48,8 @@ type referee struct {
 	reopened unit.Time
 	// arbitrages are those that the last block would have allowed.
 	arbitrages map[bookSide]arbitrage
+	// dueSince is when each of the stops that were due in the last block fell due.
+	dueSince map[block.Party]unit.Time
 	// lastHalt is the time of the newest block that came after a halt, or 0.
 	lastHalt unit.Time
 

@@ -1,0 +1,66 @@
+package match
+
+import (
+	"cmp"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// In a halt or an overload, validators take makers' cancels and shed their new quotes. A stop that fires just then must not
+// go to a stranger's standing bid far from the index, nor end unfilled. No block can tell for sure that this has happened.
+// So every trigger is held for its first seconds: it trades only near the index, and stays armed if it cannot.
+
+// holdTime is how long a trigger is held, from the block in which it falls due. It outlasts any halt that is too
+// short for the ledger to see. After a longer one the book reopens, which holds every trigger again.
+const holdTime = 5 * unit.Second
+
+// isHeld reports whether a due stop or take-profit is held in this block.
+func (r *run) isHeld(d dueTrigger) bool {
+	hasJustFallenDue := !r.isProtocol1() && r.time < r.dueSince(subject{d.trader, d.id})+holdTime
+	return hasJustFallenDue || r.draft.Reopening()
+}
+
+// dueSince is the time of the first of the ordinary blocks in a row, up to this one, in which a trigger has been due.
+func (r *run) dueSince(trigger subject) unit.Time { return cmp.Or(r.wereDue[trigger], r.time) }
+
+// deferDueTimes tells the next block since when the triggers that stay armed have been due.
+func (r *run) deferDueTimes(d *desk) {
+	if r.isProtocol1() {
+		return
+	}
+	for _, trigger := range d.dueTriggers {
+		h := trigger.trader.Find(trigger.id)
+		if h == 0 {
+			continue
+		}
+		if o, _ := r.book.Order(h); o.Ladder.Waits() {
+			r.book.Defer(trigger.trader.Account, book.Due(trigger.id), unit.ID(r.dueSince(trigger)))
+		}
+	}
+}
+
+// heldLimit is the limit of a trigger or a slice that is held, or 0 if its own is near enough to the index.
+func (r *run) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
+	limit := r.draft.ReopeningLimit(market, side)
+	if side.Accepts(limit, own) {
+		return 0
+	}
+	return limit
+}
+
+// hasNothingToTake reports whether a held trigger can neither rest nor meet a resting one.
+func (r *run) hasNothingToTake(h book.Handle) bool {
+	armed, _ := r.book.Order(h)
+	t := termsAt(r.book, h, &armed, &r.evidence)
+	if limit := r.heldLimit(t.Market, t.Side, t.Price); limit != 0 {
+		return !r.crosses(t.Market, t.Side, limit)
+	}
+	return !t.TimeInForce.Rests() && !r.crosses(t.Market, t.Side, t.Price)
+}
+
+// lacksQuotes reports whether a taker stopped because the book had no more within its limit and the band.
+func lacksQuotes(reason refusal.Code) bool {
+	return reason == refusal.NoLiquidity || reason == refusal.OutsideBand
+}
