@@ -75,7 +75,9 @@ const isReached = (o, index) => ((o.trigger === STOP) === (o.side === 0) ? index
 function hasQuoteNearIndex(trigger, open, height, market, index) {
   const reach = Math.floor((Number(index) * Number(micros(market.maintenance_margin))) / 2e6),
     accepts = (price) =>
-      trigger.side ? price >= Math.max(trigger.price, Number(index) - reach) : price <= Math.min(trigger.price, Number(index) + reach);
+      trigger.side
+        ? price >= Math.max(trigger.price, Number(index) - reach)
+        : price <= Math.min(trigger.price, Number(index) + reach);
   return [...open].some((o) => o.rests < height && o.market === trigger.market && o.side !== trigger.side && accepts(o.price));
 }
 
@@ -368,13 +370,7 @@ function replay(j) {
           where,
         );
         if (account.revoked.size) check(16, !account.revoked.has(record.requests[o.request].signer), "a revoked key", where);
-        if (o.trigger && index)
-          check(
-            54,
-            isReached(o, index[o.market]),
-            "not triggered",
-            where,
-          );
+        if (o.trigger && index) check(54, isReached(o, index[o.market]), "not triggered", where);
         if (o.link === ENTRY_EXIT) {
           const [entry, ...exits] = record.requests[o.request].actions;
           check(56, entry.fills.length > 0 && !exits.some((x) => x !== o && totalOf(x) === BigInt(x.size)), "exit", where);

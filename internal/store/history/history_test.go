@@ -72,6 +72,10 @@ func TestShortCandlesComeInMorePagesWhenTradesAreMany(t *testing.T) {
 func TestHistoryAddsUpToTheLedger(t *testing.T) {
 	c := newChain(t, 5, 10*minute)
 	c.grow(300)
+	isDeleverage := func(x Trade) bool { return x.Kind == block.Deleverage }
+	for c.height() < 2000 && !slices.ContainsFunc(append(c.trades(0), c.trades(1)...), isDeleverage) {
+		c.grow(50)
+	}
 	v := c.validator(forever).run().follow()
 	kinds, paid := map[block.FillKind]bool{}, 0
 	for _, opening := range c.genesis.Accounts {
