@@ -34,7 +34,8 @@ func TestFundingIsStreamed(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
-	for range 2 { // the first pays nothing: a bid counts once it has rested through a whole block
+	v.commit()    // The bid came among the takers, so it is not yet open to them all.
+	for range 2 { // the first pays nothing: a price counts once two blocks have measured it
 		v.Pass(hour)
 		v.commit()
 	}

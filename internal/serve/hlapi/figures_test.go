@@ -82,6 +82,7 @@ func TestFundingOfAllTimeOutlivesAnEmptiedAccount(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	bids := v.rest(ben, buy(10, 1000), buy(20, 1008))
+	v.commit() // The bid came among the takers, so it is not yet open to them all.
 	for range 2 {
 		v.Pass(hour)
 		v.commit()
@@ -114,6 +115,7 @@ func TestFundingOfAllTimeSaysThatItLacksAPayment(t *testing.T) {
 	v := c.serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
+	v.commit() // The bid came among the takers, so it is not yet open to them all.
 	eventually(t, "the totals are whole", func() bool { return v.about(ben, "clearinghouseState").at(partialFunding) == "<absent>" })
 	c.stopHistory()
 	c.Pass(hour)

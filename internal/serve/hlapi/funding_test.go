@@ -10,6 +10,7 @@ func TestFundingThatWasNotPaidIsNotListedAtTheLastRate(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
+	v.commit() // The bid came among the takers, so it is not yet open to them all.
 	for range 2 {
 		v.Pass(hour)
 		v.commit()

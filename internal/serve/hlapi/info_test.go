@@ -94,6 +94,11 @@ func TestAStopThatFiredAndFoundNoLiquidityIsCanceled(t *testing.T) {
 	ask().has("order.status", "open")
 	v.moveIndex(989)
 	v.commit()
+	ask().has("order.status", "open") // It is held for 5 s.
+	for range 5 {
+		v.Pass(unit.Second)
+		v.commit()
+	}
 	ask().has("order.status", "canceled", "order.reason", "no_liquidity")
 }
 
@@ -140,8 +145,9 @@ func TestFunding(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
+	v.commit() // The bid came among the takers, so it is not yet open to them all.
 	v.Pass(hour)
-	v.commit() // this pays nothing: a bid counts once it has rested through a whole block
+	v.commit() // this pays nothing: a price counts once two blocks have measured it
 	v.Pass(hour)
 	events := v.dial().subscribe(`{"type":"user","user":"%v"}`, ana.Address())
 	v.commit()

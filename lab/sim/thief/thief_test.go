@@ -146,9 +146,9 @@ func TestGamesThatOnceHeldATheft(t *testing.T) {
 	}
 }
 
-// In block 67 of this game an account has a reserve of three steps. One stop uses them, and its other stop waits (bug 227).
+// In this game one stop uses its account's small reserve of steps, and its other stop waits (bug 227).
 func TestAStopMayWaitOnceASmallShareIsUsed(t *testing.T) {
-	seen := playGames(t, 1799223575194, 1)
+	seen := playGames(t, 1799410000168, 1)
 	if seen["stop that waits after its account's share"] == 0 {
 		t.Error("no stop waited after its account's share")
 	}
