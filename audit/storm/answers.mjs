@@ -125,7 +125,11 @@ export function answers(j) {
           "a receipt is not served at the end",
           () => `${who()}: ${q.error}`,
         );
-      if (!["catching_up", "not_kept", "unknown_account", "timeout", "ECONNRESET", "EPIPE", "overloaded"].includes(code))
+      const isUsual = ["catching_up", "not_kept", "unknown_account", "timeout", "ECONNRESET", "EPIPE", "overloaded"].includes(
+          code,
+        ),
+        admitsFailure = code === "internal" || code?.startsWith("the validator failed");
+      if (!isUsual && !(admitsFailure && j.hadBadDisk(q.node, q.sentAt, q.doneAt)))
         j.fail(45, `a question failed with ${code}`, `${who()}: ${q.error ?? answer.response}`);
       continue;
     }

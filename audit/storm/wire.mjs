@@ -109,6 +109,7 @@ export const STOP = 1,
   ENTRY = 1,
   ENTRY_EXIT = 2;
 
+export const MONEY = ["transfer", "open_subaccount", "withdrawal", "deposit"];
 export const isCancel = (a) => a.kind.startsWith("cancel") && a.kind !== "cancel_after";
 
 export function encodeAction(a) {

@@ -16,7 +16,11 @@ export function spells(j) {
   j.validators = record.nodes.flatMap((node, v) => (node.observer ? [] : [v]));
 
   // faulty says whether the node had any fault at any time in the span.
-  j.faulty = (node, from, to = from) => j.spells.some((s) => s.node === node && s.from <= to && s.to > from);
+  const touches = (node, from, to) => (s) => s.node === node && s.from <= to && s.to > from;
+  j.faulty = (node, from, to = from) => j.spells.some(touches(node, from, to));
+
+  const badDisks = j.spells.filter((s) => ["full disk", "failing disk"].includes(s.what));
+  j.hadBadDisk = (node, from, to) => badDisks.some(touches(node, from, to));
 
   j.about = (node, ms) => {
     const s = j.spells.findLast((x) => x.node === node && x.from <= ms);
