@@ -18,7 +18,7 @@ const (
 )
 
 // Forgotten reports whether the batches of the block at height are no longer to be had. A book that waits for them
-// should keep asking. A blank book is one that has followed no cut since genesis or a reset.
+// should keep asking. A blank book is one that has read no batch since genesis, or followed no cut since a reset.
 //
 // It is false for as long as the batches keep arriving, however slowly, or are being read from this validator's own
 // disk. It is also false for as long as a validator that may have them is silent, if the books that wait for them are

@@ -165,3 +165,28 @@ func TestNothingIsMatchedThatACheckpointWouldUndo(t *testing.T) {
 		}
 	})
 }
+
+// A network's first block often reads no batch, so a validator that has lost its disk can always follow that one.
+func TestABookIsBlankUntilABlockReadsABatch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := stalled(0)
+		followCut := func(height unit.Height, cut block.Cut) {
+			matched, err := r.Try(r.state.Root(), match.Input{Height: height, Time: r.state.Time() + unit.Second, Cut: cut})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.Committed(height, 0, matched.Result, matched.State)
+			if err := r.follow(t.Context(), height); err != nil || !r.Position.Load().At(height) {
+				t.Fatalf("the book did not follow block %d: %v", height, err)
+			}
+		}
+		followCut(1, make(block.Cut, 4))
+		if !r.blank() {
+			t.Error("a block that read no batch gave the book something to lose")
+		}
+		followCut(2, block.Cut{3: {Incarnation: 1, Number: 1, Hash: unit.Hash{1}}})
+		if r.blank() {
+			t.Error("the book is still blank after a block has read a batch")
+		}
+	})
+}

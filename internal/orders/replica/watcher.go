@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
@@ -64,9 +66,14 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	r.arrive(height, state)
 }
 
-// blank reports whether the book has followed no cut since it started empty.
+// blank reports whether the book has nothing to lose. Either it has followed no cut since it started empty,
+// or no cut so far has read a batch, as is usual in a network's first block.
 func (r *Replica) blank() bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.state != nil && StartsEmpty(r.state)
+	if r.state == nil {
+		return false
+	}
+	hasReadABatch := slices.ContainsFunc(r.state.Cut(), func(tip block.Tip) bool { return tip != block.Tip{} })
+	return StartsEmpty(r.state) || !hasReadABatch
 }
