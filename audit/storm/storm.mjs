@@ -10,7 +10,7 @@ import { confessions } from "./faults/liars.mjs";
 import { enterMountNamespace } from "./faults/volume.mjs";
 import { readFlags } from "./flags.mjs";
 import { sleep } from "./network.mjs";
-import { noteCrashes, watchLies, watchStatus } from "./operator.mjs";
+import { noteCrashes, rejectedHeights, watchLies, watchStatus } from "./operator.mjs";
 import { bouts, needs, seeded } from "./schedules.mjs";
 import { setUp } from "./setup.mjs";
 import { controls } from "./spoil.mjs";
@@ -77,6 +77,7 @@ function newRecord(flags, genesis, nodes, accounts) {
     listsOfLies: 0,
     accusations: [],
     confessions: [],
+    rejectedHeights: [],
     forgedPages: 0,
   };
 }
@@ -147,6 +148,7 @@ async function recordRun(flags) {
   for (const node of honest) noteCrashes(node, record);
   await Promise.all(processes.map((p) => p.kill()));
   record.confessions = faults.liars.flatMap(confessions);
+  record.rejectedHeights = honest.flatMap(rejectedHeights);
   return v8.serialize(record);
 }
 

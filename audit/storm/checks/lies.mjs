@@ -24,6 +24,7 @@ export function lies(j) {
     if (FALSE_BLOCKS.includes(behaviour) && !foiled && record.txsDigests.has(height))
       check(47, record.txsDigests.get(height) !== txs, "a false block was committed", () => `${behaviour} at height ${height}`);
   }
+  j.figure("false blocks that honest validators read and refused", new Set(record.rejectedHeights).size);
   j.figure("forged pages that were refused", record.forgedPages);
   if (j.spells.some((s) => s.kind === "lie"))
     check(47, record.confessions.length > 0, "no lie was told", () => "so the run shows nothing about liars");

@@ -17,7 +17,8 @@ async function lie(n, r, behaviours) {
 
 export const LIES = {
   // False blocks. A liar that is caught is passed over from then on, so the first bout counts most.
-  forgeries: (n, r) => lie(n, r, r.draw(FALSE_BLOCKS, 3)),
+  // A liar must vote for its block, or the others would take its nil vote for giving up, and never read the block.
+  forgeries: (n, r) => lie(n, r, [...r.draw(FALSE_BLOCKS, 3), "vote_all"]),
 
   // One way to spoil a turn to propose, and two lies that need no turn.
   lies: (n, r) => lie(n, r, [r.pick(SPOILED_TURNS), ...r.draw(ALWAYS_ON, 2)]),
