@@ -296,3 +296,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 280 | [One restart made an observer refuse order history](bug-280-observer-refuses-order-history.md) | fixed |
 | 281 | [A restored archive's older records were served unchecked](bug-281-restored-records-unchecked.md) | fixed |
 | 282 | [An account's profit differed at a node that had been away](bug-282-profit-differs-by-node.md) | fixed |
+| 315 | [A book with nothing in it was held on to for 20 s](bug-315-blank-book-waits.md) | fixed |

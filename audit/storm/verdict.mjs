@@ -9,7 +9,7 @@ import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { progress } from "./checks/progress.mjs";
 import { receipts } from "./checks/receipts.mjs";
 import { spells } from "./checks/spells.mjs";
-import { DEADLINE, ENTRY_EXIT, FOK, IOC, MONEY, POST_ONLY, REASONS, STOP, isCancel, micros, settledSince } from "./wire.mjs";
+import { DEADLINE, ENTRY_EXIT, FOK, IOC, MONEY, POST_ONLY, STOP, isCancel, micros, settledSince } from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"];
 const abs = (n) => (n < 0n ? -n : n);
