@@ -84,7 +84,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 58 | [Rationing of checkpoints stops trading](bug-58-rationed-checkpoints.md) | fixed |
 | 59 | [A panic in serving clients ended the validator, and a replay that hung did so at every start](bug-59-panics-and-hung-replays.md) | fixed |
 | 60 | [Repair never resent a vote in a network of four, and a start on a full disk could hang](bug-60-repair-and-full-disk.md) | fixed |
-| 61 | [A network stayed slow after its faults had ended](bug-61-stays-slow.md) | **partly fixed** |
+| 61 | [A network stayed slow after its faults had ended](bug-61-stays-slow.md) | fixed |
 | 62 | [After a pause, stops were sold to a stranger's far bid, or were ended](bug-62-stops-after-a-pause.md) | fixed |
 | 63 | [A stop was kept from the book until its owner was liquidated](bug-63-stop-kept-from-the-book.md) | fixed |
 | 64 | [An index that was wrong for one block, or stale, was cashed at a bystander's expense](bug-64-wrong-index-cashed.md) | fixed |
@@ -287,6 +287,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 304 | [A busy account could not look up an order by its cloid](bug-304-busy-account-lookup.md) | fixed |
 | 305 | [A withdrawal that was signed on Hyperliquid's testnet moved real money](bug-305-testnet-signatures.md) | fixed |
 | 306 | [An unknown key in a signed action was ignored](bug-306-unknown-keys.md) | fixed |
+| 320 | [Under faults at the peak, rounds can fail one after another](bug-320-rounds-fail-in-a-row.md) | **open** |
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |

@@ -2,6 +2,8 @@
 
 **Status: partly fixed.**
 
+The first fix below has since been replaced by [the window](stated-capacity.md), which does about as well on such hosts. What is left is unchanged: cancels are never refused, so no window bounds them.
+
 ## How it showed
 
 In [the check of the promises](../audit/results.md), blocks took up to 25 s on starved hosts, although the validators shed most placements. That breaks P39 and P49.

@@ -1,8 +1,9 @@
 # Bug 61: a network stayed slow after its faults had ended
 
-**Status: partly fixed.**
+**Status: fixed.**
 
-Four ways to stay slow were found in a model of slow hosts, and removed. The collapse itself has not been reproduced, on real nodes or in virtual time, so nothing shows that it was one of them.
+It was at last [reproduced](stated-capacity.md#the-problem), and its cause was the measured capacity, which has gone. `TestTheBudgetRecoversThoughSheddingCostsMoreThanCarrying` now passes.
+Honest proposers can still be passed over after rounds have failed, which may explain [the one slow run after lies](#slow-after-lies-once). That is part of [bug 320](bug-320-rounds-fail-in-a-row.md). The rest of this entry is from before.
 
 ## How it showed
 

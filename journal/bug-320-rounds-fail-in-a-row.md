@@ -1,0 +1,21 @@
+# Bug 320: under faults at the peak, rounds can fail one after another
+
+**Status: open.**
+
+## How it showed
+
+On 60 machines of 4 cores at the full peak, clients went 10 to 20 s without a fill when 19 validators that were down and 20 that lagged all came back. With 19 stalling liars they went over 25 s. P40 allows 15.
+db3998e8 does the same. No fill was wrong.
+
+## Cause
+
+With 19 validators not voting, a round needs every other vote, so one validator that stops waiting fails it. The next cut is larger and slower to match. Validators then disagree about who is next, and each
+book must match all their cuts. After 5 s without a cut, blocks are cancel-only until the backlog has drained, which takes 4 to 11 s more. [collapse-under-faults.md](collapse-under-faults.md) has the evidence.
+
+## Fix
+
+None yet. Proposers should follow from committed state, so that there is one cut to a round, and a round should be given up only by a quorum.
+
+## Tests
+
+The lab's `trading` check fails such a run. No test on one machine shows it.
