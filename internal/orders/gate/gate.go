@@ -152,8 +152,9 @@ func (c candidate) refused() bool { return *c.verdict != nil }
 
 var errForgedDeposit = refusal.Errorf(refusal.BadDeposit, "the custodians have not attested a deposit; send the cancels without it")
 
-func (c candidate) hasDeposit() bool {
-	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Deposit })
+// isAttested reports whether c has a deposit or a decree, whose check takes more signatures than the envelope's own.
+func (c candidate) isAttested() bool {
+	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind.AnyoneMaySend() })
 }
 
 // Admit publishes what it can, in order, on the credit of ctx's connection. For
@@ -232,13 +233,13 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
 	candidates = g.siftLocked(candidates, g.checkNew)
-	ledgerCheck := func(deposits bool) func(candidate) error {
+	ledgerCheck := func(attested bool) func(candidate) error {
 		return func(c candidate) error {
-			if c.hasDeposit() != deposits {
+			if c.isAttested() != attested {
 				return nil
 			}
 			// The ledger lets a cancel carry anything past it, but a forged deposit would void our batch.
-			if deposits && c.cancels > 0 && !c.DepositsAttested(state.Genesis()) {
+			if attested && c.cancels > 0 && !c.DepositsAttested(state.Genesis()) {
 				return errForgedDeposit
 			}
 			return v.check(c, now)
@@ -248,7 +249,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	candidates = g.keep(from, candidates)
 	candidates = g.siftLocked(candidates, g.checkRoom)
 
-	// From here on an envelope costs signature checks, and a deposit its custodians' too.
+	// From here on an envelope costs signature checks, and a deposit or a decree its custodians' or operators' too.
 	staked := g.stake(from, candidates)
 	candidates = g.verifier.sift(slices.Clone(staked))
 	candidates = sift(candidates, ledgerCheck(true))

@@ -1,0 +1,28 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Anyone may send a decree, with no account, and each can cost a signature check for every seat.
+func TestForgedDecreesUseUpTheirConnectionsCredit(t *testing.T) {
+	network := testkit.WithOperators(traders())
+	v := newValidator(network)
+	g := New(v)
+	g.doubt = rate.NewLimiter(0, 0)
+	decree := testkit.Decree(network, func(d *charter.Decree) { d.Expires = unit.TimeOf(time.Now().Add(time.Hour)) })
+	decree.Signatures[0].Signature[0] ^= 1
+
+	forger := connection(t)
+	send := func() string { return admit(forger, g, v.sign("stranger", testkit.Enact(decree)).Raw) }
+	equal(t, "the first", send(), "bad_signature")
+	equal(t, "the second", send(), "overloaded")
+	equal(t, "envelopes in the lane", len(v.lane), 0)
+}
