@@ -14,7 +14,7 @@ func TestASyncedWriteCoversTheWritesToEarlierLogs(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	store, err := kv.Open("db", kv.Options{FS: disk, Tune: forBlocks})
 	succeed(t, err)
-	db := &database{kv: store}
+	db := newDatabase(store, "", nil)
 	for part := range parts {
 		succeed(t, db.Set(fmt.Append(nil, "part ", part), make([]byte, partBytes)))
 	}

@@ -48,6 +48,9 @@ func Prune(ctx context.Context, cfg Config, applied uint64, isEnough func() bool
 			return errors.Join(err, s.db.kv.Reclaim(ctx, isEnough), ctx.Err())
 		})
 	}
+	if err == nil {
+		err = s.db.moveUntil(ctx, isEnough) // The first release's blocks give up their room only as the move passes them.
+	}
 	return errors.Join(err, s.close())
 }
 
