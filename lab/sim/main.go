@@ -29,9 +29,6 @@ func main() {
 		Run:      func(uint64) seeds.Result { return newWorld().run() },
 		Name:     func(uint64) string { return "storm" },
 		Replay:   replayCommand,
-		// A collection that the limit starts runs beside the simulation, and may reorder its goroutines. So the limit is only
-		// for a seed that runs away. Ten validators that all take a copy of the book reach 3 GiB, half of it untouched.
-		Env: []string{"GOMEMLIMIT=12GiB"},
 	}.Main()
 }
 

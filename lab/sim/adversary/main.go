@@ -43,11 +43,11 @@ func main() {
 		os.Exit(2)
 	}
 	adversary := seeds.Simulator{
-		Simulate: simulate, Run: runSeed, Name: chosenScenario, Replay: replayCommand,
+		Simulate: simulate, Run: runSeed, Name: chosenScenario, Replay: replayCommand, IsLarge: *rowAmong > 0 || *size > 0,
 		Env: []string{signrecord.RuntimeDirVariable + "=../runtime"}, // beside the disks, so that marks go with the seed
 	}
-	// A seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
-	if isLarge := *rowAmong > 0 || *size > 0; !isLarge {
+	// A seed collects its own garbage, at moments when that reorders nothing. This is for one that gets no such moment.
+	if !adversary.IsLarge {
 		adversary.Env = append(adversary.Env, "GOMEMLIMIT=4GiB")
 	}
 	adversary.Main()

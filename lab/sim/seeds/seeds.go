@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,11 +61,16 @@ type Simulator struct {
 	Replay func(seed uint64) string
 	// Env is added to the environment of a seed's process, which inherits none.
 	Env []string
+	// IsLarge lifts the limit on a seed's memory.
+	IsLarge bool
 }
 
 // Main does what the flags say, and exits. They must have been parsed.
 func (s Simulator) Main() {
 	if *child {
+		if !s.IsLarge {
+			limitMemory()
+		}
 		s.Simulate(*first, func() {
 			_ = json.NewEncoder(os.Stdout).Encode(s.Run(*first)) // the parent notices a failure
 			os.Exit(0)
@@ -73,6 +79,13 @@ func (s Simulator) Main() {
 		os.Exit(0)
 	}
 	os.Exit(1)
+}
+
+// limitMemory makes a seed that runs away fail, before it takes the whole machine with it.
+func limitMemory() {
+	// This is address space, of which the runtime reserves over 1 GiB. Ten validators that all take a copy of the book need 3 GiB.
+	const most = 6 << 30
+	_ = syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: most, Max: most}) // it fails if the limit is lower already
 }
 
 func (s Simulator) runAll() (allPassed bool) {
