@@ -375,6 +375,7 @@ func (s *Service) gather(
 				t.keep(m)
 			}
 		case <-signingOver:
+			signingOver = make(chan struct{}) // The closed one would fire again, and nil would begin the wait anew.
 			txs := t.txs()
 			if s.headerToSave(txs) != nil && s.needsMoreSigners(head, q.Cut) {
 				return nil, errFewSigned
