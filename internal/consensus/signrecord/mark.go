@@ -18,6 +18,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // RuntimeDirVariable names the environment variable that moves the marks. The folder must be one that no snapshot
@@ -39,7 +42,8 @@ var (
 )
 
 // Vouch takes an operator's word that a record from a release which kept no marks is the newest. It does nothing
-// for any other record, nor once this release has signed from that folder since the machine started.
+// for any other record, nor once this release has signed from that folder since the machine started. Nor does it for a
+// record from before that start: this release may have signed since, and a snapshot may have brought the record back.
 func Vouch(path string) error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -47,7 +51,7 @@ func Vouch(path string) error {
 	} else if err != nil {
 		return err
 	}
-	if _, origin, err := decode(text); err != nil || origin.Marked {
+	if _, origin, err := decode(text); err != nil || origin.Marked || !isWrittenSinceBoot(path) {
 		return nil
 	}
 	m, err := markOf(path)
@@ -58,6 +62,16 @@ func Vouch(path string) error {
 		return nil
 	}
 	return m.set(digest(text), vouchedWord)
+}
+
+// isWrittenSinceBoot reports false if it cannot tell.
+func isWrittenSinceBoot(path string) bool {
+	var uptime unix.Timespec
+	info, err := os.Stat(path)
+	if err != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) != nil {
+		return false
+	}
+	return time.Since(info.ModTime()) < time.Duration(uptime.Nano())
 }
 
 // Unmark does to one record what a reboot does.
@@ -139,7 +153,11 @@ func (m mark) read() []string {
 // set replaces the mark, or failing that removes it. To have none costs only time, at the next start.
 // It fails only if the old mark may still be believed.
 func (m mark) set(words ...string) error {
-	if m.write(words) == nil || m.checkFolder() != nil {
+	if m.write(words) == nil {
+		return nil
+	}
+	if m.checkFolder() != nil {
+		_ = os.Remove(string(m)) // It is not believed now, but would be once the folder had been put right.
 		return nil
 	}
 	if _, err := os.Lstat(string(m)); errors.Is(err, fs.ErrNotExist) {

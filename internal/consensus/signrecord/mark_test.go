@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 // snapshot returns how to roll a record back to what it is now, inode and all.
@@ -102,17 +103,21 @@ func TestAFolderThatOthersCanWriteCostsOnlyTrust(t *testing.T) {
 	}
 }
 
+func writeAsTheFirstRelease(t *testing.T, path string) {
+	identity, err := identify(path)
+	check(t, err)
+	text, err := encode(Record{}, origin{ChainID: chainID, File: identity})
+	check(t, err)
+	check(t, os.WriteFile(path, text, 0o600))
+}
+
 func TestVouchServesOnlyForARecordOfTheFirstRelease(t *testing.T) {
 	path := newHome(t)
 	check(t, Unmark(path))
 	check(t, Vouch(path))
 	expectLoss(t, path, errRebooted)
 
-	identity, err := identify(path)
-	check(t, err)
-	text, err := encode(Record{}, origin{ChainID: chainID, File: identity})
-	check(t, err)
-	check(t, os.WriteFile(path, text, 0o600))
+	writeAsTheFirstRelease(t, path)
 	expectLoss(t, path, errRebooted)
 	check(t, Vouch(path))
 	expectLoss(t, path, nil)
@@ -122,4 +127,28 @@ func TestVouchServesOnlyForARecordOfTheFirstRelease(t *testing.T) {
 	restore()
 	check(t, Vouch(path))
 	expectLoss(t, path, errRolledBack)
+}
+
+func TestAMarkDoesNotOutliveSignaturesThatItCouldNotFollow(t *testing.T) {
+	folder := t.TempDir()
+	check(t, os.Chmod(folder, 0o700))
+	t.Setenv(RuntimeDirVariable, folder)
+	path := newHome(t)
+	restore := snapshot(t, path)
+	check(t, os.Chmod(folder, 0o770))
+	mustSign(t, path, precommit, 0, 'a')
+	check(t, os.Chmod(folder, 0o700)) // The operator heeds the warning.
+	restore()
+	expectLoss(t, path, errRebooted)
+}
+
+// Operators take a snapshot before an upgrade. If it is ever restored, the node asks them to agree again.
+func TestASnapshotFromBeforeTheUpgradeIsNotVouchedForAfterAReboot(t *testing.T) {
+	path := newHome(t)
+	writeAsTheFirstRelease(t, path)
+	beforeTheBoot := time.Now().AddDate(-20, 0, 0)
+	check(t, os.Chtimes(path, beforeTheBoot, beforeTheBoot))
+	check(t, Unmark(path))
+	check(t, Vouch(path))
+	expectLoss(t, path, errRebooted)
 }
