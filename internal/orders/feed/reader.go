@@ -117,8 +117,9 @@ func (r *reader) take(message []byte) (bool, error) {
 	defer r.mu.Unlock()
 	now := time.Now()
 	for coin, q := range quotes {
-		// A venue may answer from several caches, so a later answer can be older.
-		if held := r.quotes[coin]; !q.at.Before(held.at) || held.at.After(now) {
+		// A venue may answer from several caches, so a later answer can be older. But a quote that is
+		// dated too far ahead to count must not keep out those that would.
+		if held := r.quotes[coin]; !q.at.Before(held.at) || held.at.Sub(now) > MaxAge {
 			r.quotes[coin] = q
 		}
 	}

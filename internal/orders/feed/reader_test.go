@@ -33,6 +33,15 @@ func TestReaderKeepsTheNewerQuoteUnlessItIsFromTheFuture(t *testing.T) {
 	}
 }
 
+func TestReaderKeepsTheNewerQuoteOfAVenueWhoseClockIsAhead(t *testing.T) {
+	r, now := readerOf(t, Source{Preset: "halyard", URL: "http://127.0.0.1"}, slog.DiscardHandler), time.Now()
+	r.take([]byte(tickersAt(now.Add(MaxAge/2), "BTC", 100.0)))
+	r.take([]byte(tickersAt(now.Add(-MaxAge/2), "BTC", 90.0)))
+	if got := r.heard().quotes["BTC"].bid; got != 100 {
+		t.Errorf("it has the older quote, of %v", got)
+	}
+}
+
 func TestReaderShowsEachRefusalOnce(t *testing.T) {
 	var log strings.Builder
 	r := readerOf(t, Source{Preset: "kraken"}, slog.NewTextHandler(&log, nil))
