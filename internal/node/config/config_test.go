@@ -190,7 +190,12 @@ func TestAFirstStartRefusesAGenesisThatLeavesOutAFee(t *testing.T) {
 	if err := errors.Join(err, os.WriteFile(path, regexp.MustCompile(`"maker_fee".*`).ReplaceAll(text, nil), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Load(HomeOf(dir, 0)); err == nil || !strings.Contains(err.Error(), "maker_fee: it is missing") {
-		t.Errorf("got %v", err)
+	for _, dataFolder := range []string{"absent", "an empty volume"} {
+		if _, err := Load(HomeOf(dir, 0)); err == nil || !strings.Contains(err.Error(), "maker_fee: it is missing") {
+			t.Errorf("the data folder is %s, and it gives %v", dataFolder, err)
+		}
+		if err := os.MkdirAll(filepath.Join(HomeOf(dir, 0), "data", "lost+found"), 0o700); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -67,7 +67,8 @@ func Load(dir string) (h *Home, err error) {
 		return nil, err
 	}
 	// A new network's genesis may have been edited in the home itself. Only the first release let one run with a slip.
-	if _, err := os.Stat(h.DataDir()); err != nil && !h.Genesis.IsProtocol1(1) {
+	// The data folder is no sign of an earlier start, since it may be a volume that was mounted beforehand.
+	if _, err := os.Stat(filepath.Join(h.DataDir(), "archive")); err != nil && !h.Genesis.IsProtocol1(1) {
 		if _, err := ReadNewGenesis(filepath.Join(dir, GenesisFile)); err != nil {
 			return nil, err
 		}
