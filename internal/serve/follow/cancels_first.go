@@ -52,7 +52,7 @@ func (t *tracker) dropEndangered() {
 // withTheirCancels is for a lot that is about to go to u. It leaves out what was to be sent again and is no longer tracked.
 // If orders are being sent again, it also returns those cancels of their accounts that u lacks, which must go first.
 func (t *tracker) withTheirCancels(u *upstream, lot []*parcel) (cancels, rest []*parcel) {
-	if !slices.ContainsFunc(lot, func(p *parcel) bool { return p.resent }) {
+	if !slices.ContainsFunc(lot, func(p *parcel) bool { return p.resent || p.tries > 0 }) {
 		return nil, lot
 	}
 	t.mu.Lock()
@@ -65,7 +65,9 @@ func (t *tracker) withTheirCancels(u *upstream, lot []*parcel) (cancels, rest []
 		if p.resent && x == nil {
 			continue
 		}
-		if p.resent && x.isPromised() && p.behindCancelsAt != u {
+		isResentOrder := p.resent && x.isPromised()
+		isReroutedOrder := !p.resent && p.tries > 0 && !p.OnlyCancels()
+		if (isResentOrder || isReroutedOrder) && p.behindCancelsAt != u {
 			p.behindCancelsAt = u
 			accounts[p.Account] = true
 		}

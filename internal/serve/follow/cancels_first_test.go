@@ -160,3 +160,19 @@ func TestACancelThatAnotherUpstreamHasGoesAheadOfItsOrder(t *testing.T) {
 		}
 	})
 }
+
+// The cancel overtook the order and was received. The call with the order then fails, so the order is not yet tracked.
+func TestACancelGoesAheadOfAnOrderWhoseFirstCallFailed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, _ := receivedByFirst(t, 2, 0, placement)
+		first, second, received := f.ups.all[0], f.ups.all[1], new(recorder)
+		f.tracker.sent(first, []*parcel{parcelOf(2000, cancelAll)}, verdicts{nil}, time.Now())
+		second.client = &http.Client{Transport: received}
+		go f.sendTo(t.Context(), second)
+		f.reroute(first, []*parcel{parcelOf(1000, placement)})
+		synctest.Wait()
+		if want := []unit.ID{2000, 1000}; !slices.Equal(received.nonces, want) {
+			t.Errorf("the second upstream received %v, want %v", received.nonces, want)
+		}
+	})
+}
