@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -164,4 +165,44 @@ func TestACopyOfARunningDatabaseOpensThoughItsNoteIsNewerThanItsLog(t *testing.T
 	if count := countAndClose(t, must(Open(copied, Options{}))); count != 5 {
 		t.Errorf("the copy has %d keys", count)
 	}
+}
+
+// The database has tables, and a log that is being used again, so older records lie beyond its end.
+func TestNoFlippedBitInAnyFileOfAUsedDatabaseLosesAWriteSilently(t *testing.T) {
+	const writes = 30
+	files := vfs.NewMem()
+	db := must(Open("db", Options{FS: files, Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions = true }}))
+	for i := range writes {
+		check(t, put(db, i, 10))
+		if i%9 == 8 {
+			check(t, db.Flush())
+		}
+	}
+	db.pebble.TestOnlyWaitForCleaning()
+	good := killed(files)
+	check(t, db.Close())
+	for _, name := range must(good.List("db")) {
+		for at := int64(0); at < must(good.Stat("db/"+name)).Size(); at += 5 {
+			bad := killed(good)
+			flip(t, bad, "db/"+name, at)
+			if err := readAll(bad, writes); err != nil && !ShowsDamage(err) {
+				t.Errorf("with byte %d of %s flipped: %v", at, name, err)
+			}
+		}
+	}
+}
+
+// readAll opens a database, and looks for so many of the keys that put writes.
+func readAll(files vfs.FS, writes int) error {
+	db, err := Open("db", Options{FS: files})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	for i := range writes {
+		if value, err := db.Get(fmt.Appendf(nil, "%06d", i)); value == nil {
+			return cmp.Or(err, fmt.Errorf("write %d is lost", i))
+		}
+	}
+	return nil
 }

@@ -112,6 +112,16 @@ func (d *disk) begin(path string, open func() (vfs.File, error)) (vfs.File, erro
 	return noteSyncs(f, path), nil
 }
 
+// Open shows Pebble the options of its last run as an empty file. That file has no checksum, and a wrong bit
+// in it could keep a sound database from ever opening. Pebble reads it only to compare options that never change here.
+func (d *disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(path, options...)
+	if err != nil || !strings.HasPrefix(d.PathBase(path), "OPTIONS-") {
+		return f, err
+	}
+	return shortenedFile{File: f, start: io.LimitReader(f, 0)}, nil
+}
+
 func (d *disk) OpenDir(path string) (vfs.File, error) {
 	dir, err := d.FS.OpenDir(path)
 	if err != nil {
