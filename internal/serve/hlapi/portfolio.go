@@ -26,8 +26,9 @@ var periods = []struct {
 type performance struct {
 	Values  [][2]any `json:"accountValueHistory"`
 	Profits [][2]any `json:"pnlHistory"`
-	Volume  dollars  `json:"vlm"`
-	// Missed is Halyard's own: the milliseconds of the period of which this node cannot tell. Profits and Volume leave them out.
+	Volume  *dollars `json:"vlm,omitempty"`
+	// Missed is Halyard's own: the milliseconds of the period of which this node cannot tell. If there are any, it gives
+	// no Profits and no Volume, since they would differ from other nodes' and Hyperliquid's clients do not read this field.
 	Missed int64 `json:"missedMs,omitempty"`
 }
 
@@ -52,18 +53,14 @@ func (s *Server) valuations(ctx context.Context, r request) ([]history.Valuation
 }
 
 // performanceSince counts from the last valuation at or before start, or from nothing if there is none.
-// But if this node was away at the start, it counts from the first valuation since, and names the time before that as missed.
 func performanceSince(start unit.Time, valuations []history.Valuation) performance {
 	p := performance{Values: [][2]any{}, Profits: [][2]any{}}
 	if len(valuations) == 0 {
+		p.Volume = new(dollars)
 		return p
 	}
 	var opening history.Valuation
 	earlier := sort.Search(len(valuations), func(i int) bool { return valuations[i].Time > start })
-	wasAway := earlier < len(valuations) && valuations[earlier].UnsampledFrom != 0 && valuations[earlier].UnsampledFrom < start
-	if wasAway {
-		earlier++
-	}
 	if earlier > 0 {
 		valuations = valuations[earlier-1:]
 		opening = valuations[0]
@@ -79,14 +76,25 @@ func performanceSince(start unit.Time, valuations []history.Valuation) performan
 		p.Values = append(p.Values, [2]any{millis(v.Time), dollars(v.Equity)})
 		p.Profits = append(p.Profits, [2]any{millis(v.Time), dollars(v.Profit() - opening.Profit())})
 	}
-	p.Volume = dollars(last.Volume - opening.Volume)
-	first := valuations[0]
-	missedBeforeFirst := min(first.Missed, max(first.Time-start, 0)) // at most
-	if wasAway {
-		missedBeforeFirst = first.Time - start
+	if missed := missedSince(start, valuations); missed > 0 {
+		p.Profits, p.Missed = [][2]any{}, max(millis(missed), 1)
+		return p
 	}
-	p.Missed = millis(last.Missed - first.Missed + missedBeforeFirst)
+	p.Volume = new(dollars(last.Volume - opening.Volume))
 	return p
+}
+
+// missedSince is for how much of a period this node cannot answer. The valuations begin with the period's opening one.
+func missedSince(start unit.Time, valuations []history.Valuation) unit.Time {
+	first, last := valuations[0], valuations[len(valuations)-1]
+	atOpening := min(first.Missed, max(first.Time-start, 0)) // at most
+	// After an absence on either side of the opening valuation, other nodes may open the period at another block.
+	for _, v := range valuations[:min(2, len(valuations))] {
+		if v.UnsampledFrom != 0 && v.UnsampledFrom < start {
+			atOpening = v.Time - v.UnsampledFrom
+		}
+	}
+	return min(last.Missed-first.Missed+atOpening, last.Time-start)
 }
 
 // addTotal adds one of an account's totals over all time to a reply, unless this node has missed some of that time or is still counting.

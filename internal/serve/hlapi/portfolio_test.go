@@ -27,7 +27,7 @@ func TestAPeriodCountsFromItsStart(t *testing.T) {
 		hourly = append(hourly, history.Valuation{Time: unit.Time(i) * hour, Equity: 5 * n, Inflow: 2 * n, Volume: 7 * n})
 	}
 	day := performanceSince(975*hour+minute, hourly)
-	if len(day.Profits) != 25 || day.Profits[0][1] != dollars(0) || day.Profits[24][1] != dollars(3*24) || day.Volume != 7*24 {
+	if len(day.Profits) != 25 || day.Profits[0][1] != dollars(0) || day.Profits[24][1] != dollars(3*24) || *day.Volume != 7*24 {
 		t.Errorf("the last day is %+v", day)
 	}
 	all := performanceSince(-1, hourly)
@@ -36,19 +36,35 @@ func TestAPeriodCountsFromItsStart(t *testing.T) {
 	}
 }
 
-func TestAPeriodThatBeganWhileTheNodeWasAwayNamesWhatItLeavesOut(t *testing.T) {
-	valuations := []history.Valuation{
-		{Time: hour, Equity: 10},
-		{Time: 5 * hour, Equity: 30, UnsampledFrom: 2 * hour},
-		{Time: 6 * hour, Equity: 37},
+// Each node keeps the last valuation of every ten minutes. One is away twice, and values the accounts as it returns.
+func TestANodeThatWasAwayGivesAnothersProfitOrNone(t *testing.T) {
+	at := func(minutes, awayFrom unit.Time) history.Valuation {
+		n := unit.Micros(minutes)
+		return history.Valuation{Time: minutes * minute, Equity: n * n, Volume: n, UnsampledFrom: awayFrom * minute}
 	}
-	for start, want := range map[unit.Time]struct {
-		profit dollars
-		missed unit.Time
-	}{0: {37, 0}, hour + minute: {27, 0}, 3 * hour: {7, 2 * hour}, 5 * hour: {7, 0}} {
-		got := performanceSince(start, valuations)
-		if got.Profits[len(got.Profits)-1][1] != want.profit || got.Missed != millis(want.missed) {
-			t.Errorf("the period from %d is %+v, want %+v", start, got, want)
+	var steady []history.Valuation
+	for i := range unit.Time(9) {
+		steady = append(steady, at(10*i+10, 0))
+	}
+	away := []history.Valuation{at(10, 0), at(26, 20), at(30, 0), at(40, 0), at(63, 40), at(70, 0), at(80, 0), at(90, 0)}
+	for start := range unit.Time(90) {
+		got, want := performanceSince(start*minute+1, away), performanceSince(start*minute+1, steady)
+		if cannotTell := 20 <= start && start < 30 || 40 <= start && start < 70; cannotTell {
+			if len(got.Profits) > 0 || got.Volume != nil || got.Missed == 0 || len(got.Values) == 0 {
+				t.Errorf("from minute %d it cannot tell, and gives %+v", start, got)
+			}
+		} else if got.Missed > 0 || got.Profits[len(got.Profits)-1] != want.Profits[len(want.Profits)-1] || *got.Volume != *want.Volume {
+			t.Errorf("from minute %d it gives %+v, and the other node %+v", start, got, want)
 		}
+	}
+}
+
+func TestAPeriodWithBlocksThatNeverCameHasNoProfit(t *testing.T) {
+	valuations := []history.Valuation{{Time: hour}, {Time: 3 * hour, Missed: hour}, {Time: 4 * hour, Equity: 7, Missed: hour}}
+	if got := performanceSince(hour, valuations); len(got.Profits) > 0 || got.Volume != nil || got.Missed != millis(hour) {
+		t.Errorf("across the absence it gives %+v", got)
+	}
+	if got := performanceSince(3*hour, valuations); got.Missed > 0 || got.Profits[1][1] != dollars(7) {
+		t.Errorf("after the absence it gives %+v", got)
 	}
 }

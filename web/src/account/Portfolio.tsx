@@ -15,7 +15,7 @@ type Period = keyof typeof PERIODS;
 type Figure = keyof typeof FIGURES;
 
 /** Each point is a time in milliseconds and an amount in dollars. */
-type History = Record<Figure, [number, string][]> & { vlm: string; missedMs?: number };
+type History = Record<Figure, [number, string][]> & { vlm?: string; missedMs?: number };
 
 /** It goes to the validator that the client prefers, and so fails over when the client's other calls do. */
 async function fetchPortfolio(client: Client, user: Address, { signal }: Abortable): Promise<Record<Period, History>> {
@@ -66,16 +66,16 @@ export function Portfolio({ address }: { address: Address }) {
             hint="After fees and funding. Deposits, withdrawals and transfers do not count"
             tone={tone(profit)}
           >
-            {signed(usd(profit))}
+            {history.missedMs ? "–" : signed(usd(profit))}
           </Fact>
-          <Fact label="Volume">{usd(history.vlm)}</Fact>
+          <Fact label="Volume">{history.vlm === undefined ? "–" : usd(history.vlm)}</Fact>
         </Facts>
       ) : (
         <Pending answer={portfolio} what="the account's history" />
       )}
       <TimeChart points={points} format={usd} step={0.01} />
       {Boolean(history?.missedMs) && (
-        <p className="note">This validator was away for part of the period, which the profit leaves out.</p>
+        <p className="note">This validator was away for part of the period, and so cannot tell the profit. Another may.</p>
       )}
     </section>
   );
