@@ -48,6 +48,18 @@ test("slips in orders", async ({ page, devnet }) => {
     await expect(rows(page, "positions")).toContainText(["Long 0.00200"]);
   });
 
+  await test.step("a position is closed at a tenth of the price only after a tick", async () => {
+    await rows(page, "positions")
+      .getByRole("button", { name: /^Reduce/ })
+      .click();
+    await dialog.getByRole("radio", { name: "Limit" }).check();
+    await dialog.getByRole("textbox", { name: "Price" }).fill("6500");
+    await expect(primary(page)).toBeDisabled();
+    await dialog.getByRole("checkbox", { name: "far worse than the index" }).check();
+    await expect(primary(page)).toBeEnabled();
+    await dialog.getByRole("button", { name: "Dismiss" }).click();
+  });
+
   await test.step("a double click does not reach the row that slides under the pointer", async () => {
     for (const price of ["64000", "63000", "62000"]) await place(page, "Buy", "0.001", price);
     await showTable(page, "Open orders");

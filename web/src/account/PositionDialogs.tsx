@@ -19,12 +19,13 @@ import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
 import { Dialog, SendForm } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
-import { Field, Shares } from "../parts/Field";
+import { Check, Field, Shares } from "../parts/Field";
 import { money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { Pending } from "../parts/Table";
 import { attempt, figure } from "../parts/typed";
 import { ExitFields } from "../trade/ExitFields";
 import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit } from "../trade/exits";
+import { isFar } from "../trade/FarPrice";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE } from "../trade/exits";
 import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
 import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
@@ -94,6 +95,7 @@ function Reduce({ market, position }: Props) {
   const [type, setType] = useState<"market" | "limit">("market");
   const [sizeText, setSize] = useState(market.formatSize(held));
   const [priceText, setPrice] = useState(position.indexPrice);
+  const [confirmedPrice, setConfirmedPrice] = useState<bigint>();
 
   const { value: size, mistake: badSize } = attempt(() => figure(sizeText, (text) => market.parseSize(text)));
   const { value: price, mistake: badPrice } = attempt(() =>
@@ -102,9 +104,13 @@ function Reduce({ market, position }: Props) {
   const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
   const ready = size && price && index && !tooLarge && !(type === "market" && indexIsOld);
   const profit = ready ? (profitAt(market, holding, price) * size) / held : undefined;
-  const send = () => {
+  const order = (): Order => {
     const atMarket = closeAtMarket(market, position, index!, size);
-    const action: Order = type === "limit" ? { ...atMarket, price: price!, timeInForce: "limit" } : atMarket;
+    return type === "limit" ? { ...atMarket, price: price!, timeInForce: "limit" } : atMarket;
+  };
+  const priceIsFar = Boolean(ready && isFar(order(), index));
+  const send = () => {
+    const action = order();
     const at = type === "limit" ? priceOf(market, price!) : "market";
     const what = `Close ${sizeOf(market, size!)} ${market.name} at ${at}`;
     return act(client, type === "limit" ? { what, action } : { what, action, indexCameAt });
@@ -112,11 +118,18 @@ function Reduce({ market, position }: Props) {
   return (
     <SendForm
       label={type === "limit" ? "Place the order" : "Close at market"}
-      send={ready ? send : undefined}
+      send={ready && (!priceIsFar || confirmedPrice === price) ? send : undefined}
       warning={badSize ?? badPrice ?? tooLarge}
     >
       <Choice label="Type" className="switch" options={["market", "limit"]} value={type} onChange={setType} show={words} />
       {type === "limit" && <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />}
+      {priceIsFar && (
+        <Check
+          label="This price is far worse than the index, and I mean it"
+          checked={confirmedPrice === price}
+          onChange={(checked) => setConfirmedPrice(checked ? price : undefined)}
+        />
+      )}
       <Field label="Size" unit={market.name} value={sizeText} onChange={setSize} />
       <Shares onPick={(share) => setSize(market.formatSize((held * share) / 100n))} />
       <Facts>

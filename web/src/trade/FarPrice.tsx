@@ -11,7 +11,7 @@ const FAR_PERCENT = 11n;
 /** The price at which the order will meet the book. */
 const referenceOf = (order: Order, index: Ticks) => order.trigger?.price ?? index;
 
-function isFar(order: Order, index: Ticks): boolean {
+export function isFar(order: Order, index: Ticks): boolean {
   if (order.schedule || order.timeInForce === "post_only") return false;
   const reference = referenceOf(order, index);
   const excess = order.side === "buy" ? order.price - reference : reference - order.price;
