@@ -280,7 +280,7 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 		}}, never, "is not one that the cut names"},
 		"a false ledger": {&liar{
 			head: watch.New(voter.Head{Height: n.lender.voter.Head.Load().Height, State: ledger.New(n.genesis)}),
-		}, 2, "its ledger has the root"},
+		}, 2, "it sent something false: a false ledger"},
 		"a false checkpoint": {&liar{book: func(kind mesh.Kind, answer []byte) []byte {
 			return spoiled(answer, 5) // in an offer that is the root, and in a chunk the book
 		}}, 2, "recovered the book"},
