@@ -40,3 +40,13 @@ The medians by the clock were 229, 259 and 243 ms against 164, 185 and 240. The 
 ## What else changes
 
 Terms and depth are now part of consensus. Two books that differed in them used to disagree in silence, and now one stops. The tests against the model compare the headers of books that were restored, undone and stacked.
+
+## Attempts to break the fix
+
+A reviewer who did not write it looked for a way in which the digests could stop a validator, and found none.
+
+- **A liar.** A witness signs only the header that its own book gives, and that covers the digests. `TestAVoterRefusesOtherDigestsOnEitherSideOfTheUpgrade` changes or drops them under that header, and adds them to a block of protocol 1.
+- **An honest difference.** A book that replays its steps never sees the empty blocks, so the depth of lapsed orders was suspected. But the match works that out from the book alone. That is by reading.
+- **The shared bytes.** Neither the closed bits nor a decree's trailer can end in three zeros, and their limits leave the room. That is by reading too.
+
+No lying proposer was run on a network. Service across the upgrade height was checked only by reading the backfill and its tests.

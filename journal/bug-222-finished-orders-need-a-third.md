@@ -51,3 +51,7 @@ Both listed all 40 orders, exactly as before. With the pruned hashes withheld, a
 
 Three runs at the default interval, with fewer blocks, listed all 40, but one of them had the fix undone, so they show nothing.
 The new test fails if the hashes are withheld, and also if only the change to the search is undone. No lying peer, power cut or network of more than four was tried.
+
+## Attempts to break the second fix
+
+A reviewer who did not write it read the backfill, and found nothing. With the block's digest ignored, `TestFinishedOrdersThatOnePeerKeepsAreFetched` and `TestOnePeerIsEnoughBesideALiar` fail. No network was run.

@@ -50,3 +50,8 @@ It sees that two lanes have carried the same envelope, and holds the account's n
 A tester who did not write it saw the two tests fail without the sorting and without the rule. The first script was run twice more, with the fixes of bugs 254 and 255, and every account was in order.
 By reading, the earlier orders join the line of orders and not that of cancels, so a cancel waits only for the call in progress and shares the next. That was not timed under a backlog of orders.
 That tester's other runs are under [bug 226](bug-226-order-stranded-at-an-upstream.md#attempts-to-break-the-fix). None of those checks the order of an account's envelopes.
+
+## Attempts to break the second fix
+
+A reviewer who did not write it saw `TestEnvelopesAreSentAgainInTheOrderInWhichTheyCame` fail without the sorting. By reading, a cancel is the one thing at the observer whose order still matters:
+see [bug 254](bug-254-order-resent-without-its-cancel.md). The rule on settings was not tried here, and no network was run.

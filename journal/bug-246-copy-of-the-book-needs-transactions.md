@@ -55,3 +55,9 @@ A tester who did not write it ran four validators as processes, with default set
 - The three tests that are said above to fail without the fix, or without its last check, do so.
 
 Not run: liars, false steps on real processes, an anchor other than that of genesis, and one that is over 2,048 blocks old.
+
+## Attempts to break the second fix
+
+A reviewer who did not write it saw the tests fail if the asker keeps no step, and if it keeps one unproved. No network was run.
+By reading, an old anchor is not enough to deny a copy, since older blocks still have their transactions. Some block since the anchor must both lack those and be over 2,048 blocks old.
+That ends in a reset, which clients are told of, and was left. Keeping 16,384 steps would close it, at eight times the room and the scan.

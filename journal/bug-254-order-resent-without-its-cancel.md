@@ -55,3 +55,10 @@ A tester who did not write it saw the test fail without either part, and ran the
 - Each account replaced its order in one envelope, and then cancelled the replacement, in each of the four ways. That was run with one upstream that was killed after 20 s, and with two, of which one was killed after 9 s.
 
 A crowded room for cancels, an overload, and a chain of observers were not tried.
+
+## Attempts to break the second fix
+
+A reviewer who did not write it found a fourth way. A cancel overtakes its order and is received, and then the call with the order fails. The order is not yet tracked, so it went to the next upstream alone.
+Its account's cancels now go ahead of it. `TestACancelGoesAheadOfAnOrderWhoseFirstCallFailed` failed first.
+
+The fix's tests fail if no order is given up, and if no cancel is put ahead. An upstream may still refuse the cancel and take the order, and the cancel is then sent again. No network was run.

@@ -25,3 +25,7 @@ That changes the link at both ends, and the bug was found too late to try it.
 
 That would have closed one more of many ways to lose the order. As for [bug 242](bug-242-resent-out-of-order.md#the-second-fix), the harm was removed instead: [the setting signed last stands](last-setting-stands.md).
 A new order can still overtake a lost one, which is then placed after it, and the guide says so. The expected failure tested the transport, and has given way to the tests of that rule.
+
+## Attempts to break the fix
+
+The observer has no fix to undo. A reviewer who did not make the change checked only that the deleted test was of the order that is no longer promised.

@@ -60,3 +60,19 @@ A new network is no exception. A kill or a stop costs nothing more.
 
 `TestRolledBackVolumesDoNotForkTheChain` and the other tests in `engine/reboot_test.go`; `signguard/reboot_test.go`, which checks both
 bounds against every set of up to 8 validators; and `signrecord/mark_test.go`.
+
+## Attempts to break the fix
+
+A reviewer who did not write it found two ways in which an old record was still trusted. Each is fixed, with a test in `signrecord/mark_test.go` that failed first.
+
+- **A snapshot from before the upgrade.** Restored after a reboot, it asks the operator to agree again, and that vouched for its record. Now only a record that was written since the machine started is vouched for.
+- **A folder of marks that others could write for a while.** Signatures then left the old mark in place, and it was believed again once the folder had been put right. It is now removed.
+
+The argument for 39 was worked through again, and stands. But each validator checks only its own power, so up to 21 may take the shorter wait together.
+Three that were truly rolled back, beside 19 liars, can then fork the chain although 18 honest peers who are not heard have seen their votes. The same 22 could fork it under the longer wait too,
+by a vote that only liars saw. So no fewer faults are needed, and the guarantees now name this case. That is by argument, and was not run.
+
+What is left rests on the operator: a volume of the first release that is rolled back under a running machine before it agrees; a relative `HALYARD_RUNTIME_DIR`, which puts the mark on the volume;
+and signing with one folder of marks, and then going back to another, within one boot.
+
+`TestRolledBackVolumesDoNotForkTheChain` fails if the mark is not checked, and three tests of the guard fail if 38 suffice. No real snapshot, reboot or systemd unit was run.

@@ -38,3 +38,12 @@ So a note names its own inode, and counts in a copy only if the database had bee
 
 `internal/store/kv/damage_test.go` flips a bit in every byte of a first log and of a manifest, and cuts the power 150 times to look for false alarms.
 `TestAFlippedBitInTheLogCostsNoHistory` covers the index.
+
+## Attempts to break the fix
+
+A reviewer who did not write it flipped a bit in every fifth byte of every file of a killed store that had tables and had changed its log three times. No write was lost silently.
+But nine flips in Pebble's `OPTIONS` file gave an error that was not damage, so the node would never have started. That file is no longer read.
+The test is `TestNoFlippedBitInAnyFileOfAUsedDatabaseLosesAWriteSilently`.
+
+The fix's own tests fail without the notes, and with the older format. A log that the first release wrote has neither, so damage to it still passes for a torn end at the first start after the upgrade.
+Not run: a real power cut, or flips in the stores that are not Pebble.

@@ -30,3 +30,10 @@ One compaction of a whole store needs as much room as the store, so pruning comp
 
 `TestAFullDiskAtAnyMomentIsAnErrorAndLosesNothing` refuses each of a database's calls in turn. `TestAFullDiskStopsTheIndex` is the first case above, and
 `TestAFullDiskIsWarnedOfStopsTheNodeAndIsPruned` the second.
+
+## Attempts to break the fix
+
+A reviewer who did not write it ran four validators under about 2,000 orders a second, with all of one's `data/` on a tmpfs of 192 MiB. Another program filled that at a random moment, eight times.
+The write-ahead log met it first six times, the reserve once, and the watcher once. Each time the validator stopped with `disk_full`, no stack trace and no damage, and was ready again once there was room.
+
+The tests fail if Pebble is shown the error, and if a start does not prune. Not run: an observer, a full disk under the record of signatures, and pruning on a real disk.

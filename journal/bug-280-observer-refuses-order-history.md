@@ -26,3 +26,8 @@ An observer writes every batch and a checkpoint, as a validator does. That was n
 ## Tests
 
 `TestARestartedObserverKeepsItsBookAndItsListsOfOrders` and `TestNewObserversGetTheFinishedOrdersOfThePast` are in `internal/node`.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and found nothing. The test of a restart fails if the observer saves no book. A kill or a power cut of an observer was not run.
+The refusal of lists that span missed blocks of protocol 1 was left. It is no wrong answer, and to take an upstream's word could give one.

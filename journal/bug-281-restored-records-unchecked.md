@@ -29,3 +29,7 @@ Each read of a restored block from the disk verifies a commit, for as long as th
 ## Tests
 
 `TestARestoredArchiveServesNoFalseItem` in `internal/store/archive` forges a copy in eleven ways. `TestATrueCopyIsServedWhole` is beside it.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and found nothing beyond the limits above. `TestARestoredArchiveServesNoFalseItem` fails without the check. No other forgery was run.

@@ -24,7 +24,7 @@ Until then `portfolio` is refused. An index of the first release does not list i
 
 ## Limits
 
-A period that begins during an absence counts from its end. An absence with a block that cannot be had, or is older than `keep_blocks`, is not made good. The answer has `missedMs` in both cases.
+A node cannot tell the profit of a period that begins during an absence. An absence with a block that cannot be had, or is older than `keep_blocks`, is not made good. The period has `missedMs` in both cases, and no profit or volume.
 
 ## Cost
 
@@ -36,3 +36,17 @@ They are in `internal/store/history/absences_test.go`.
 
 It was also run once on real processes: four validators and an observer, with an account that traded and was paid. One validator was down for 85 s, and another and the observer lost their disks.
 With db3998e8 the five gave three different profits. With the fix they gave one profit and one volume, for the day and for all time.
+
+## Attempts to break the fix
+
+At first such a period counted from the node's return. A reviewer who did not write that took it for a wrong answer, since Hyperliquid's clients do not read `missedMs`.
+A period that began just after the return could differ too, with no `missedMs`, since no other node has a valuation of that block.
+
+| Option | Verdict |
+|---|---|
+| Refuse all of `portfolio` | A new disk would refuse for 30 days, though it knows the profit of all time |
+| Fetch valuations from peers | Nothing proves them. Not built |
+| **Leave out that period's profit and volume** | Chosen. The price is that a new disk gives no month's profit for 30 days |
+
+`TestANodeThatWasAwayGivesAnothersProfitOrNone` tries every minute as the start. The fix's own test fails if the missed blocks are not counted. No network was run.
+By reading, two nodes can still open a period at different blocks if one ran behind when a sample was due, or if their `history.keep` differs. The first point's time shows that.

@@ -19,3 +19,8 @@ so we import the Go team's mirror, with the first version's options for files th
 `halyard check --genesis` names each that is off.
 
 The tests are in `protocol/genesis/parse_test.go`, which drops each of over 50 lines in turn, and in `protocol/textfile`.
+
+## Attempts to break the fix
+
+A reviewer who did not write it found that a first start skipped the strict check if `data/` existed, as a mounted volume does. It now looks for the archive, and the test failed first.
+The tests of the parser fail with the lax one. `eip712`, an account's `positions`, and a validator's `region` and `node_key` may also be left out.

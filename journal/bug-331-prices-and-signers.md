@@ -16,3 +16,8 @@ The project's own review read the venues' and signers' documents and source. No 
 | The guide's example renamed Kraken's BTC to a symbol that it refuses; the unit did not wait for the clock; an alert missed `placements_shed` | Mended |
 
 A key that was made inside an HSM still cannot be enrolled, because CometBFT's protocol for signers has no request that would sign a card.
+
+## Attempts to break the fix
+
+A reviewer who did not write it found that an older quote still replaced a newer one whenever the venue's clock was ahead of ours. The held quote now gives way only if it is over 10 s ahead.
+`TestReaderKeepsTheNewerQuoteOfAVenueWhoseClockIsAhead` failed first, and the fix's own test fails without the comparison. The other cures were only read.

@@ -13,3 +13,9 @@ The project's own trial of the screen found eight. `web/test/slips.spec.ts` has 
 | 0 was read as an empty field | It is a mistake wherever empty means something |
 | A leverage chosen just after Isolated set Cross again | A choice builds on the last that was sent. Disabling the controls meanwhile would have locked them for a whole halt |
 | A limit at ten times the price filled at once | The screen asks if a limit is over 11% through the index, which is just over the widest slippage that it gives an order itself |
+
+## Attempts to break the fix
+
+A reviewer who did not write it found that the Reduce dialog still sent a limit at a tenth of the price with no question. It now needs a tick.
+Both tests were run in a browser. That step fails without its fix, and so does the double click's. The other six were not undone.
+By reading, the Reduce and Margin dialogs still forget what they have sent if they are closed in a halt. Neither can pay anybody else.

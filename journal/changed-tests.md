@@ -738,3 +738,26 @@ It has the race detector, the same time limit and the same list of slow tests to
 
 Every assertion is as strict. But the tests no longer compete with other packages for processors, and that accidental load is what found bug 256.
 Two of them [still failed on one busy core](bug-256-dials-pile-up.md#tests) for a reason that was not traced, and `make test` is now less likely to show that. The tester did not run gossip's tests.
+
+## Changes since db3998e8: disks, catching up, founding and the stated limits
+
+A reviewer who wrote none of them read the difference of each commit, and not only the declared changes. None needed restoring.
+
+| Test | Verdict |
+|---|---|
+| The observer's five tests of order across a failover | The rule is gone. Order on a healthy connection and the sorting of what is sent again are tested |
+| The tests of bug 254 | Moved, with every line but the mark of an open bug |
+| Eight tests of vouching, now on protocol 1 | As strict. Protocol 2 has `TestOnePeerIsEnoughBesideALiar`. The two about a block with no outcomes have no twin under protocol 2 |
+| `TestACopyIsOfUseToAnAskerThatLacksAStep`, `TestABlockWithNoStepIsStillAwaited`, the hand-made copies, the restore from a running validator | As strict or stricter: a real archive, and a second loss of disks |
+| The matcher's model | It is handed the matcher's own terms and depth to hash, so it checks only their encoding. A second matcher must give the same header |
+| `valuesAreTrue` | As strict. It ignores only the new field, which no test of the index checks |
+| `TestTheDatabaseIsNeverSeenHalfMade` | Its draft folder is gone. Every call of a creation is now refused in turn, with a power cut after it |
+| The engine's synced write and flipped bit; the archive's start on a full disk | Stricter: a simulated power cut, damage for every flip, and no wait for the lock |
+| The archive's marker and small store; the rebuild of history; two tests whose folders hold a mark | Moved or set up anew, with the same assertions |
+| The pure layer's imports; the screen's tick | The excuse is for one package, and the assertions are the same |
+| Eleven expected failures that became [stated limits](stated-limits.md) | They ask for less than the failures did, by design. Each asserts its bound, and keeps any control that it had |
+
+The reviewer changed two tests, which nobody else has checked:
+
+- `TestAnObserverLeavesAnUpstreamThatLies` takes either check of a false ledger, since that of its charters now comes first. `TestAFalseLedgerIsRefusedBeforeItIsLoaded` fails without the other.
+- The test of a period that began in an absence now requires another node's figure or none, at every minute.
