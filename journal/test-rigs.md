@@ -58,16 +58,26 @@ It now has brackets, replacements, payments and all the simulator's rules. For t
 Each keeps its own judge of what faults excuse. I did not merge those: one knows wipes and a stand-in for consensus, and the other locks and lost records. The simulator also keeps its copy of the voting rule.
 Its limit for P40 went from 30 s to 15 s.
 
+On 526de0ff, sound validators passed 1,000 seeds of the simulator, 300 more with `-eip712`, and 160 of the adversary. The simulator caught all 20 planted bugs. The slowest to show was `reset-keeps-the-book`, at seed 502.
+The adversary was run only on the scenarios that concern each patch:
+
+| Fix undone | A seed that failed |
+|---|---|
+| `1-two-encodings`, `4-cached-validation`, `8-postdated-cut`, `9-spent-credit` | 90, 112, 62, 121 |
+| `dripped-block`, `forgotten-lock`, `lost-disks`, `no-backfill`, `too-few-books` | 124, 186, 37, 47, 145 |
+| `6-proven-height`, `7-unwitnessed-block` | **None,** in 117 and 65 seeds of `lies`. The old traders were not run beside them, so whether the new ones make these rarer is not known |
+| `2-clogged-lane`, `3-relayed-height`, `5-evidence-flood` | Not run. Each has needed hundreds of seeds, or has never been found |
+
 ## What the first runs found
 
-- [Bug 315](bug-315-blank-book-waits.md).
+- The storm found [bug 315](bug-315-blank-book-waits.md), and the simulator [bug 316](bug-316-proposer-spins.md).
 - **`survivor` can miss P39, and that is not fixed.** With seed 378760, four of five validators took 9 to 10 s to fetch 290 blocks from the fifth, over links of 20 ms each way on shared cores.
   No block came for 13.4 s, and for 12.7 s in a second run that traced it. The storm allows no time for catching up, and the limit was left as it is.
 
 The other alarms and gaps were the storm's own:
 
 - A validator that had exited on a full disk was not counted as down, so it seemed to have lost a cancel. One on a failing disk was not allowed to answer that it had failed.
-- What may be transferred was worked out with owed funding as a loss, and a new reason for a cancel was not known.
+- What may be transferred was worked out with owed funding as a loss, and without regard to stale prices, and a new reason for a cancel was not known.
 - Nine of 13 damaged files were the saved book's small ones. The folder is now drawn first.
 - Two mistakes made runs pass too easily, and only the figures showed them. Liars repeated their first bout's lies, because they cache a spell by its place in the plot.
   And no honest validator read a false block, because the liar's own nil vote came first and was taken for giving up.
