@@ -66,7 +66,7 @@ The adversary was run only on the scenarios that concern each patch:
 | `1-two-encodings`, `4-cached-validation`, `8-postdated-cut`, `9-spent-credit` | 90, 112, 62, 121 |
 | `dripped-block`, `forgotten-lock`, `lost-disks`, `no-backfill`, `too-few-books` | 124, 186, 37, 47, 145 |
 | `6-proven-height`, `7-unwitnessed-block` | **None,** in 117 and 65 seeds of `lies`. The old traders were not run beside them, so whether the new ones make these rarer is not known |
-| `2-clogged-lane`, `3-relayed-height`, `5-evidence-flood` | Not run. Each has needed hundreds of seeds, or has never been found |
+| `2-clogged-lane`, `3-relayed-height`, `5-evidence-flood` | Not run |
 
 ## What the first runs found
 

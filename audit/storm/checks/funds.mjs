@@ -28,7 +28,8 @@ function transferable(j, { node, sentAt, answer }) {
   // An account with a position cannot be emptied, so it must keep the least deposit.
   if (answer.positions?.some((p) => micros(p.size)))
     free = smallest(free, largest(0n, equity - micros(j.record.genesis.rules.min_deposit)));
-  if (answer.withdrawalsSuspended) free = 0n; // as after a long halt, which leaves the prices stale
+  // Stale prices, as after a long halt, stop transfers too. A pause stops only withdrawals, and the answer does not say which it is.
+  if (answer.withdrawalsSuspended && answer.transferable === "0") free = 0n;
   const isRight = micros(answer.transferable) === free && micros(answer.withdrawable) <= free;
   j.check(12, isRight, "what may leave an account", () => `${j.about(node, sentAt)}: not ${free} in ${JSON.stringify(answer)}`);
 }
