@@ -10,7 +10,7 @@ things stood when it was written; [docs/](../docs/architecture.md) says how they
 | Consensus | [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
 | The book | [its layout](book-layout.md), [order ids](order-ids.md), [funding and fast makers](funding-and-fast-makers.md), [the setting signed last](last-setting-stands.md), [makers before takers](makers-before-takers.md), [exits](exits.md), [TWAP orders](twap.md), [bounds on matching](matching-bounds.md), [sharing a block](sharing-a-block.md), [real depth and funding](real-depth.md), [outcomes that name their envelope](outcome-fingerprints.md), [the speed of matching](matching-speed.md), [matching on several cores](parallel-matching.md), [winning back what new rules cost](winning-back-the-peak.md), [placements on several cores](parallel-placements.md), [cheaper fills](cheaper-fills.md), [giving way to a match](giving-way-to-a-match.md) |
 | The ledger | [its state](ledger-state.md), [records of orders, and the price of a gigabyte](order-records.md), [liquidation](liquidation.md), [the rules of risk](risk-rules.md), [where prices come from](prices.md), [what each theft gained](attack-gains.md), [a second review of the money](second-money-review.md), [a third](third-money-review.md) and [a fourth](fourth-money-review.md), [stops in a reopening book](reopening.md) |
-| Coming back | [the first upgrade](first-upgrade.md), [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [one database](one-database.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [what a block commits to](block-digests.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md) |
+| Coming back | [the first upgrade](first-upgrade.md), [trying it by hand](upgrade-by-hand.md), [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [one database](one-database.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [what a block commits to](block-digests.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md) |
 | Speed and overload | [the baseline](baseline.md), [what a validator costs](validator-cost.md), [cheaper signatures](signatures.md), [twice the peak, and what still misses](twice-the-peak.md), [earlier figures](earlier-performance.md), [large blocks](large-blocks.md), [faults at the full rate](faults-at-the-peak.md), [past the limit](overload.md), [one budget of work](work-budget.md), [a stated capacity and a window](stated-capacity.md), [why trading collapsed under faults](collapse-under-faults.md), [keeping blocks short](short-blocks.md), [carrying copies once](copies.md), [useful cancels without a book, and short halts](cancels-without-a-book.md), [takers at the cap, and liquidations in cancel-only blocks](takers-and-liquidations-at-the-limit.md) |
 | The API | [admission](api-admission.md), [streams](api-streams.md), [a session for each bot](sessions.md), [observers](observers.md), [history](history-index.md), [answers that were wrong](wrong-answers.md) |
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [a crowd of them](crowd-benchmark.md) |
@@ -299,3 +299,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 282 | [An account's profit differed at a node that had been away](bug-282-profit-differs-by-node.md) | fixed |
 | 315 | [A book with nothing in it was held on to for 20 s](bug-315-blank-book-waits.md) | fixed |
 | 316 | [A proposer spun, and leaked goroutines](bug-316-proposer-spins.md) | fixed |
+| 380 | [Forged decrees cost their sender nothing](bug-380-forged-decrees-were-free.md) | fixed |

@@ -761,3 +761,15 @@ The reviewer changed two tests, which nobody else has checked:
 
 - `TestAnObserverLeavesAnUpstreamThatLies` takes either check of a false ledger, since that of its charters now comes first. `TestAFalseLedgerIsRefusedBeforeItIsLoaded` fails without the other.
 - The test of a period that began in an absence now requires another node's figure or none, at every minute.
+
+## The changes for the first upgrade, and for decrees
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestDataOfThePriorFormatIsUsedAndMarkedAnew` | Deleted | The rule changed: format 3 is refused. `TestDataOfAnotherFormatIsRefusedAndLeftAlone` has gained that case, and a newer book |
+| `TestTheGangKnowsEveryKindOfAction` | Passes over decrees | As strict for every older kind. But the thief plays no decree, so the ledger's and the lane's own tests must cover bad ones |
+| The simulator's `readCut` | A batch of a later charter carries nothing | It follows the rule, and is as strict |
+| `TestABookCrossesWholeIntoProtocol2`, `TestProtocol1MatchesAsTheFirstReleaseDid` | The upgrade's height is set before the ledger is made | The same seeds, digests and assertions |
+| `findsAllAsItWas` | Looks for "saved book is of no use", not "of no use" | Right: the shorter text also matched an observer's note on an upstream |
+| `TestStateSyncStopsAValidatorThatLacksTheNextProtocol` | Donors stock their shelves directly | The same assertions |
+| `TestAFalseLedgerIsRefusedBeforeItIsLoaded`, `TestADownstreamThatReadsSlowlyHoldsFewOldLedgers`, two tests of `config` | New arguments and headers | The same assertions |

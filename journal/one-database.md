@@ -11,6 +11,11 @@ All four stores are now opened by `store/kv`. CometBFT's own adapter for Pebble 
 |---|---|
 | Copy into a draft, and rename it | Needs twice the room, so a validator whose blocks fill half its disk could not upgrade |
 | Read from both for ever | Keeps two databases |
-| **Copy 4 MiB at a time, and delete each share from LevelDB if under 4 GiB is free** | Chosen. Every key is always in one or both, so after a crash it copies again what LevelDB still has |
+| Before the start, copy 4 MiB at a time, and delete each share from LevelDB if under 4 GiB is free | Built first (96466d41). It moved 512 MiB in 2.9 s with room and 5.2 s without, so 500 GB would have kept every validator from voting for 45 minutes |
+| Copy beforehand, while the old release runs | Changes a home before its operator agrees, and needs twice the room |
+| **Move the shares in the background, and read from both until LevelDB is empty** | Chosen. The start waits only for LevelDB to open, and for the few saved proposals to be copied |
 
-One run of each moved 512 MiB in 2.9 s with room, and in 5.2 s without, on three shared cores. The validator does not vote until the migration has ended. LevelDB remains a dependency for this alone.
+Writes go to Pebble alone. So a deletion leaves a tombstone there, in the same batch, or else a pruned block would come back. A share is copied under the database's lock, and skips
+each key that has been written or deleted since. A full disk gets back the room of pruned blocks only as the move passes them. LevelDB remains a dependency for this alone.
+
+`BenchmarkMigration` times the opening, the move and the writes that it delays. It has yet to be run on a quiet machine, and no large store has been moved.
