@@ -62,3 +62,10 @@ The cost is that a needless second cancel in an overload, or a renewal of the de
 **What no answer can cover.** A validator that stands by for another lane answers before it knows that it will have to carry a cancel. So it no longer holds a cancel that can lapse, unless it has heard it in another lane.
 By reading, one case is left. The other lane fails, this one is short of room, two keys cancel one order, and the first key is revoked before a block takes its cancel. The second then waits for the claim to end, though it was called received.
 Carrying every such cancel was written and taken out again: one account could have had thousands held, and then spent the credit that a halted lane keeps for everybody's urgent cancels.
+
+## Attempts to break the last fix
+
+A reviewer who did not write it closed that last case. A held cancel whose order is open is now *owed*: if the other lane fails, it is urgent whatever has claimed the order.
+An account may have 8 owed envelopes, and 4 more for each open order. Any further one is not held, so its answer comes from this lane's real room. That bound meets the objection above.
+`TestAStandbyCarriesEveryCancelOfAnOpenOrderThatItCalledReceived` sends 1,000 cancels of one order. No real validators were run, and the added urgent load was not measured.
+By reading, a cancel whose order this validator has not yet heard of is still called received and shelved. A second such cancel of that order waits for the first one's claim.

@@ -108,6 +108,7 @@ type waiting struct {
 	unchecked bool      // Its signature has not been checked, so it may only be kept.
 	isTrial   bool      // It was held to learn whether another lane gets the account's envelopes.
 	letDown   bool      // It was held, and the other lane failed, so it is not held again.
+	isOwed    bool      // It was called received while an order that it cancels was open, and then held.
 }
 
 // New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
@@ -242,7 +243,7 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	if known.any((committed | carried).of(w.Envelope)) {
 		return nil
 	}
-	if known.any(heard.of(w.Envelope)) && !w.letDown && q.standby.hasRoom(w) {
+	if known.any(heard.of(w.Envelope)) && !w.letDown && q.mayHold(w) {
 		q.orders.unclaim(w.Envelope)
 		q.hold(w)
 		return nil

@@ -49,10 +49,10 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 	case known.any((carried | onStandby).of(w.Envelope)):
 		return redundant, errHasIt
 	}
-	// A cancel that can lapse is not held on a guess. It might lapse meanwhile, and leave the next one to be shelved after its answer.
+	// A cancel that can lapse is not held on a guess. It might lapse meanwhile.
 	canWait := !w.HasCancel() || !w.Lapsed(math.MaxInt64)
 	othersCarryIt := known.any(heard.of(w.Envelope)) || canWait && q.standby.standsBy(w.Account)
-	if othersCarryIt && q.standby.hasRoom(w) {
+	if othersCarryIt && q.mayHold(w) {
 		return held, nil
 	}
 	return q.routeOwn(w, now)
@@ -85,7 +85,9 @@ func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
 	if laneIsIdle && q.whyNoOrders(w, now) == nil {
 		return false
 	}
-	return q.isUrgent(w.Envelope) && q.urgent.bytes < maxUrgentBytes
+	// An earlier cancel's claim does not count against one that is owed: it is too late to tell the sender to try elsewhere.
+	isStillOwed := w.isOwed && q.isUseful(w.Envelope)
+	return (isStillOwed || q.isUrgent(w.Envelope)) && q.urgent.bytes < maxUrgentBytes
 }
 
 // whyNotWhole says why the lane cannot take all of w, or returns nil if it can.

@@ -148,3 +148,32 @@ func TestAStandbyDoesNotHoldACancelThatCanLapse(t *testing.T) {
 		t.Errorf("the second gets %v", verdict)
 	}
 }
+
+// The first cancel claims the order, but its key may be revoked before a block takes it.
+func TestAStandbyCarriesEveryCancelOfAnOpenOrderThatItCalledReceived(t *testing.T) {
+	r := newRig(t)
+	r.standBy()
+	r.rest(1, 7)
+	r.haltWithRoom(rate)
+	var received []*envelope.Envelope
+	for range 1000 {
+		if e := r.envelope(1, cancel(7)); r.offer(e) == nil {
+			received = append(received, e)
+		}
+	}
+	for range 10 { // The network is heard, but no lane carries those.
+		r.hear(r.envelope(2, place))
+		r.wait(200 * unit.Millisecond)
+	}
+	for i, e := range received {
+		if !r.hasCarried(e) {
+			t.Fatalf("cancel %d of %d was called received, and is not carried", i, len(received))
+		}
+	}
+	if got, most := len(received), spareOwed+owedPerOrder+1; got < 2 || got > most {
+		t.Errorf("one order made %d cancels urgent, want 2 to %d", got, most)
+	}
+	if len(r.standby.owed) != 0 {
+		t.Errorf("with nothing held, the standby still owes %v", r.standby.owed)
+	}
+}

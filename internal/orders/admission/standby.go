@@ -46,6 +46,11 @@ const (
 	// An account is forgotten after accountMemory with no news. Beyond maxSharedAccounts, copies are carried.
 	accountMemory     = 300 * unit.Second
 	maxSharedAccounts = 1 << 17
+
+	// Every owed envelope becomes urgent if the other lane fails, so open orders must bound those too. An account may have
+	// spareOwed of them on hold, and owedPerOrder more for each open order, which covers a quote that moves in every block.
+	owedPerOrder = 4
+	spareOwed    = 8
 )
 
 // standby holds the envelopes that another lane is relied on to carry.
@@ -53,6 +58,8 @@ type standby struct {
 	shelf
 	unheard     []hold
 	uncommitted fifo[waiting] // those that have been heard in another lane
+	// owed counts each account's held envelopes that have isOwed.
+	owed map[unit.Address]int32
 
 	accounts map[unit.Address]*sharedAccount
 	sweptAt  unit.Time
@@ -93,6 +100,7 @@ const (
 
 func newStandby() standby {
 	return standby{
+		owed:     map[unit.Address]int32{},
 		accounts: map[unit.Address]*sharedAccount{},
 		lags:     map[unit.Validator]unit.Time{},
 	}
@@ -158,7 +166,7 @@ func (s *standby) giveUp(account unit.Address, now unit.Time) {
 // is full, a useful cancel is the only thing that an honest lane is sure to carry.
 func (q *Queue) isFitForTrial(w waiting, way route, now unit.Time) bool {
 	a := q.standby.accounts[w.Account]
-	if a == nil || a.role != awaitingTrial || now < a.nextTrial || !q.standby.hasRoom(w) {
+	if a == nil || a.role != awaitingTrial || now < a.nextTrial || !q.mayHold(w) {
 		return false
 	}
 	copyingHasStopped := now-a.seenAt > patience // as it does after a failover
@@ -178,8 +186,21 @@ func (q *Queue) beginTrial(w waiting) {
 	q.hold(w)
 }
 
+// mayHold reports whether the standby has room for w, and could make its cancels urgent if the other lane failed.
+func (q *Queue) mayHold(w waiting) bool {
+	if !q.standby.hasRoom(w) {
+		return false
+	}
+	open := q.orders.counts[q.orders.accountKey(w.Account)]
+	return q.standby.owed[w.Account] < spareOwed+owedPerOrder*open || !q.isUseful(w.Envelope)
+}
+
 func (q *Queue) hold(w waiting) {
 	s := &q.standby
+	w.isOwed = q.isUseful(w.Envelope)
+	if w.isOwed {
+		s.owed[w.Account]++
+	}
 	s.add(w)
 	before := q.copies.advance(w.Envelope, onStandby)
 	if before.any(heard.of(w.Envelope)) {
@@ -335,7 +356,14 @@ func (q *Queue) awaitCommit(w waiting, now unit.Time) {
 }
 
 func (q *Queue) endHold(w waiting) {
-	q.standby.remove(w)
+	s := &q.standby
+	s.remove(w)
+	if w.isOwed {
+		s.owed[w.Account]--
+		if s.owed[w.Account] == 0 {
+			delete(s.owed, w.Account)
+		}
+	}
 	q.copies.unmark(w.Envelope, heldMarks)
 }
 
