@@ -21,4 +21,11 @@ Those are means of ten searches for an unknown name, on a busy machine.
 New chunks get filters, and older ones are searched as bytes. The index notes the time at which filters begin, so one from db3998e8 opens unchanged. The cost at the peak is one more key for each chunk that has names, and was not measured.
 Searches for an order take turns apart from other queries. `TestABusyAccountFindsAnyOrderByItsClientID` and `TestSearchesForOrdersHoldUpNoOtherQuery` fail without these.
 
-A search by ID starts at the time in the ID, and keeps its bound of 400,000 orders. So it still refuses for an unfilled order that outlived that many of its account's others.
+## Attempts to break the fix
+
+A reviewer who did not write it mended two faults, each with a test in `history/client_id_test.go`.
+
+- **The filters of unfilled orders were kept for 30 days, and their chunks for an hour.** At 70,000 named orders a second that would have been about 360 GB. A desk's searches would have passed their bound within a day, and failed again.
+- **A search by ID still gave up after 400,000 orders.** It now reads the chunks of the minute after the signing, and then the filters. Those get an ID only if its order lived longer, so quotes add no keys.
+
+The search by ID was tried on 600,000 orders, and not timed.

@@ -118,7 +118,43 @@ func TestABusyAccountFindsAnyOrderByItsClientID(t *testing.T) {
 				if o, found, err := x.OrderByClientID(t.Context(), ana, name); err != nil || found != (id != 0) || o.ID != id {
 					t.Errorf("%x is order %d (%v), want %d", name, o.ID, err, id)
 				}
+				if o, found, err := x.Order(t.Context(), ana, id); id != 0 && (!found || o.ClientID != name) {
+					t.Errorf("order %d has the name %x (%v), want %x", id, o.ClientID, err, name)
+				}
 			}
 		})
+	}
+}
+
+// A filter that outlasted its chunk would fill the disk, and use up the bytes that a search may read.
+func TestAFilterIsPrunedWithItsChunk(t *testing.T) {
+	for chunks, filters := range filterKinds {
+		if chunks.table() != filters.table() {
+			t.Errorf("chunks of kind %d and their filters are kept for different times", chunks)
+		}
+	}
+}
+
+// Each order has a segment of its own, on one side or the other of the age from which its ID is in a filter.
+func TestAnOrderIsFoundByItsIDHoweverLongItLived(t *testing.T) {
+	c := newChain(t, 1, minute)
+	c.act(unit.Second, "ben", testkit.Place(envelope.Order{Price: c.price, Size: 100, Expiry: 1000}))
+	v := c.validator(forever).run().follow()
+	v.stopRun()
+	s := v.Index.orders
+	for _, life := range []unit.Time{0, longLife - 1, longLife, longLife + 1, longLife + 2, 10 * longLife} {
+		s.time += hour
+		s.tail.start = s.time
+		ended := block.Outcome{ID: unit.ID(s.time - life), Status: block.Cancelled}
+		s.tail.addOrder(s.tail.chunk(series{unfilledOrders, ana}), Place{s.height, s.time, 0}, &ended, new(match.Terms))
+		if err := s.seal(); err != nil {
+			t.Fatal(err)
+		}
+		if _, found, err := v.Index.Order(t.Context(), ana, ended.ID); !found {
+			t.Errorf("an order that lived for %d µs is not found: %v", life, err)
+		}
+		if found, _ := v.Index.OrdersWithIDs(t.Context(), ana, ended.ID-1, 3); len(found) != 1 {
+			t.Errorf("an order that lived for %d µs is not found among its neighbours", life)
+		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// maxSearchBytes bounds what the search for one order decodes of each of its two
+// maxSearchBytes bounds what a search by client ID decodes of each of its two
 // series. It is some hundreds of thousands of orders.
 const maxSearchBytes = 8 << 20
 
@@ -42,14 +42,14 @@ func ordersOf(account unit.Address) []series {
 // far has had it: it may still be on its way. If that cannot be told, it
 // refuses with not_kept or catching_up.
 func (x *Index) Order(ctx context.Context, account unit.Address, id unit.ID) (Order, bool, error) {
-	return x.find(ctx, account, x.windowOf(id), func(o *Order) bool { return o.ID == id })
+	return x.find(ctx, account, x.windowOf(id, 1), func(o *Order) bool { return o.ID == id })
 }
 
 // OrdersWithIDs is Order for count IDs from first, in one search. It gives those that it
 // has found, in no order, even with an error. One that has just ended may be given as open.
 func (x *Index) OrdersWithIDs(ctx context.Context, account unit.Address, first unit.ID, count int) ([]Order, error) {
 	found := map[unit.ID]Order{}
-	_, _, err := x.find(ctx, account, x.windowOf(first), func(o *Order) bool {
+	_, _, err := x.find(ctx, account, x.windowOf(first, count), func(o *Order) bool {
 		if first <= o.ID && o.ID < first+unit.ID(count) {
 			found[o.ID] = *o
 		}
@@ -58,10 +58,11 @@ func (x *Index) OrdersWithIDs(ctx context.Context, account unit.Address, first u
 	return slices.Collect(maps.Values(found)), err
 }
 
-// windowOf is the time in which an order with that ID, or a higher one, can have ended.
-func (x *Index) windowOf(id unit.ID) window {
+// windowOf is the time in which the orders with count IDs from first can have ended.
+func (x *Index) windowOf(first unit.ID, count int) window {
 	// No block takes an ID that is further ahead of its time than this.
-	return window{from: max(min(id, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0), to: endOfTime, oldest: true}
+	from := max(min(first, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0)
+	return window{from: from, to: endOfTime, oldest: true, ids: idRange{first, unit.ID(count)}}
 }
 
 // OrderByClientID is Order for a name that the trader gave. Of several with that
@@ -145,8 +146,9 @@ func (x *Index) search(v *view, account unit.Address, w window, wanted func(*Ord
 		err = cmp.Or(err, v.scan(s, w, func(e entry) bool {
 			order := x.readOrder(account, e.Place, wire.NewReader(e.payload))
 			if !wanted(&order) {
-				gaveUp = gaveUp || v.scanned > maxSearchBytes
-				return v.scanned <= maxSearchBytes
+				isTooLong := w.ids.count == 0 && v.scanned > maxSearchBytes
+				gaveUp = gaveUp || isTooLong
+				return !isTooLong
 			}
 			if found == nil || w.precedes(e.Place, found.Place) {
 				found = &order
@@ -157,8 +159,7 @@ func (x *Index) search(v *view, account unit.Address, w window, wanted func(*Ord
 			w.stopAt(found.Time)
 		}
 	}
-	missedLater := !w.oldest && gaveUp // of several with one name, the last may lie in what was not searched
-	if err == nil && (missedLater || gaveUp && found == nil) {
+	if err == nil && gaveUp { // of several with one name, the last may lie in what was not searched
 		err = errTooManyOrders
 	}
 	return found, err
@@ -263,6 +264,9 @@ func (g *segment) addOrder(c *chunk, at Place, o *block.Outcome, terms *match.Te
 	g.add(c, at, terms.Append(appendOutcome(g.scratch[:0], at, o)))
 	if o.ClientID != (unit.ClientID{}) {
 		c.names = append(c.names, o.ClientID)
+	}
+	if at.Time > o.ID.Time()+longLife {
+		c.names = append(c.names, nameOfID(o.ID))
 	}
 }
 

@@ -55,6 +55,7 @@ type window struct {
 	limit    int
 	after    *Place
 	name     unit.ClientID // or zero: orders with another client ID may be left out
+	ids      idRange       // or empty: orders with other IDs may be left out
 }
 
 const cursorBytes = 12
@@ -230,7 +231,7 @@ func (v *view) scan(s series, w window, visit func(entry) bool) error {
 		v.scanned, going = v.scanned+len(chunk), malformed == nil
 		for i := 0; going && i < len(entries); i++ {
 			e := entries[i]
-			isWanted := e.Time >= floor && w.holds(e.Place) && w.mayHaveName(e.payload)
+			isWanted := e.Time >= floor && w.holds(e.Place) && w.mayHaveName(e.payload) && w.mayHaveID(e)
 			going = !isWanted || visit(e)
 		}
 		return going
@@ -241,8 +242,8 @@ func (v *view) scan(s series, w window, visit func(entry) bool) error {
 		return malformed
 	}
 	walk := v.walk
-	if w.name != (unit.ClientID{}) {
-		walk = v.walkNamed
+	if w.name != (unit.ClientID{}) || w.ids.count > 0 {
+		walk = v.walkFiltered
 	}
 	if err := walk(s, keys, visitChunk); err != nil || !going {
 		return cmp.Or(err, malformed)

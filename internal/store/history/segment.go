@@ -57,7 +57,7 @@ func (g *segment) takes(at unit.Time) bool {
 type chunk struct {
 	bytes []byte
 	last  Place
-	names []unit.ClientID // of its orders, for their filter; no reader has them
+	names []unit.ClientID // the keys of its filter; no reader has them
 }
 
 func (g *segment) chunk(s series) *chunk {

@@ -79,7 +79,7 @@ func (k kind) table() *table {
 	switch k {
 	case hourCandles, dayCandles, dayValues:
 		return eternal
-	case unfilledOrders, recentValues:
+	case unfilledOrders, unfilledNames, recentValues:
 		return fleeting
 	}
 	return lasting
