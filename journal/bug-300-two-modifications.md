@@ -18,6 +18,11 @@ The quote is now lost in 0 tries of 5. `match/modify_test.go` has every order of
 | Option | Why not |
 |---|---|
 | Look at all of the block's replacements with the name | An account could make each modification scan thousands |
-| Also count a plain order of the same block | Its ID has not been checked by then. It may be a replay of an order that has filled, and the modification would then place that quote again |
+| Count any plain order of the same block | It may be a replay of an order that has filled, and the modification would then place that quote again |
 
-So a bot must still wait for an order's answer before it first modifies it by cloid.
+## Attempts to break the fix
+
+A reviewer who did not write it placed an order and modified it by cloid in one block, which still lost the quote. A modification now also counts the block's newest plain order with that cloid,
+if its ID is free and no cancel, noop or expiry has reached it (`match/arrivals.go`). Two tests in `match/modify_test.go` have six orders of arrival, a replay and both kinds of cancel.
+
+An order in a bracket is still not counted, and the guide says to wait for its answer. Its replacement would have to join a bracket that is not yet in the book, or else rest without its exits.

@@ -17,4 +17,16 @@ There are three limits on the way, and each needed a change.
 Exempting every reduce-only order was rejected. They may be of one lot, so that is a free flood, and a maker's reduce-only quotes would use up any allowance that they shared.
 `gate/limiter_test.go` and `match/rate_test.go` hold both the exit and its bounds.
 
-One case stays. A closing order that arrives a block after a throttled order with a higher ID is ignored, as any order is, and must be signed again.
+## Attempts to break the fix
+
+A closing order was still ignored, with no outcome, if it came a block after a throttled order with a higher ID. A desk whose quoter's clock is ahead of its hedger's would meet that every time.
+A reviewer who did not write the fix had the book remember an account's highest IDs beyond the rate one by one, up to an eighth of those within it. That is about 4 s of its rate, and at least 75.
+
+| Option | Why not |
+|---|---|
+| A second mark, for closing orders alone | Another action may have had that ID, which would then have two outcomes |
+| Remember every ID | The rate would no longer bound the memory |
+
+An order that more than so many have overtaken is still ignored. The time and memory that the new marks cost in a flood were not measured.
+
+That change had a hole of its own, found by reading. The single mark had also stopped a grant that a throttled revocation had overtaken. So an account action below any such ID is refused. `match/rate_test.go` has both cases.

@@ -1,7 +1,7 @@
 // Holds every answer to a question, and all that streams and sockets sent, against the replay in verdict.mjs.
 import { lotValue } from "./checks/arithmetic.mjs";
 import { losesData } from "./checks/spells.mjs";
-import { decodeFill, decodeStatement, micros } from "./wire.mjs";
+import { REASONS, decodeFill, decodeStatement, micros } from "./wire.mjs";
 
 // An answer takes in every block that was seen before its question was sent. A socket's push answers no question.
 const PUSH_AGE_MS = 4400,
@@ -370,7 +370,8 @@ export function answers(j) {
         const told = () =>
           `${who()}: ${JSON.stringify(answer).slice(0, 200)}; outcomes ${o.outcomes.map((x) => `${x.status}@${x.height}`)}, reset ${o.gone}; the chain was at ${j.heightAt(q.sentAt)}`;
         const had = o.outcomes.find((x) => o.id === wanted || x.name)?.height ?? o.fills[0]?.height;
-        if (!got) check(promise, !(had <= oldest), "no such order", told);
+        const neverPlaced = answer.inForce && o.end?.status === "cancelled" && REASONS[o.end.reason] === "order_closed";
+        if (!got) check(promise, neverPlaced || !(had <= oldest), "no such order", told);
         else if (OPEN.includes(got.status) || got.status === "open")
           check(
             promise,

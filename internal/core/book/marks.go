@@ -32,6 +32,7 @@ var (
 	Emptied    = Scope{kind: 15} // only deferred: the orders that were open when the account had equity for none
 	Unswept    = Scope{kind: 16} // only deferred: one more than the account's dead orders, when they were last counted
 	OlderNoops = Scope{kind: 20} // only lasting, and set only by protocol 1: the highest ID voided by a noop that has lost its own mark
+	LastExcess = Scope{kind: 30} // the highest ID that has a mark in an Excess scope
 )
 
 const (
@@ -42,6 +43,7 @@ const (
 	caughtKind  = 18
 	cappedKind  = 19
 	noopKind    = 21
+	excessKind  = 31
 	dueKind     = 26
 )
 
@@ -113,6 +115,30 @@ func Reused(id unit.ID) Scope {
 	s := Scope{kind: 13}
 	binary.BigEndian.PutUint64(s.name[:], uint64(id))
 	return s
+}
+
+// Excess is the scope of one ID that was used beyond the message rate. An account's marks in these scopes are in order of ID.
+func Excess(id unit.ID) Scope {
+	s := Scope{kind: excessKind}
+	binary.BigEndian.PutUint64(s.name[:], uint64(id))
+	return s
+}
+
+// LimitExcess leaves an account its highest marks in Excess scopes, up to limit, and raises Throttle to stand for the others.
+func (b *Book) LimitExcess(a *Account, limit int) {
+	surplus := b.countMarks(a, excessKind) - limit
+	if surplus <= 0 {
+		return
+	}
+	var lowest []unit.ID
+	b.marks[shard.Of(a.address)].bySubject.Ascend(note{account: a.address, scope: Excess(0)}, func(n note) bool {
+		lowest = append(lowest, n.id)
+		return len(lowest) < surplus
+	})
+	for _, id := range lowest {
+		b.marks.set(note{account: a.address, scope: Excess(id)})
+	}
+	b.Mark(a, Throttle, lowest[surplus-1])
 }
 
 // Parted is the scope of a replacement whose cancel has ended the old order, ahead of its placement.

@@ -161,7 +161,8 @@ func (r *run) act(e *envelope.Envelope, i int) {
 	switch {
 	case x.IsRevocation():
 		r.revoke(t, e, &x, c)
-	case c == throttled:
+	// A revocation beyond the rate leaves no mark if it finds no key. So no action may follow a higher ID that came beyond the rate.
+	case c == throttled, c == granted && x.ID() < t.lastExcess:
 		r.answer(t, e, x.ID(), refusal.RateLimited)
 	case c == granted && r.voided(t, e):
 		r.answer(t, e, x.ID(), refusal.Replayed)

@@ -1,6 +1,8 @@
 package match
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -25,8 +27,8 @@ func (c claim) fresh() bool { return c <= throttled }
 // claim uses an ID if it can.
 //
 // The book remembers IDs one by one only up to the account's message rate, which
-// so bounds its memory. Beyond that they are remembered until the block's end,
-// and then as a single mark that stands for every ID up to the highest of them.
+// so bounds its memory. Beyond that they are remembered until the block's end. The highest
+// few then get a mark each, and a single mark stands for every ID up to the highest of the rest.
 func (r *run) claim(t *trader, id unit.ID) claim {
 	if id > r.newest {
 		return early
@@ -36,21 +38,34 @@ func (r *run) claim(t *trader, id unit.ID) claim {
 
 // claimTarget is claim for the ID that a cancel names, which may be further ahead: see targetIsEarly.
 func (r *run) claimTarget(t *trader, id unit.ID) claim {
+	if past := r.pastClaim(t, id); past != granted {
+		return past
+	}
+	if len(t.overflow) == 0 && !r.atRate(t) {
+		r.book.Use(t.Account, id)
+		return granted
+	}
+	t.desk.overflow[subject{t, id}] = struct{}{}
+	t.overflow = append(t.overflow, id)
+	return throttled
+}
+
+// pastClaim says whether an ID is stale or repeated, without using it. It gives granted for one that is free.
+func (r *run) pastClaim(t *trader, id unit.ID) claim {
 	switch {
 	case id < r.book.Horizon() || id <= t.throttle:
 		return stale
+	case id <= t.lastExcess && r.book.Marked(t.Account, book.Excess(id)) != 0:
+		return repeated
 	case r.book.Used(t.Account, id):
 		return repeated
-	case t.overflow == 0 && !r.atRate(t):
-		r.book.Use(t.Account, id)
+	case len(t.overflow) == 0:
 		return granted
 	}
 	if _, ok := t.desk.overflow[subject{t, id}]; ok {
 		return repeated
 	}
-	t.desk.overflow[subject{t, id}] = struct{}{}
-	t.overflow = max(t.overflow, id)
-	return throttled
+	return granted
 }
 
 // atRate reports whether a trader has used all the IDs that its message rate
@@ -87,11 +102,30 @@ func (r *run) passesBeyondRate(p *placement) bool {
 	return true
 }
 
-// closeThrottles replaces the block's IDs beyond each account's rate with one mark.
+// excessPart is the part of idsInWindow that the book remembers besides, of an account's highest IDs beyond its rate.
+// Without those, one such ID would hide every lower one, and so an order to close a position that it had overtaken.
+const excessPart = 8
+
+// closeThrottles marks the block's IDs beyond each account's rate.
 func (r *run) closeThrottles(d *desk) {
 	for _, t := range d.roster {
-		if t.overflow != 0 {
-			r.book.Mark(t.Account, book.Throttle, t.overflow)
+		switch {
+		case len(t.overflow) == 0:
+		case r.isProtocol1():
+			r.book.Mark(t.Account, book.Throttle, slices.Max(t.overflow))
+		default:
+			r.markExcess(t)
 		}
 	}
+}
+
+func (r *run) markExcess(t *trader) {
+	kept := r.idsInWindow(t) / excessPart
+	slices.Sort(t.overflow)
+	highest := t.overflow[max(len(t.overflow)-kept-1, 0):] // with one more, which then stands for all below it
+	for _, id := range highest {
+		r.book.Mark(t.Account, book.Excess(id), id)
+	}
+	r.book.Mark(t.Account, book.LastExcess, slices.Max(highest))
+	r.book.LimitExcess(t.Account, kept)
 }

@@ -90,18 +90,19 @@ type revocation struct {
 }
 
 type person struct {
-	revoked  []revocation
-	noops    []signed
-	settings []signed // the account actions that stand
-	used     []unit.ID
-	excess   []unit.ID // used in this block beyond the rate
-	reused   []unit.ID // by a cancel of another client ID
-	throttle unit.ID
-	cancels  []wideCancel
-	late     []wideCancel // of replacements that came too late, and ahead of their orders
-	renewal  unit.ID
-	renewed  bool // in this block
-	deadline unit.Time
+	revoked    []revocation
+	noops      []signed
+	settings   []signed // the account actions that stand
+	used       []unit.ID
+	excess     []unit.ID // used in this block beyond the rate
+	reused     []unit.ID // by a cancel of another client ID
+	throttle   unit.ID
+	pastExcess []unit.ID // the highest that earlier blocks had beyond the rate
+	cancels    []wideCancel
+	late       []wideCancel // of replacements that came too late, and ahead of their orders
+	renewal    unit.ID
+	renewed    bool // in this block
+	deadline   unit.Time
 }
 
 type wideCancel struct {
@@ -306,18 +307,23 @@ func (m *model) claim(a unit.Address, id unit.ID) claim {
 	return m.claimTarget(a, id)
 }
 
-func (m *model) claimTarget(a unit.Address, id unit.ID) claim {
-	p, rate := m.person(a), ledger.MinMessageRate
+func (m *model) idsInWindow(a unit.Address) int {
+	rate := ledger.MinMessageRate
 	if t := m.draft.Trader(a); t != nil {
 		rate = t.MessageRate()
 	}
+	return rate * int(m.genesis.Rules.NonceBehind/unit.Second)
+}
+
+func (m *model) claimTarget(a unit.Address, id unit.ID) claim {
+	p := m.person(a)
 	p.used = slices.DeleteFunc(p.used, func(id unit.ID) bool { return id < m.horizon })
 	switch {
 	case id < m.horizon || id <= p.throttle:
 		return stale
-	case slices.Contains(p.used, id) || slices.Contains(p.excess, id):
+	case slices.Contains(p.used, id) || slices.Contains(p.excess, id) || slices.Contains(p.pastExcess, id):
 		return repeated
-	case len(p.excess) > 0 || len(p.used) >= rate*int(m.genesis.Rules.NonceBehind/unit.Second):
+	case len(p.excess) > 0 || len(p.used) >= m.idsInWindow(a):
 		p.excess = append(p.excess, id)
 		return throttled
 	}
@@ -341,7 +347,7 @@ func (m *model) act(x *signed) {
 	switch c := m.claim(x.Account, x.ID()); {
 	case x.IsRevocation():
 		m.revoke(x, c)
-	case c == throttled:
+	case c == throttled, c == granted && slices.ContainsFunc(m.person(x.Account).pastExcess, func(id unit.ID) bool { return id > x.ID() }):
 		m.answer(x, refusal.RateLimited)
 	case c == granted && m.voided(x):
 		m.answer(x, refusal.Replayed)
@@ -1020,8 +1026,12 @@ func (m *model) closeBlock() {
 		}
 	}
 	m.dropUnfillable()
-	for _, p := range m.people {
-		p.throttle, p.excess = slices.Max(append(p.excess, p.throttle)), nil
+	for a, p := range m.people {
+		p.pastExcess = slices.Sorted(slices.Values(append(p.pastExcess, p.excess...)))
+		for len(p.excess) > 0 && len(p.pastExcess) > m.idsInWindow(a)/8 {
+			p.throttle, p.pastExcess = p.pastExcess[0], p.pastExcess[1:]
+		}
+		p.excess = nil
 		p.cancels = slices.DeleteFunc(p.cancels, func(w wideCancel) bool { return w.id < m.horizon })
 	}
 }

@@ -60,3 +60,42 @@ func TestAModificationDoesNotBringBackAQuoteThatWasCancelledInItsBlock(t *testin
 		t.Errorf("the open prices are %v", got)
 	}
 }
+
+// Request 0 places the quote, and each of the others modifies it.
+func TestAnOrderCanBeModifiedByItsClientIDInItsOwnBlock(t *testing.T) {
+	for _, arrival := range [][]unit.Time{{0, 1}, {1, 0}, {0, 1, 2}, {0, 2, 1}, {2, 0, 1}, {0, 1, 0, 1}} {
+		v := newWalletVenue(t)
+		var requests []*envelope.Envelope
+		for _, ms := range arrival {
+			change := modifyByName
+			if ms == 0 {
+				change = nil
+			}
+			requests = append(requests, v.later(1+ms, change, namedBid(99_000+unit.Ticks(ms))))
+		}
+		v.commit(requests...)
+		if got, want := v.openPrices(), 99_000+unit.Ticks(slices.Max(arrival)); !slices.Equal(got, []unit.Ticks{want}) {
+			t.Errorf("after requests %v the open prices are %v, want %v", arrival, got, want)
+		}
+	}
+}
+
+func TestAModificationDoesNotBringBackAnOrderOfItsBlockThatHasEnded(t *testing.T) {
+	byName := envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: quoteName}}
+	for _, how := range []string{"by ID", "by client ID", "by ID, in an earlier block"} {
+		v := newWalletVenue(t)
+		quote := v.later(1, nil, namedBid(99_000))
+		cancel := v.later(2, nil, envelope.Action{Kind: envelope.Cancel, Target: quote.ID(0)})
+		switch how {
+		case "by client ID":
+			cancel = v.later(2, nil, byName)
+		case "by ID, in an earlier block":
+			v.commit(quote)
+			v.commit(cancel)
+		}
+		v.commit(quote, cancel, v.later(3, modifyByName, namedBid(99_003)))
+		if got := v.openPrices(); got != nil {
+			t.Errorf("after a cancel %s the open prices are %v", how, got)
+		}
+	}
+}

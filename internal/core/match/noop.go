@@ -17,7 +17,7 @@ func (r *run) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
 	switch {
 	case c != granted:
 		return refusal.RateLimited // which only a throttled noop is told
-	case first < r.book.Horizon() || first <= t.throttle:
+	case first < r.book.Horizon() || first <= max(t.throttle, t.lastExcess):
 		return refusal.NonceTooOld // the book cannot tell whether the nonce was used
 	case r.book.UsedBetween(t.Account, first, last) > 1: // the noop's own ID is one
 		return refusal.Replayed

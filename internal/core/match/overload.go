@@ -55,7 +55,7 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
-	if ended && t.overflow == 0 {
+	if ended && len(t.overflow) == 0 {
 		r.mark(t, book.Parted(id, e.Fingerprint), id)
 	}
 }

@@ -37,3 +37,52 @@ func TestBeyondItsRateAnAccountCanReduceAPositionOnceInEachBlock(t *testing.T) {
 		}
 	}
 }
+
+// A desk's hedger and its quoter have different clocks, or use different validators.
+func TestAClosingOrderPassesThoughOrdersBeyondTheRateHaveOvertakenIt(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	addAccount(g, "long", 100, 10)
+	addAccount(g, "short", 10_000, -10)
+	v := newVenue(t, g)
+	quotes := func(count int) *envelope.Envelope {
+		quote := testkit.Place(envelope.Order{Price: 99_000, Size: 1, Expiry: 100, TimeInForce: envelope.IOC})
+		return v.sign("long", slices.Repeat([]envelope.Action{quote}, count)...)
+	}
+	flood := []*envelope.Envelope{v.sign("short", testkit.Place(envelope.Order{Price: 99_900, Size: 10, Expiry: 100}))}
+	for range 20 {
+		flood = append(flood, quotes(100))
+	}
+	closing := v.sign("long", testkit.Place(envelope.Order{Side: unit.Sell, Price: 99_000, Size: 1, Expiry: 100, TimeInForce: envelope.IOC, ReduceOnly: true}))
+	flood = append(flood, quotes(64))
+	v.commit(flood...)
+
+	if got := v.outcome(v.commit(closing), closing); got != "filled" {
+		t.Errorf("the closing order is %q", got)
+	}
+	if replays := v.commit(append(flood, closing)...); len(replays.Statements) != 0 {
+		t.Errorf("replays have %d outcomes", len(replays.Statements[0].Outcomes))
+	}
+}
+
+func TestARevocationBeyondTheRateStopsTheGrantThatItOvertook(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	addAccount(g, "poor", 100, 0)
+	v := newVenue(t, g)
+	sign := func(at unit.Time, actions ...envelope.Action) *envelope.Envelope {
+		return testkit.Sign(testkit.Key("poor"), unit.ID(at), actions...)
+	}
+	quote := testkit.Place(envelope.Order{Price: 99_000, Size: 1, Expiry: 100, TimeInForce: envelope.IOC})
+	var flood []*envelope.Envelope
+	for i := range unit.Time(20) {
+		flood = append(flood, sign(v.time+100*i, slices.Repeat([]envelope.Action{quote}, 100)...))
+	}
+	key := &envelope.AccountAction{Address: testkit.Address("bot")}
+	grant := sign(v.time+3*unit.Second, envelope.Action{Kind: envelope.GrantKey, Account: key})
+	v.commit(flood...)
+	v.commit(sign(v.time+4*unit.Second, envelope.Action{Kind: envelope.RevokeKey, Account: key}))
+
+	v.time += g.Rules.NonceBehind // The flood no longer counts against the rate.
+	if got := v.outcome(v.commit(grant), grant); got != "refused rate_limited" {
+		t.Errorf("the grant is %q", got)
+	}
+}

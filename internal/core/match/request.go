@@ -87,16 +87,19 @@ type naming struct {
 func (r *run) replaceNamed(p *placement, name unit.ClientID, c claim) refusal.Code {
 	t := p.trader
 	listed, isListed := r.listedReplacement(t, name, p.id)
+	isArriving := false
 	if h := t.FirstNamed(name, p.id); h != 0 {
 		r.inheritFrom(p, h)
 	} else if isListed {
 		r.inherit(p, listed)
+	} else {
+		isArriving = r.endsArrivingOrder(t, name, p.id)
 	}
 	if isListed {
 		r.cancelOrder(t, listed, refusal.Replaced)
 	}
 	wasOpen := r.cancelNamed(t, name, p.id, c, refusal.Replaced)
-	if !wasOpen && !isListed {
+	if !wasOpen && !isListed && !isArriving {
 		return refusal.OrderClosed
 	}
 	return refusal.None

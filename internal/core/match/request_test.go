@@ -145,7 +145,7 @@ func (m *model) noop(x *signed, c claim) refusal.Code {
 	switch {
 	case c == throttled:
 		return refusal.RateLimited
-	case first < m.horizon || first <= p.throttle:
+	case first < m.horizon || first <= slices.Max(append([]unit.ID{p.throttle}, p.pastExcess...)):
 		return refusal.NonceTooOld
 	case slices.ContainsFunc(p.used, func(id unit.ID) bool { return id != x.ID() && id/1000 == first/1000 }):
 		return refusal.Replayed
@@ -176,7 +176,7 @@ func (m *model) cancelReplaced(x *signed, c claim) (code refusal.Code) {
 		if listed := m.listedReplacement(x); listed != nil {
 			m.seen["modified twice by name"]++
 			m.cancelOrder(x.Account, listed.x.ID(), refusal.Replaced)
-		} else if !slices.ContainsFunc(m.orders, w.reaches) {
+		} else if !slices.ContainsFunc(m.orders, w.reaches) && !m.endsArrivingOrder(w) {
 			code = refusal.OrderClosed
 		}
 		m.cancelWide(w, c)
@@ -204,6 +204,26 @@ func (m *model) cancelUnknown(x *signed, target unit.ID) bool {
 	}
 	m.tell(x.Account, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.OrderClosed})
 	return true
+}
+
+// endsArrivingOrder reports whether w is what ends the block's newest plain order with its client ID.
+func (m *model) endsArrivingOrder(w wideCancel) bool {
+	var newest *modelOrder
+	for _, e := range m.Envelopes {
+		for _, o := range ordersIn(e, true) {
+			isPlain := o.x.Action.Kind == envelope.Place && o.Replaces == 0 && o.Link == envelope.Unlinked && (e.Request == nil || !e.Request.Type.Modifies())
+			isNamed := e.Account == w.account && o.ClientID == w.action.Order.ClientID && m.authorised(&o.x)
+			if isPlain && isNamed && (newest == nil || o.x.ID() > newest.x.ID()) {
+				newest = o
+			}
+		}
+	}
+	if newest == nil || !w.reaches(newest) || newest.x.Lapsed(m.Time) || m.voided(&newest.x) {
+		return false
+	}
+	p, id := m.person(w.account), newest.x.ID()
+	isUsed := id < m.horizon || id <= p.throttle || slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
+	return !isUsed && !slices.ContainsFunc(p.cancels, func(other wideCancel) bool { return other.reaches(newest) })
 }
 
 // listedReplacement is the block's last replacement with the client ID that x modifies, if x reaches it and no cancel has.

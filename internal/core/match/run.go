@@ -81,7 +81,7 @@ type desk struct {
 	overflow    map[subject]struct{} // IDs used beyond their account's message rate
 	replacing   map[subject]int      // the placements whose ID is used already, by index
 	lastNamed   map[naming]unit.ID   // the last of those to be listed under each client ID
-	arriving    map[subject]bool     // nil until isInBlock needs it
+	arrivals    *arrivals            // nil until arrivalsAt needs it
 	closing     map[holding]bool     // the positions for which an order has passed beyond the message rate
 	expired     []drop
 	placements  []placement
@@ -194,14 +194,15 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 // A trader is an account for the length of one run.
 type trader struct {
 	*book.Account
-	desk     *desk
-	funds    *ledger.Trader // nil until asked for, or if the ledger has no such account
-	number   uint32         // in the desk's roster
-	outcomes uint32
-	marked   unit.ID // its highest mark: no ID above it needs to look at the others
-	throttle unit.ID // IDs up to it count as used
-	overflow unit.ID // the highest ID used beyond its rate in this block
-	sweep    *sweep  // nil unless some of its orders may be dead
+	desk       *desk
+	funds      *ledger.Trader // nil until asked for, or if the ledger has no such account
+	number     uint32         // in the desk's roster
+	outcomes   uint32
+	marked     unit.ID   // its highest mark: no ID above it needs to look at the others
+	throttle   unit.ID   // IDs up to it count as used
+	lastExcess unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
+	overflow   []unit.ID // the IDs used beyond its rate in this block
+	sweep      *sweep    // nil unless some of its orders may be dead
 
 	placing     uint32 // the weight of its placements, until the first is checked
 	roomForAll  bool   // its limit of open orders would allow them all
@@ -230,6 +231,7 @@ func (r *run) trader(address unit.Address) *trader {
 		t = &trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
 		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
 			t.throttle = r.book.Marked(t.Account, book.Throttle)
+			t.lastExcess = r.book.Marked(t.Account, book.LastExcess)
 		}
 		d.traders[address], d.roster = t, append(d.roster, t)
 		r.resumeSweep(t)

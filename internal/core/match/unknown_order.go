@@ -25,24 +25,3 @@ func (r *run) cancelUnknown(t *trader, e *envelope.Envelope, target unit.ID) boo
 	r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.OrderClosed}, Terms{})
 	return true
 }
-
-// isInBlock reports whether the block has an order of t's with that ID, before or after the cancel that asks.
-// Few blocks are asked, so a desk lists its orders only at the first question.
-func (r *run) isInBlock(t *trader, id unit.ID) bool {
-	d := t.desk
-	if d.arriving == nil {
-		d.arriving = map[subject]bool{}
-		for _, e := range d.inbox {
-			sender := r.sender(e.Envelope)
-			if sender == nil || e.CancelsOnly {
-				continue
-			}
-			for i := range e.Actions {
-				if e.Actions[i].Kind == envelope.Place {
-					d.arriving[subject{sender, e.ID(i)}] = true
-				}
-			}
-		}
-	}
-	return d.arriving[subject{t, id}]
-}

@@ -133,8 +133,9 @@ func TestAReduceOnlyOrderThatWasCutShowsWhatWasSignedFilledAndLeft(t *testing.T)
 
 func TestAnOrderThatItsCancelOvertookIsCanceled(t *testing.T) {
 	v := newChain(t).serve()
-	id := v.sign(ana, buy(1, 990)).ID(0)
-	v.rest(ana, cancel(id))
+	slow := v.sign(ana, buy(1, 990))
+	id := slow.ID(0)
+	v.commit(v.sign(ana, cancel(id)).Envelope, slow.Envelope)
 	oid := fmt.Sprintf(`,"oid":%d`, id)
 	v.about(ana, "orderStatus", oid).has("status", "order", "order.status", "canceled", "order.order.oid", id,
 		"order.order.coin", "", "order.order.side", "B", "order.order.sz", 0, "order.order.origSz", 0)

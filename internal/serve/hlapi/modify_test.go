@@ -77,7 +77,8 @@ func TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing(t *tes
 		t.Run(when, func(t *testing.T) {
 			v := newChain(t).serve()
 			old := v.sign(ana, buy(1, 990, named))
-			m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), buy(1, 991, func(o *envelope.Order) { o.Replaces = old.Nonce })))
+			tooFar := buy(1, 2000, func(o *envelope.Order) { o.Replaces = old.Nonce })
+			m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), tooFar))
 			m.Type = eip712.Modify
 			m.Items[0].Target, m.Items[0].TargetName = 0, old.Actions[0].Order.ClientID
 			answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
@@ -87,9 +88,11 @@ func TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing(t *tes
 			v.commit(old.Envelope)
 
 			v.about(ana, "openOrders").has("#", 0)
-			answer := (<-answered).has("status", "ok", first+".code", "order_closed")
+			answer := (<-answered).has("status", "ok")
 			if sameBlock {
-				answer.has(first+".canceled", old.Nonce)
+				answer.has(first+".code", "outside_band", first+".canceled", old.Nonce)
+			} else {
+				answer.has(first+".code", "order_closed")
 			}
 		})
 	}
@@ -151,8 +154,8 @@ func TestAModifyOfAnOrderThatHasEndedFailsAsAWhole(t *testing.T) {
 	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "err", "code", "order_closed")
 }
 
-// Such a modify is in time, so its cancel ends even a stop. The answer must name that stop.
-func TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo(t *testing.T) {
+// Such a modify is in time, so its cancel ends even a stop. The new stop must take its place.
+func TestAModifyByCloidMovesAStopOfItsOwnBlock(t *testing.T) {
 	v := newChain(t).serve()
 	isStop := func(o *envelope.Order) { o.Trigger, o.TriggerPrice = envelope.Stop, o.Price }
 	stop := v.sign(ana, buy(1, 1050, named, isStop))
@@ -163,8 +166,7 @@ func TestAModifyByCloidThatEndsAStopOfItsOwnBlockSaysSo(t *testing.T) {
 	answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
 	v.commit(stop.Envelope)
 
-	v.about(ana, "openOrders").has("#", 0)
-	(<-answered).has("status", "ok", first+".canceled", stop.Nonce).says(first+".error", "has been canceled all the same")
+	v.about(ana, "openOrders").has("#", 1, "0.triggerPx", 1060, "0.oid", (<-answered).at(first+".resting.oid"))
 }
 
 func TestALateModifyDoesNotHideTheOrderThatFilled(t *testing.T) {
@@ -203,6 +205,7 @@ func TestAModificationOfAnOidInTheFutureIsNotCalledAReplay(t *testing.T) {
 func TestACancelOfAnOidFarInTheFutureIsRefusedForThatOid(t *testing.T) {
 	v := newChain(t).serve()
 	far := v.rest(ana, buy(1, 990)).Nonce + unit.ID(4*v.Genesis.Rules.NonceAhead)
+	v.nonce.Add(2000) // The bot's clock is ahead too, but not by too much.
 	v.trade(v.sign(ana, cancel(far))).has("status", "err", "code", "nonce_too_new", "response", "nonce_too_new: action 0 names the order…")
 }
 

@@ -200,6 +200,9 @@ func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
 		return nil, err
 	case !found:
 		return object{"status": "unknownOid"}, nil
+	case wasNeverPlaced(&o.Outcome):
+		const text = "this account never had an order with this oid, and now cannot: a cancel has used it up. Another account's order with it is not affected"
+		return object{"status": "unknownOid", "inForce": true, "explanation": text}, nil
 	}
 	listed, err := s.withChildren(r.user, o)
 	described := s.describeOpenUpdate(listed)

@@ -115,9 +115,6 @@ func (x *explainer) orderFigure(p present, o *envelope.Order, code refusal.Code)
 
 // whyEnded explains the Reason of an order that a rule ended.
 func (s *Server) whyEnded(o *history.Order) string {
-	if wasNeverPlaced(&o.Outcome) {
-		return "this account never had an order with this oid: a cancel named it, and so used it up. Another account's order with it is not affected"
-	}
 	placed := envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: o.Market, Side: o.Side, Trigger: o.Trigger}}
 	return explain.Refusal(s.genesis, &placed, o.Reason)
 }

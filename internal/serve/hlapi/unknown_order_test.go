@@ -18,7 +18,7 @@ func TestACancelOfAnOidThatTheAccountNeverHadIsAnError(t *testing.T) {
 		t.Errorf("a cancel is answered as a modification: %s", answer.text)
 	}
 	v.about(ben, "openOrders").has("#", 1)
-	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, bens.Nonce)).has("order.reason", "order_closed", "order.explanation", "this account never had…")
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, bens.Nonce)).has("status", "unknownOid", "order", "<absent>", "inForce", true)
 }
 
 func TestAModificationOfAnOidThatTheAccountNeverHadPlacesNothing(t *testing.T) {

@@ -1,0 +1,69 @@
+package match
+
+// A block runs its cancels before its orders use their IDs. So a cancel that names an order of its own block finds it
+// neither in the book nor among the used IDs, and must look among the block's envelopes.
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// arrivals is an index of the orders in a desk's inbox.
+type arrivals struct {
+	byID map[subject]bool
+	// byName has the highest ID under each client ID, of the orders that replace none and are in no bracket.
+	byName map[naming]inboxOrder
+}
+
+// An inboxOrder is one order of an envelope.
+type inboxOrder struct {
+	in    *envelope.Envelope
+	id    unit.ID
+	order *envelope.Order
+}
+
+// arrivalsAt returns a desk's index. Few blocks need it, so it is built at the first question.
+func (r *run) arrivalsAt(d *desk) *arrivals {
+	if d.arrivals == nil {
+		d.arrivals = &arrivals{byID: map[subject]bool{}, byName: map[naming]inboxOrder{}}
+		for _, e := range d.inbox {
+			if sender := r.sender(e.Envelope); sender != nil && !e.CancelsOnly {
+				d.arrivals.add(sender, e.Envelope)
+			}
+		}
+	}
+	return d.arrivals
+}
+
+func (a *arrivals) add(sender *trader, e *envelope.Envelope) {
+	modifies := e.Request != nil && e.Request.Type.Modifies()
+	for i := range e.Actions {
+		if e.Actions[i].Kind != envelope.Place {
+			continue
+		}
+		id, o := e.ID(i), &e.Actions[i].Order
+		a.byID[subject{sender, id}] = true
+		standsAlone := !modifies && o.Replaces == 0 && o.Link == envelope.Unlinked
+		name := naming{sender, o.ClientID}
+		if standsAlone && o.ClientID != (unit.ClientID{}) && id > a.byName[name].id {
+			a.byName[name] = inboxOrder{e, id, o}
+		}
+	}
+}
+
+// isInBlock reports whether the block has an order of t's with that ID, before or after the cancel that asks.
+func (r *run) isInBlock(t *trader, id unit.ID) bool { return r.arrivalsAt(t.desk).byID[subject{t, id}] }
+
+// endsArrivingOrder reports whether a cancel of the orders with that client ID, below limit, is what will end one of this block.
+// It is not if the order is a replay, is void or has met another cancel. A modification must not bring such an order back.
+func (r *run) endsArrivingOrder(t *trader, name unit.ClientID, limit unit.ID) bool {
+	if r.isProtocol1() {
+		return false
+	}
+	a, found := r.arrivalsAt(t.desk).byName[naming{t, name}]
+	if !found || a.id >= limit || r.pastClaim(t, a.id) != granted {
+		return false
+	}
+	_, isCancelled := r.overtaken(t, a.id, a.order)
+	return !isCancelled && !a.in.Lapsed(r.time) && !r.voided(t, a.in)
+}
