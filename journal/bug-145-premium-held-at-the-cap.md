@@ -37,3 +37,7 @@ A fill-or-kill order that fails touches nothing, so only other takers drop them.
 ## Tests
 
 `TestARefusalAtTheCapDoesNotHideATruePremium` failed, and passes. `TestABidThatTheCapRefusesShieldsNoOther` keeps bug 79 from coming back. The matcher's model has the rule, and its traffic now meets a cap.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. At the cap, an order of one lot can have every opening order that beats the index dropped, at no cost. Their owners lose their place and no money, and are told. Nothing else was found.

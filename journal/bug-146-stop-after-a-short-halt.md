@@ -81,3 +81,8 @@ An entry with a trigger that fills in part near the index loses its rest, in any
 The book defers one note for each trigger that stays due.
 
 `TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds` has the end of the hold. The matcher's model, the history checker, the thief and the storm have the rule.
+
+## Attempts to break the last fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. Held stops that cannot fill take no steps, so it looked for a free flood. They still need $1.3 million to fill the list of due triggers, and about as many new orders a block as before.
+The time to defer a note for each of 262,144 was not measured. An index that moves to and fro across a trigger starts its hold again each time, which the guide says.

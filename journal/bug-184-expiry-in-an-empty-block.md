@@ -134,3 +134,7 @@ A third tester ran that case again, with 13 empty blocks, of which 8 had an expi
 One that knew only the proxy gave 4 of them, asked for at most 27 snapshots in about 45 s, and was current again once trading resumed. The client's test fails with the fix undone.
 
 The Go client keeps no copy of a book, and the screen polls `GetDepth`. That was only read. Hyperliquid's sockets were tried only by the storms. An upgrade among empty blocks, and a book that a slow disk holds up, were not tried.
+
+## Attempts to break the last fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. If the book has moved on before the feed asks, the next block's outcome reaches the socket, so that race loses nothing. A client that reconnects is closed again in each empty block, until one has contents.

@@ -53,3 +53,7 @@ The cost falls on an account that leaves one order open and sends many noops. Wi
 
 `TestNoopsOfOtherNoncesDoNotVoidALateModification` now goes up to 400 noops. The model forgets none, and the matcher must agree with it.
 `TestANoopThatTheBookCannotKeepIsRefusedUntilTheOldOrdersEnd` has the bound, and `TestAModificationThatProtocol1VoidedStaysVoid` the upgrade.
+
+## Attempts to break the last fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. It found no noop that is forgotten too soon. A bot that keeps one old order, such as a stop, and cancels by noop will in time have every noop refused. It is told so, and the changelog has the limit.

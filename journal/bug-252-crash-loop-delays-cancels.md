@@ -79,3 +79,7 @@ That alone would have answered the first cancels after each ordinary start `unkn
 So the gate publishes the cancel at once, and holds the answer until the lane is read. All answers share one deadline, a second after the first. A second for each would have slowed a stream to one request a second for the whole of a halt.
 
 The cost is that a validator which is restarted even once in a halt answers `unknown_outcome` until the halt ends. The expected failure now passes, unchanged.
+
+## Attempts to break the last fix
+
+A reviewer who did not write it read the change, and ran no validators. The doubt ends only when a block has read this very incarnation, and no state of the disk can end it sooner. Nothing was found.

@@ -24,3 +24,7 @@ From protocol 2, a request's open orders together take the greater of their numb
 So the book now finds an open sibling's copy, as for stops that fire at different times (`book/bulk.go`). The counts are rebuilt from the orders, so no checkpoint changed.
 
 All 40 now rest. `TestADollarOfEquityHoldsLittleOfTheBooksMemory` passes unchanged, and the error states the rule for a request's last orders.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. It looked for two requests that pass for one, and for a cancel that raises the count, and found neither. The count can only fall at the upgrade, so no order is trimmed there.

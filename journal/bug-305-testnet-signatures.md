@@ -19,3 +19,8 @@ From protocol 2 the ledger refuses a payment, a withdrawal or an approval that i
 So is a genesis that lacks the network's own chain, whose accounts might have no other way to withdraw. No command writes such a genesis. `hlapi/testnet_replay_test.go` tries the gate and a liar's lane.
 
 The cost is that stock clients cannot sign those three on a real network. Orders and cancels can still be replayed there, since their bytes name no venue.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. The rule is in the ledger, so it covers every way in. A transfer between an owner and its subaccount is signed like an order, but moves nothing to a stranger.
+A wallet that was approved by a testnet signature before the upgrade stays approved, so owners on such a network should look at their wallets once.

@@ -12,3 +12,7 @@ The action that was sent is compared with the one that Halyard would write for w
 `DisallowUnknownFields` would have been cheaper, but one struct holds the keys of all types, so it would pass a key that belongs to another type. Keys beside the action are not signed, and are still ignored.
 
 The check takes 10 µs for one order and 0.3 ms for 64, which about doubles the parsing. The published clients in `compat/` pass unchanged.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. It looked for a key that Halyard reads but would not write again, which would now be refused. A null, a false `a` or `f`, an empty `agentName` and a repeated nonce all pass.

@@ -29,3 +29,7 @@ As before, somebody who watches the gossip can cancel a quote whenever a taker i
 The thief has a new member, which requotes up to 4% beyond the index in every way, and sometimes only cancels. Its referee holds a trial of each block with one more taker at the front.
 Every impact price must have been shown before that block, and that taker must get it. Eight games fail under the third option, and also if orders count however late they came.
 `TestARequotedPriceCountsForFundingOnlyIfTakersCouldSeeAndReachIt` has the review's case and three cheats, on a book that is restored before every block.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. A quote must be on the book at the end of two blocks in a row, as before, and is now open to the takers of both. So steering the rate is no safer than it was.

@@ -31,3 +31,8 @@ If such a revocation also comes under an ID that has been used, it has no outcom
 ## Tests
 
 `settings_test.go` in `internal/core/match` shuffles each kind of setting over blocks, and the matcher's model has the rule.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change. A revocation beyond the rate leaves no mark if it finds no key, so only the throttle stops the grant that it overtook. No test held that,
+and `TestARevocationBeyondTheRateStopsTheGrantThatItOvertook` now does. By reading, an approval that is superseded leaves the name's earlier wallet in place; it is answered `replaced`. No real failover was run.

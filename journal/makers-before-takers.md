@@ -34,3 +34,8 @@ The takers' room is now reserved after the makers have been placed. So a limit o
 
 On four validators, none of the review's 200 buys now pays the 4%.
 The script `makers-first` has each case, and the matcher's model has the rule. The history checker, the storm and the ideal engine needed no change: none states an order within a block between accounts.
+
+## Attempts to break the fix
+
+A reviewer who did not write it read the change, and ran nothing beyond its existing tests. It found no way for a taker to come before the makers' passes, or for an account's orders in one market to change places.
+A maker that sends an IOC ahead of its new quotes, in the same market and block, still leaves the old gap. So it should send its quotes first.
