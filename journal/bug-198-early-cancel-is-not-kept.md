@@ -35,5 +35,5 @@ An account that is beyond its rate and names such an ID uses up every ID below i
 
 ## Attempts to break the fix
 
-A reviewer who did not write it read the change, and found one wrong message. A Hyperliquid client whose clock was a little ahead was told that its nonce was invalid, when it was the `oid` that was too new.
-That is mended, and `TestACancelOfAnOidFarInTheFutureIsRefusedForThatOid` now has such a clock. One such `oid` refuses the other cancels of its request too, and the answer says so.
+A reviewer who did not write it read the change, and found no cancel that is received and forgotten. `TestACancelOfAnOidFarInTheFutureIsRefusedForThatOid` now has a bot whose clock is ahead too, and passes.
+One such `oid` refuses the other cancels of its request too, and the answer says so.

@@ -375,8 +375,3 @@ func (s *Server) signerHint(code refusal.Code) string {
 	}
 	return s.testnetHint()
 }
-
-// namesOrderAhead reports whether e cancels or replaces an order whose ID is further than that beyond its own nonce.
-func namesOrderAhead(e *envelope.Envelope, span unit.Time) bool {
-	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return max(a.Target, a.Order.Replaces) > e.Nonce+unit.ID(span) })
-}
