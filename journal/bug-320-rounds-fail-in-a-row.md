@@ -4,8 +4,8 @@
 
 ## How it showed
 
-On 60 machines of 4 cores at the full peak, clients went 10 to 20 s without a fill when 19 validators that were down and 20 that lagged all came back. With 19 stalling liars they went over 25 s. P40 allows 15.
-db3998e8 does the same. No fill was wrong.
+On 60 machines of 4 cores at the full peak, clients went 10 to 20 s without a fill when 19 validators that were down and 20 that lagged all came back. With 19 stalling liars they went 30 s, on a build that also had bug 316. P40 allows 15.
+db3998e8 has gone 20 s too. The checker did not judge these runs.
 
 ## Cause
 

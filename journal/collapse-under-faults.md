@@ -51,6 +51,7 @@ I had guessed that votes wait for Go's scheduler behind a match. Neither spare t
 No run shows a gain from 5 or 6 by itself. A first cure for 4 applied only while half of the validators were down or lagging, and missed the time just after.
 
 The whole workloads then ran once each, with every change. None was judged by the checker.
+**That build had [bug 316](bug-316-proposer-spins.md), which my change for 5 brought in:** a proposer could spin and leak goroutines. So these figures may be worse than the code now is, and the runs should be repeated.
 
 | Workload and phase | Accepted | Fills | Cancel p99 | Longest wait for a fill |
 |---|---|---|---|---|
@@ -61,8 +62,18 @@ The whole workloads then ran once each, with every change. None was judged by th
 | `stalling-liars` | 74% | 54% | 17.5 s | 30 s |
 | `crash-day`: the two falls | 48%, 60% | 31%, 34% | 12.6, 7.0 s | 9 s |
 
-**So on 60 machines every target is still missed, and the crash day is no better than the 37 to 41% of db3998e8.** Its blocks carried the whole flow for five seconds, until the first round failed.
-In the first of those runs one validator that no fault had touched stopped answering, grew past 11 GiB and was killed. That was not traced.
+**In those runs every target was missed, and the crash day was no better than the 37 to 41% of db3998e8.** Its blocks carried the whole flow for five seconds, until the first round failed.
+In the first of those runs one validator that no fault had touched stopped answering, grew past 11 GiB and was killed. That was very likely bug 316. I had not run the adversary again after that last change, and its first seed would have shown it.
+
+On nine small hosts, db3998e8 and b4d6431e (which also had bug 316) ran alternately for 58 s of the peak. Two were down from 2 s and three lagged from 8 s, until all came back at 35 s.
+
+| Three runs each | db3998e8 | b4d6431e |
+|---|---|---|
+| Fills | 81,000; 115,000; 98,000 | 124,000; 129,000; 129,000 |
+| Requests refused by 33 s | 547,000; 0; 133,000 | 0; 0; 0 |
+| Requests refused in all | 1,614,000; 575,000; 1,167,000 | 261,000; 184,000; 142,000 |
+
+So orders are still shed while validators come back.
 
 ## What to do next
 

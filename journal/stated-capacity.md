@@ -52,4 +52,4 @@ At first the window slowed the lane's rate, so placements that had been taken wa
 ## What did not change
 
 The ledger's rules are the same, since reports already carried a capacity. So nothing here needs a new protocol.
-The meters, caution, strain, the four rates of spending and their 24 constants are gone. Starvation stays, because it belongs to the deadlines.
+The meters, caution, strain, the four rates of spending and their constants are gone. Starvation stays, because it belongs to the deadlines.
