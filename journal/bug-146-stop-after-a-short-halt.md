@@ -78,7 +78,9 @@ These falls are single jumps. If the index keeps falling while no bid is within 
 ### What else it costs
 
 An entry with a trigger that fills in part near the index loses its rest, in any block. A slice is held only while the book reopens, so after a split halt it can trade as far as its own slippage.
-The book defers one note for each trigger that stays due.
+
+The book keeps the time at which each trigger fell due. `BenchmarkHeldStops` holds 262,144, the most that a block looks at. On three busy cores such a block took about 0.23 s with no times kept,
+0.70 s with a deferred note for each (commit 164f3854), and 0.39 s with one map that each block replaces, which was chosen. The last two are single runs.
 
 `TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds` has the end of the hold. The matcher's model, the history checker, the thief and the storm have the rule.
 

@@ -67,7 +67,8 @@ type head struct {
 	begun    uint64  // arrivals when the latest block's takers began, or in protocol 1 when that block did
 	horizon  unit.ID // IDs below it count as used, and are forgotten
 
-	impacts []block.Impact // see SwapImpacts
+	impacts  []block.Impact // see SwapImpacts
+	dueTimes DueTimes
 
 	marks, deadlines timetable
 	deferred, sweeps worklist // see deferred.go

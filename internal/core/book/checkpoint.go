@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -116,6 +117,7 @@ const (
 	deferredFrame            // after all deadlines
 	endFrame                 // last
 	impactFrame              // after all deferred work, from version 10 on
+	dueFrame                 // likewise, by arrival
 
 	tiedToShift   = 2 // an order's position shares a byte with its labels
 	maxFrameBytes = MaxEvidence + 256
@@ -163,6 +165,9 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	}
 	for _, impact := range c.head.impacts {
 		out.end(impact.Append(out.begin(impactFrame)))
+	}
+	for _, arrival := range slices.Sorted(maps.Keys(c.head.dueTimes)) {
+		out.end(wire.AppendInt(wire.AppendUint(out.begin(dueFrame), arrival), c.head.dueTimes[arrival]))
 	}
 	out.end(out.begin(endFrame))
 	err := out.w.Flush()

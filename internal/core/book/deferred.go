@@ -25,7 +25,7 @@ func (n note) deferred() Deferred { return Deferred{Account: n.account, Scope: n
 
 // isOfSweep reports whether work that is deferred in this scope is part of a sweep.
 func (s Scope) isOfSweep() bool {
-	return s != Review && s != LostKey && s.kind != cappedKind && s.kind != dueKind
+	return s != Review && s != LostKey && s.kind != cappedKind
 }
 
 // Defer keeps work for later blocks. Unlike a mark, it is never forgotten.

@@ -57,6 +57,7 @@ func newFrameDecoder(r io.Reader, check func(unit.Address, OpenOrder) (Ends, err
 		spare:   make(chan *frameGroup, groupsInUse),
 		in:      bufio.NewReaderSize(r, 1<<16),
 		check:   check,
+		head:    head{dueTimes: DueTimes{}},
 		group:   new(frameGroup),
 	}
 	for range groupsInUse - 1 {
@@ -148,6 +149,8 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 		}
 	case impactFrame:
 		d.readImpact(r)
+	case dueFrame:
+		d.readDueTime(r)
 	case endFrame:
 	default:
 		r.Fail("a frame of kind %d", f.kind)
@@ -184,6 +187,14 @@ func (d *frameDecoder) readImpact(r *wire.Reader) {
 		r.Fail("an impact price is out of place")
 	}
 	d.head.impacts = append(earlier, impact)
+}
+
+func (d *frameDecoder) readDueTime(r *wire.Reader) {
+	arrival := wire.UpTo(r, d.head.arrivals)
+	if _, isRepeated := d.head.dueTimes[arrival]; isRepeated || d.head.protocol < genesis.Protocol2 {
+		r.Fail("a trigger's time is out of place")
+	}
+	d.head.dueTimes[arrival] = wire.Int[unit.Time](r)
 }
 
 func (d *frameDecoder) readAccount(r *wire.Reader) unit.Address {

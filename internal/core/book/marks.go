@@ -44,7 +44,6 @@ const (
 	cappedKind  = 19
 	noopKind    = 21
 	excessKind  = 31
-	dueKind     = 26
 )
 
 // InMarket is the scope of a cancel of one market.
@@ -70,18 +69,6 @@ func Capped(m unit.Market) Scope { return Scope{kind: cappedKind, market: m} }
 
 // CappedMarket reports whether s is such a scope, and of which market.
 func (s Scope) CappedMarket() (unit.Market, bool) { return s.market, s.kind == cappedKind }
-
-// Due is the scope of a trigger that is due and has stayed armed. It is only deferred.
-func Due(id unit.ID) Scope {
-	s := Scope{kind: dueKind}
-	binary.BigEndian.PutUint64(s.name[:], uint64(id))
-	return s
-}
-
-// DueOrder reports whether s is such a scope, and of which order.
-func (s Scope) DueOrder() (unit.ID, bool) {
-	return unit.ID(binary.BigEndian.Uint64(s.name[:])), s.kind == dueKind
-}
 
 // Revocation is the scope of one revocation of a key, which is remembered apart
 // from its ID because the key may have used that ID first.

@@ -50,6 +50,7 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*B
 	b.arrivals = decoder.head.arrivals
 	b.begun = decoder.head.begun
 	b.impacts = decoder.head.impacts
+	b.dueTimes = decoder.head.dueTimes
 	b.horizon = decoder.head.horizon
 	b.history = decoder.head.history
 	b.Crew = restoringCrew

@@ -18,26 +18,21 @@ const holdTime = 5 * unit.Second
 
 // isHeld reports whether a due stop or take-profit is held in this block.
 func (r *run) isHeld(d dueTrigger) bool {
-	hasJustFallenDue := !r.isProtocol1() && r.time < r.dueSince(subject{d.trader, d.id})+holdTime
+	hasJustFallenDue := !r.isProtocol1() && r.time < r.dueTimes[d.arrival]+holdTime
 	return hasJustFallenDue || r.draft.Reopening()
 }
 
-// dueSince is the time of the first of the ordinary blocks in a row, up to this one, in which a trigger has been due.
-func (r *run) dueSince(trigger subject) unit.Time { return cmp.Or(r.wereDue[trigger], r.time) }
-
-// deferDueTimes tells the next block since when the triggers that stay armed have been due.
-func (r *run) deferDueTimes(d *desk) {
+// noteDueTimes notes since when some triggers have been due. That is now, unless the last block listed them too.
+func (r *run) noteDueTimes(due []dueTrigger) {
 	if r.isProtocol1() {
 		return
 	}
-	for _, trigger := range d.dueTriggers {
-		h := trigger.trader.Find(trigger.id)
-		if h == 0 {
-			continue
-		}
-		if o, _ := r.book.Order(h); o.Ladder.Waits() {
-			r.book.Defer(trigger.trader.Account, book.Due(trigger.id), unit.ID(r.dueSince(trigger)))
-		}
+	if r.dueTimes == nil {
+		r.dueTimes = make(book.DueTimes, len(due))
+	}
+	before := r.book.DueTimes()
+	for _, d := range due {
+		r.dueTimes[d.arrival] = cmp.Or(before[d.arrival], r.time)
 	}
 }
 

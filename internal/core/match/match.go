@@ -147,6 +147,7 @@ func (r *run) play(in Input) {
 		r.fireTriggers()
 		r.takeSlices()
 	}
+	r.book.SetDueTimes(r.dueTimes)
 	r.liquidate()
 	r.settleExits()
 	r.tidyAccounts()
@@ -155,7 +156,6 @@ func (r *run) play(in Input) {
 		r.dropOrphans(d)
 		r.closeThrottles(d)
 		r.deferSweeps(d)
-		r.deferDueTimes(d)
 	})
 	r.markDead()
 	r.hideSecondExits()

@@ -30,8 +30,8 @@ type run struct {
 
 	wokenExits []subject // those that their entries have armed, since fireTriggers last looked
 
-	wereCapped []unit.Market         // see noteIfCapped
-	wereDue    map[subject]unit.Time // see deferDueTimes
+	wereCapped []unit.Market // see noteIfCapped
+	dueTimes   book.DueTimes // see noteDueTimes
 
 	lapsed []block.Level // where orders have lapsed in the empty blocks before this one
 
@@ -99,7 +99,6 @@ type desk struct {
 	replacedExits    []int         // the placements that are exits and replacements, by index
 	filledInBrackets []bracketNote // for settleExits
 	maybeOrphaned    []bracketNote // for dropOrphans
-	dueTriggers      []subject     // for deferDueTimes
 	lastChances      []lastChance  // for expireLastChances
 	cuts             []cut         // for reviewAt
 

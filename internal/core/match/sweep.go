@@ -221,7 +221,7 @@ func (r *run) endOf(t *trader, h book.Handle) (_ death, isOver bool) {
 	return death{}, false
 }
 
-// resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the rest of what the last one deferred.
+// resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.
 func (r *run) resumeDeferredWork() {
 	r.book.CarrySweeps(func(work book.Deferred) {
 		if work.Scope == book.Unswept {
@@ -231,17 +231,12 @@ func (r *run) resumeDeferredWork() {
 			r.mayHoldDeadOrders = true
 		}
 	})
-	deferred := r.book.TakeDeferred()
-	r.wereDue = make(map[subject]unit.Time, len(deferred))
-	for _, work := range deferred {
+	for _, work := range r.book.TakeDeferred() {
 		if market, isCapped := work.Scope.CappedMarket(); isCapped {
 			r.wereCapped = append(r.wereCapped, market)
 			continue
 		}
 		t := r.trader(work.Account)
-		if id, wasDue := work.Scope.DueOrder(); wasDue {
-			r.wereDue[subject{t, id}] = work.Number.Time()
-		}
 		switch work.Scope {
 		case book.Review:
 			t.reviewDueSince = work.Number.Time()

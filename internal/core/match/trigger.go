@@ -30,9 +30,10 @@ func armedAt(o *envelope.Order, id unit.ID) unit.Ticks {
 
 // A dueTrigger is an armed order whose price the index has reached, or a TWAP with a slice due.
 type dueTrigger struct {
-	trader *trader
-	id     unit.ID
-	share  *share // its account's
+	trader  *trader
+	id      unit.ID
+	arrival uint64
+	share   *share // its account's
 }
 
 func (d dueTrigger) claimant() *share { return d.share }
@@ -65,9 +66,7 @@ func (r *run) fireTriggers() {
 func (r *run) fireInPasses(due []dueTrigger) {
 	for ; len(due) > 0; due = r.dueWokenExits() {
 		r.wokenExits = nil
-		for _, d := range due {
-			d.trader.desk.dueTriggers = append(d.trader.desk.dueTriggers, subject{d.trader, d.id})
-		}
+		r.noteDueTimes(due)
 		serveByShares(&r.ration, due, r.roomToFire, r.fire)
 	}
 }
@@ -84,7 +83,7 @@ func (r *run) dueWokenExits() (due []dueTrigger) {
 			continue // its position has been closed since
 		}
 		if o, _ := r.book.Order(h); r.reached(o.Market, o.Ladder, o.Price) {
-			due = append(due, dueTrigger{exit.trader, exit.id, r.shareIn(shares, exit.trader)})
+			due = append(due, dueTrigger{exit.trader, exit.id, r.book.Arrival(h), r.shareIn(shares, exit.trader)})
 		}
 	}
 	return due
@@ -121,7 +120,7 @@ func (r *run) listDue(most int, kinds ...book.Ladder) (due []dueTrigger) {
 		turns = append(turns, next)
 		o, owner := r.book.Order(h)
 		t := r.trader(owner.Address())
-		due = append(due, dueTrigger{t, o.ID, r.shareIn(shares, t)})
+		due = append(due, dueTrigger{t, o.ID, r.book.Arrival(h), r.shareIn(shares, t)})
 	}
 	return due
 }
