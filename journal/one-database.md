@@ -18,4 +18,5 @@ All four stores are now opened by `store/kv`. CometBFT's own adapter for Pebble 
 Writes go to Pebble alone. So a deletion leaves a tombstone there, in the same batch, or else a pruned block would come back. A share is copied under the database's lock, and skips
 each key that has been written or deleted since. A full disk gets back the room of pruned blocks only as the move passes them. LevelDB remains a dependency for this alone.
 
-`BenchmarkMigration` times the opening, the move and the writes that it delays. It has yet to be run on a quiet machine, and no large store has been moved.
+`BenchmarkMigration` times the opening, the move and the writes that it delays. In one run of 512 MiB on three overloaded cores, the database opened in 0.14 s and the move took 19 s.
+A synced write meanwhile took 1.5 ms at the median, and 216 ms at worst. No larger store has been moved.
