@@ -15,7 +15,7 @@ until the block was saved, and nearly all of those then blocked for ever on thei
 
 The case replaces the channel with one that never fires.
 
-A seed also runs with the collector off, and nothing bounded its memory. It is now limited to 6 GiB of address space, unless it is one of the adversary's large networks.
+A seed also runs with the collector off, and nothing bounded its memory. It is now limited to 8 GiB of address space, unless it is one of the adversary's large networks.
 
 ## Tests
 

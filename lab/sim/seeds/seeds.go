@@ -83,8 +83,8 @@ func (s Simulator) Main() {
 
 // limitMemory makes a seed that runs away fail, before it takes the whole machine with it.
 func limitMemory() {
-	// This is address space, of which the runtime reserves over 1 GiB. Ten validators that all take a copy of the book need 3 GiB.
-	const most = 6 << 30
+	// This is address space, of which the runtime reserves about 2.5 GiB. Ten validators that all take a copy of the book need 3 GiB.
+	const most = 8 << 30
 	_ = syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: most, Max: most}) // it fails if the limit is lower already
 }
 
