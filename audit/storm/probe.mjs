@@ -12,7 +12,7 @@ import path from "node:path";
 import { makeNetwork, sleep } from "./network.mjs";
 import { seeded } from "./schedules.mjs";
 import { request, walletFromSeed } from "./wallet.mjs";
-import { IOC, LIMIT, STOP, envelope, hex, keyFromSeed, uint } from "./wire.mjs";
+import { IOC, LIMIT, POST_ONLY, STOP, envelope, hex, keyFromSeed, uint } from "./wire.mjs";
 
 const CHAIN = "probe",
   BUY = 0,
@@ -84,12 +84,11 @@ async function launch(accounts, options = {}) {
     height: async () => Number((await net.ask("GetStatus")).height),
 
     // send gives the ID of the first action, once a validator has received the envelope.
-    async send(who, actions) {
-      const id = Math.max(now(), who.nextID);
+    async send(who, actions, { id = Math.max(now(), who.nextID), via } = {}) {
       who.nextID = id + actions.length;
       const envelopes = [envelope(CHAIN, who, id, actions).toString("base64")];
       await until("a receipt", 25, async () => {
-        const [receipt] = (await random.pick(validators).call("Submit", { envelopes }, 10_000)).receipts;
+        const [receipt] = (await (via ?? random.pick(validators)).call("Submit", { envelopes }, 10_000)).receipts;
         return receipt.received || receipt.refusal.code === "replayed";
       });
       return String(id);
@@ -357,7 +356,6 @@ async function crumbs() {
       fills.length,
       fills.filter((f) => Number(f.price) < best),
     );
-    say(`The ${dropped.length} that were dropped break P10, which is bug 116.`);
     await Promise.all(net.validators.map((v) => v.kill()));
   }
 }
@@ -439,7 +437,128 @@ async function lateCancels() {
   );
 }
 
-const CASES = { "exit-status": exitStatus, "dead-orders": deadOrders, crumbs, mainnet, "late-cancels": lateCancels };
+// P114. A maker replaces its only ask many times a block, while takers buy and one validator after another is killed.
+async function requotes() {
+  const maker = trader(1e7),
+    takers = Array.from({ length: 8 }, () => trader(1e6)),
+    net = await launch([maker, ...takers]),
+    [home, ...others] = net.validators;
+  const ask = (replaces) => order(SELL, INDEX + 10 + crypto.randomInt(50), 100_000, { style: POST_ONLY, replaces });
+  let quote = await net.send(maker, [ask()], { via: home });
+  await until("the first quote", 10, async () => (await net.openOrders(maker)).length);
+  const from = await net.height(),
+    end = Date.now() + 40_000;
+  async function repeat(pauseMs, step) {
+    for (; Date.now() < end; await sleep(pauseMs)) await step();
+  }
+  await Promise.all([
+    repeat(40, async () => (quote = await net.send(maker, [ask(quote)], { via: home }))),
+    ...takers.map((taker) => repeat(150, () => net.send(taker, [order(BUY, INDEX + 100, 20, { style: IOC })]))),
+    repeat(3000, () => net.restart([random.pick(others)]).then(net.ready)),
+  ]);
+  await sleep(2000);
+  if ((await net.openOrders(maker)).length !== 1) throw new Error("a replacement was lost, so the maker stopped quoting");
+  const outcomes = await net.list("Outcomes", takers, from);
+  expect(
+    "P114: no taker falls through a maker that requotes",
+    outcomes.length,
+    outcomes.filter((o) => o.reason === "no_liquidity"),
+  );
+}
+
+// P115. Stops fall due when the only bid is 2% below the index. In two of the rounds, validators are killed while they wait.
+async function heldStops() {
+  const stranger = trader(1e6),
+    seller = trader(1e6),
+    net = await launch([stranger, seller]),
+    waits = [];
+  await net.rest(stranger, 1, () => order(BUY, 0.98 * INDEX, 100_000));
+  const timeOf = async (height) => Number((await net.ask("GetBlock", { height, headerOnly: true })).block.time);
+  for (const struck of [[], [random.pick(net.validators)], net.validators]) {
+    const from = await net.height(),
+      id = await net.send(seller, [order(SELL, 0.97 * INDEX, 100, { style: IOC, trigger: STOP, triggerPrice: INDEX + 1000 })]),
+      outcomes = async () => (await net.list("Outcomes", [seller], from)).filter((o) => o.id === id);
+    const placed = await until("the stop", 20, async () => (await outcomes())[0]);
+    await sleep(random.between(0, 2000));
+    await net.restart(struck);
+    const ended = await until("the stop's end", 60, async () => (await outcomes()).find((o) => o.status !== "armed"));
+    waits.push({ status: ended.status, us: (await timeOf(ended.height)) - (await timeOf(placed.height)) });
+    await net.ready();
+  }
+  say(`the stops waited ${waits.map((wait) => wait.us / 1e6).join(", ")} s`);
+  expect(
+    "P115: a stop takes a far bid only after 5 s, and then does",
+    waits.length,
+    waits.filter((wait) => wait.us < 5e6 || wait.status !== "filled"),
+  );
+}
+
+// P116 and P117. Revocations overtake their grants, and cancels their orders.
+// All validators are killed in between, and one is wiped.
+// Every other account is a control, which sends only the grant and the order.
+async function overtaken() {
+  const owners = Array.from({ length: 40 }, () => trader(10_000)),
+    net = await launch(owners),
+    early = now(),
+    orderID = early + 8e6;
+  const cases = owners.map((owner, i) => ({ owner, key: trader(0), control: i % 2 === 0 })),
+    overtaking = cases.filter((c) => !c.control),
+    from = await net.height();
+  const answered = async (id, count) =>
+    (await net.list("Outcomes", owners, from)).filter((o) => Number(o.id) === id).length >= count;
+  const sendAs = (who, id, actions) => net.send(who, actions, { id });
+  for (const { owner, key } of overtaking) {
+    await sendAs(owner, early + 1, [
+      { kind: "revoke", key: key.address },
+      { kind: "cancel", target: orderID },
+    ]);
+  }
+  await until("the revocations", 20, () => answered(early + 1, overtaking.length));
+  await Promise.all(net.validators.map((v) => v.kill()));
+  random.pick(net.validators).wipe();
+  net.validators.forEach((v) => v.start());
+  await net.ready();
+  await sleep(Math.max(3000, (orderID - now()) / 1000));
+
+  for (const { owner, key } of cases) {
+    await sendAs(owner, early, [{ kind: "grant", key: key.address, until: now() + 3600e6 }]);
+    await sendAs(owner, orderID, [order(BUY, 640_000, 100)]);
+  }
+  await until("the grants", 20, () => answered(early, cases.length));
+  const envelopes = cases.map(({ owner, key }) =>
+    envelope(CHAIN, { ...key, address: owner.address }, now(), [order(BUY, 639_000, 100)]).toString("base64"),
+  );
+  await net.ask("Submit", { envelopes });
+  await sleep(3000);
+  const results = [];
+  for (const { owner, control } of cases) {
+    const ids = (await net.openOrders(owner)).map((o) => Number(o.id));
+    const result = { account: owner.address, placed: ids.includes(orderID), keyIsLive: ids.some((id) => id !== orderID) };
+    if (!control) results.push(result);
+    else if (!result.placed || !result.keyIsLive) throw new Error(`the control failed: ${JSON.stringify(result)}`);
+  }
+  expect(
+    "P116: a revocation stands against the grant that it overtook",
+    results.length,
+    results.filter((r) => r.keyIsLive),
+  );
+  expect(
+    "P117: a cancel ends the order that it overtook by 8 s",
+    results.length,
+    results.filter((r) => r.placed),
+  );
+}
+
+const CASES = {
+  "exit-status": exitStatus,
+  "dead-orders": deadOrders,
+  crumbs,
+  mainnet,
+  "late-cancels": lateCancels,
+  requotes,
+  "held-stops": heldStops,
+  overtaken,
+};
 
 process.on("exit", () => {
   for (const v of started) v.child?.kill("SIGKILL");
