@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester of the clients hid the tab for 20 s while the index rose from 65,000 to 68,000, came back while the serving validator was paused, and clicked **Close**.
-It was signed at 64,350, and filled against a stranger's bid at 64,500. [The screen's page](../docs/web.md) says that nothing is signed by an index over 10 s old.
+It was signed at 64,350, and filled against a stranger's bid at 64,500. [The screen's page](../docs/trading/screen.md) says that nothing is signed by an index over 10 s old.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 A tester of the clients cut a browser off just after a transfer of $100 had left, for longer than `keep_outcomes`. The transfer was done.
 Back on line, the dialog said "Unknown" and "do not repeat it", but its button worked again, and Enter paid a second $100, in two tries of two.
-[web.md](../docs/web.md) says that such a dialog cannot send again.
+[The trading screen](../docs/trading/screen.md) says that such a dialog cannot send again.
 
 ## Cause
 

@@ -10,7 +10,7 @@ Of the 200 worlds from seed 900001, 16 failed: the ledger refused a probe with `
 
 ## Cause
 
-The model lacked a rule, and so did `docs/trading.md`. The ledger refuses an order that was signed more than `nonce_behind` before its account was
+The model lacked a rule, and so did `docs/trading`. The ledger refuses an order that was signed more than `nonce_behind` before its account was
 opened, because the records of an earlier account at that address may be gone. A probe backdates a TWAP by 62 s, and sometimes drew a newer account.
 
 ## Fix

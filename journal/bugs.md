@@ -39,12 +39,12 @@ Each bug found by a test, a fault run or a review, with its regression test.
 - **A consensus port in use had no code and left a data folder behind**; the other ports had two different codes, and a mistyped
   command none. `TestAPortInUseOrAStrayWordHasACodeAndChangesNothing`.
 - **Withdrawals were paid in full while custody was short,** so the last to leave bore all of the insurance fund's debt. Found by the
-  ledger's author. Now each bears its share. The example "When custody is short" in `docs/trading.md`.
+  ledger's author. Now each bears its share. The example "When custody is short" in `docs/trading`.
 - **An account was closed, keys and all, if it made any payment and was wiped out later in the same block.** Found by the ledger's model
   (seed 1799076165). Now only the payment that empties an account closes it. `internal/core/ledger/testdata/accounts`.
 - **Revoking an expired key succeeded or failed by whether a later grant had tidied it away.** Found by the model. Now it is always
   refused. `internal/core/ledger/testdata/accounts`.
-- **`docs/trading.md` left out** that a refused action uses up its ID, and that a trading key cannot send a deposit; both found by the
+- **`docs/trading` left out** that a refused action uses up its ID, and that a trading key cannot send a deposit; both found by the
   model, which now holds the ledger to them. It also lacked the rounding of impact prices.
 - **The history checker passed a liquidation that sold too much, and a haircut that the fund could have paid.** Found by planted bugs.
   Two new cases in `TestEveryCorruptionIsCaught`, and the patches `liquidates-everything` and `haircut-without-cause`.

@@ -94,7 +94,7 @@ These stand:
 | The lab's bound on cancel-only time (23f0d60) | Weaker than f89c1da's for blocks over 1.25 s apart, because the documents were changed to match the ledger. The audit still counts the whole time |
 | The audit's `triggers`, `outcomes` and `halts` (2031fef, 3476033, 75b8068, 2302d93) | The old rules forbade what is documented or unavoidable, and each excuse is bounded. These were read, not run again |
 | The thief's allowance for volatility margin (0155d0e) | It follows the new rule, from the referee's own record of indexes. The money stays in the same account |
-| The thief's other excuses of depth (d4e88d1) | Each is in docs/trading.md, and none applies to funding. They excused 163 of 58,600 probes |
+| The thief's other excuses of depth (d4e88d1) | Each is in docs/trading, and none applies to funding. They excused 163 of 58,600 probes |
 
 Two excuses are a little wider than the rules, and were left. For 20 s after a halt the lab counts no cancel-only block, even if an
 ordinary one came between. And the audit lets an exit fire a block late whenever its resting entry was dropped for margin,
@@ -424,7 +424,7 @@ The storm's excuses apply only with `--keep-blocks`, but are **wide there**. It 
 
 ## The excuses for crumbs and stale pools
 
-Somebody who wrote none of these changes read each against [the rules](../docs/trading.md) and the frozen promises. Each excuse is needed, and each excused more than the rules allow.
+Somebody who wrote none of these changes read each against [the rules](../docs/trading/README.md) and the frozen promises. Each excuse is needed, and each excused more than the rules allow.
 
 | Excuse | What else it let through | Now |
 |---|---|---|
@@ -442,7 +442,7 @@ but **looser in one case**: it reads equity after the block, so an account that 
 ## The variety's exit of a position
 
 `TestTheCheckerCatches/none-variety` failed once with no violation, for want of `fills_of_a_positions_exits`: the script's only stop of a position was replaced 0.6 s after it was sent,
-and a replacement in the same block overtakes it and so [has no place in its bracket](../docs/trading.md#exits), which breaks neither P56 nor P58.
+and a replacement in the same block overtakes it and so [has no place in its bracket](../docs/trading/stops.md#brackets), which breaks neither P56 nor P58.
 Somebody who did not write the change (f92b198), which adds a stop for a third of that position, read it without running it and found that the script was at fault,
 and that every check, every random draw and the cases of the planted bugs in exits, triggers and replacements remain.
 The new stop alone can now meet that count, so a pass **no longer shows that a replacement filled in its predecessor's bracket**, though such a fill is still checked, and `internal/core/match`'s rule tests show that a replacement takes that place.

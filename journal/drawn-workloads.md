@@ -21,7 +21,7 @@ for the second, so the two tables are no fair comparison. Each row is the seed's
 
 An earlier run, of seed 3 at 922f6fe, broke `all_due`: a short was left due although an ask rested at its limit, 106,606. The first block after a halt
 looked like the cause, and was not. The account had bought in market 1 up to its limit, then 106,603. Closing its position in market 5 then raised its
-ratio of equity to maintenance margin, and so widened the limit. [The rule](../docs/trading.md#liquidation) gives each position one turn in a block, so the
+ratio of equity to maintenance margin, and so widened the limit. [The rule](../docs/trading/liquidation.md) gives each position one turn in a block, so the
 validators were right.
 
 The checker had used the limit at the block's end. It now uses the limit with which each position's turn ended. The same record then had no violation.

@@ -7,7 +7,7 @@ by hand, and bought again. When the index fell to 3140, the old stop sold the ne
 treated its orders as ordinary triggers, which lived for 28 days. Both of ccxt's own ways to attach exits were refused: `normalTpsl`, and
 `positionTpsl` with a size of 0. That scenario is now the first test in `compat/test/exits.js`.
 
-[trading.md](../docs/trading.md#exits) has the rules. What we know of Hyperliquid comes from its documentation, its clients' source and one
+[Stops and take-profits](../docs/trading/stops.md#brackets) has the rules. What we know of Hyperliquid comes from its documentation, its clients' source and one
 recorded reply. Nothing was run against it. The options below were weighed by reasoning; only the chosen design was built and measured.
 
 ## Which orders end with a position

@@ -2,7 +2,7 @@
 
 **Problem.** The ledger's scripts and its document have one author, so they can share a mistake. They need a second opinion.
 
-**What was built.** [internal/core/ledger/model](../internal/core/ledger/model) is `docs/trading.md` in `math/big` rationals. It was written
+**What was built.** [internal/core/ledger/model](../internal/core/ledger/model) is `docs/trading` in `math/big` rationals. It was written
 before reading the ledger's code (4e4ef89), and changed afterwards only where the document was. The document gives every rounding,
 so the test allows no tolerance at all: one of a micro could hide the rounding bugs planted below.
 
@@ -38,7 +38,7 @@ the book, which side a refusal blames, or when a trigger fires.
 
 ## Two doubts
 
-**The fund's debt was paid by whoever left last. Changed.** In the example now in `docs/trading.md`, the first to withdraw got all of
+**The fund's debt was paid by whoever left last. Changed.** In the example now in `docs/trading`, the first to withdraw got all of
 her $599.95, and left $300.05 for the other's $600. That rewards a run. The options, of which only the last was built:
 
 - *Stop withdrawals while custody is short.* Fair, but a gap of a cent locks everyone in, and there is no operator to lift it.

@@ -1,7 +1,7 @@
 # Liquidation that cannot fail
 
 **Problem.** dYdX halted for hours on 10 October 2025 because one step of a liquidation returned an error. Halyard also promises that
-no fill leaves collateral below zero, and voters must check liquidations with no book. The rules are in `docs/trading.md`; these are the reasons.
+no fill leaves collateral below zero, and voters must check liquidations with no book. The rules are in `docs/trading/liquidation.md`; these are the reasons.
 Haircuts, the fund's debt and the limit of a liquidation have changed since: see [risk-rules.md](risk-rules.md).
 
 **128-bit money.** With checked 64-bit sums, a price move or a forced close can overflow, and neither can be refused. So inputs are

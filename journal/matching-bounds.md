@@ -2,7 +2,7 @@
 
 **Problem.** A witness that cannot finish a block makes the proposer try a smaller cut. That does nothing for work that the cut does not
 cause: expiries, triggers, liquidations and what a price move does to the book. Unbounded, any of those could stop trading for good.
-The bounds are in `internal/core/match/limits.go` and `docs/trading.md`. Those on wide cancels, switches, lost keys and closed positions came later, with bug 35.
+The bounds are in `internal/core/match/limits.go` and `docs/trading/block-limits.md`. Those on wide cancels, switches, lost keys and closed positions came later, with bug 35.
 
 ## The five-second block
 

@@ -23,7 +23,7 @@ margin, a reduce-only order rested at any size, and the premium was sampled at o
 
 My first version tested at the index, and left an expired order until the next block. I took both for harmless. The seeded search in `lab/sim/thief`, which takes the shown depth in a trial
 block, failed on both. Now the test counts each order's price and fee, and an order ends with its last block. The search passes 100,000 blocks while allowing
-only [the stated exceptions](../docs/trading.md#what-may-rest).
+only [the stated exceptions](../docs/trading/orders.md#what-may-rest).
 
 A reduce-only order is cut to the position rather than dropped, because a take-profit is larger than its position whenever part has been closed by hand. It is cut in place, so it keeps its turn.
 

@@ -2,7 +2,7 @@
 
 **Problem.** The accounts added up, but a review of the money rules showed that a trader with two or three accounts could empty the
 insurance fund, charge a stranger $1.9 million on a $10,000 fill, and take from a depositor who had never traded.
-[attack-gains.md](attack-gains.md) has the figures. The rules are in `docs/trading.md`, and these are the reasons.
+[attack-gains.md](attack-gains.md) has the figures. The rules are in `docs/trading`, and these are the reasons.
 
 The attacks had one cause. A bankrupt pool was dealt with last, after everyone had had a block in which to move the winnings, and
 the loss was then shared by a guess at who had them.

@@ -1,7 +1,7 @@
 # Sharing a block's room by equity
 
 **Decision.** Half of the room for triggers, and for account actions, is reserved for those who wait, in proportion to their equity. A trigger that finds no room
-stays armed. [trading.md](../docs/trading.md#sharing-a-blocks-room) has the rule, and what an attack still costs.
+stays armed. [Full blocks](../docs/trading/full-blocks.md#sharing-a-blocks-room) has the rule, and what an attack still costs.
 
 ## The problem
 

@@ -57,7 +57,7 @@ of a block's. So the API gained `GetFill`, and each row asks for its own proof. 
 the row is compared with what the proof decodes to. `web/test/forgery.spec.ts` tells seven lies about a fill through a proxy.
 
 None of it helps if the page's own code is forged, and the validator serves that too. A page served from elsewhere would only move the
-trust, so [the guide](../docs/web.md#what-you-must-trust) says this plainly, and the page pins the genesis.
+trust, so [the guide](../docs/trading/screen.md#what-you-must-trust) says this plainly, and the page pins the genesis.
 
 ## What the browser tests found on two cores
 
@@ -73,3 +73,35 @@ A call to ask the validator for a preview would have kept the rules in one place
 query that any stranger could repeat. Instead `web/src/trade/margin.ts` restates them in bigints. It searches for the liquidation price
 as the ledger does, since the closed form ignores the rounding of each lot's margin. A test makes 3,000 random fills in the real ledger, of
 which about a third are refused, and requires the same verdict, fee, margin and liquidation price.
+
+## Beside other exchanges' screens
+
+These are the features of the project's own review of the screen, which then had the first six. The dYdX column was read from that screen's source of July 2026.
+The Hyperliquid column is from its documentation for order types, and otherwise from memory.
+
+| Feature | Halyard | dYdX | Hyperliquid |
+|---|---|---|---|
+| Market and limit orders; post-only, IOC, reduce-only | yes | yes | yes |
+| Cross and isolated margin; leverage | yes | yes | yes |
+| Preview of fee, margin and liquidation price | yes | yes | yes |
+| Grouped book, trades, candles | yes | yes | yes |
+| Positions, orders, fills, history, funding | yes | yes | yes |
+| Cancel all; close at market | yes | yes | yes |
+| Stop and take-profit orders | yes | yes | yes |
+| Exits on an entry or a position | yes | yes | yes |
+| Connect a wallet, or make an account outside a devnet | yes, a wallet in the browser | yes | yes |
+| Deposit, withdraw, transfer | **partly**: outside a devnet, you pay a custodian and hand in the receipt yourself | yes | yes |
+| Size in dollars | yes | yes | yes |
+| Partial or limit close from the position's row | yes | yes | yes |
+| Add or remove isolated margin | yes | yes | yes |
+| Open orders and fills on the chart | yes, but they cannot be dragged | yes | yes |
+| Indicators and drawing tools | **partly**: four indicators with fixed periods, and two kinds of line | yes | yes |
+| Scale or TWAP orders | both | scale | both |
+| Portfolio and profit over time | yes | yes | yes |
+| Depth or funding charts | both | yes | partly |
+| Manage API keys | yes | yes | yes |
+| A layout designed for phones | yes | yes | yes |
+| Each fill proved in the browser | yes | no | no |
+| Validators' health, and failover among them | yes | no | no |
+
+So Halyard has 18 of the 20 that they have, and two in part.

@@ -1,7 +1,7 @@
 # From a wallet to a withdrawal
 
 Our review of the clients found that the screen had 6 of the 20 features of its peers. Two gaps mattered most. Outside a devnet the only way
-in was to paste a secret key, and a trader at 20 times leverage could not set a stop. [The guide](../docs/web.md) has the table as it now stands.
+in was to paste a secret key, and a trader at 20 times leverage could not set a stop. [The entry on the screen](web-screen.md#beside-other-exchanges-screens) has the table as it now stands.
 
 ## What the wallet signs
 
@@ -76,5 +76,5 @@ It is injected as an extension would be, and signs with ethers, so the screen's 
 `micro-eth-signer` was tried first, and refuses a type with a colon in its name. The tests have no bots and pin the index, so every price and fee is known.
 
 The test of a halt sent its order 1.5 s after the halt began, and expected a receipt. It failed once validators began to
-[take no orders](../docs/trading.md#overload-and-cancel-only-blocks) from that very moment. It now sends one order after 0.7 s, with every check
+[take no orders](../docs/trading/overload.md) from that very moment. It now sends one order after 0.7 s, with every check
 that it had, and a second one later, which must get no receipt and never trade. The first has about 0.7 s to arrive, so a very slow machine could fail it.

@@ -1,5 +1,5 @@
 // Package web serves the trading screen, whose source is in this folder, from
-// inside the validator's binary. docs/web.md describes it.
+// inside the validator's binary. docs/trading/screen.md describes it.
 //
 // "make web" builds the app into dist/app. A binary built without it works all
 // the same, and its page says what is missing.

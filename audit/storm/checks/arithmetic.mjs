@@ -1,4 +1,4 @@
-// The arithmetic of docs/trading.md, in millionths.
+// The arithmetic of docs/trading/margin.md, in millionths.
 import { micros } from "../wire.mjs";
 
 const MILLION = 1_000_000n;

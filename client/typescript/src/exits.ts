@@ -1,4 +1,4 @@
-// Stop-losses and take-profits that belong to an order or to a position. docs/trading.md has their rules.
+// Stop-losses and take-profits that belong to an order or to a position. docs/trading/stops.md has their rules.
 
 import { type Action, marketOrder, type Order } from "./action.js";
 import type { Lots, Side } from "./unit.js";

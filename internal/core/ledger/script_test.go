@@ -3,8 +3,6 @@ package ledger_test
 import (
 	"cmp"
 	"fmt"
-	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,13 +41,8 @@ func TestScripts(t *testing.T) {
 }
 
 func TestTheExamplesInTheDocs(t *testing.T) {
-	text, err := os.ReadFile("../../../docs/trading.md")
-	examples := regexp.MustCompile("(?s)```ledger\n(.*?)```").FindAllSubmatch(text, -1)
-	if len(examples) == 0 {
-		t.Fatal("found no examples:", err)
-	}
-	for _, example := range examples {
-		datadriven.RunTestFromString(t, string(example[1]), new(script).run)
+	for _, example := range testkit.Examples(t, "../../../docs/trading", "ledger") {
+		datadriven.RunTestFromString(t, example, new(script).run)
 	}
 }
 

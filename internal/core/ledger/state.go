@@ -1,5 +1,5 @@
 // Package ledger is the exchange's committed state and every rule that changes
-// it: accounts, prices, margin, funding, liquidation. docs/trading.md states
+// it: accounts, prices, margin, funding, liquidation. docs/trading states
 // the same rules for traders.
 //
 // A State is an immutable value. A Draft makes the next one, step by step, and

@@ -1,5 +1,5 @@
 // Package margin is the arithmetic of positions: what they are worth, what
-// they must be backed by, and what a trade does to them. docs/trading.md gives
+// they must be backed by, and what a trade does to them. docs/trading/margin.md gives
 // the same rules to traders.
 //
 // Overflow is kept away by bounds, not checks. Genesis holds a lot's value below

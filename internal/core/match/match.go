@@ -5,7 +5,7 @@
 // It is pure. The same ledger state, book and input give the same block and
 // the same book on every validator, which is what lets witnesses vouch for a
 // proposer. The parts of a block that concern one account at a time are spread
-// over cores, and no result depends on how. docs/trading.md states the rules for traders.
+// over cores, and no result depends on how. docs/trading states the rules for traders.
 package match
 
 import (

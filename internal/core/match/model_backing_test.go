@@ -9,7 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This is the model's part for "What may rest" and for the impact prices in docs/trading.md.
+// This is the model's part for "What may rest" and for the impact prices in docs/trading.
 
 func (m *model) impacts() (impacts []block.Impact) {
 	for market := range unit.Market(len(m.genesis.Markets)) {

@@ -3,8 +3,6 @@ package match
 import (
 	"cmp"
 	"fmt"
-	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,13 +27,8 @@ func TestScripts(t *testing.T) {
 }
 
 func TestDocumentedExamples(t *testing.T) {
-	text, err := os.ReadFile("../../../docs/trading.md")
-	examples := regexp.MustCompile("(?s)```match\n(.*?)```").FindAllSubmatch(text, -1)
-	if len(examples) == 0 {
-		t.Fatal("found no examples:", err)
-	}
-	for _, example := range examples {
-		datadriven.RunTestFromString(t, string(example[1]), new(script).run)
+	for _, example := range testkit.Examples(t, "../../../docs/trading", "match") {
+		datadriven.RunTestFromString(t, example, new(script).run)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// accounts is the model of all the money, as docs/trading.md moves it.
+// accounts is the model of all the money, as docs/trading moves it.
 type accounts struct {
 	prices
 	all                          []*account                // every pool

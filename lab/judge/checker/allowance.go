@@ -1,6 +1,6 @@
 package checker
 
-// This file is the allowance for account actions, from "Limits" in docs/trading.md.
+// This file is the allowance for account actions, from docs/trading/limits.md.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"

@@ -5,7 +5,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// The bounds of docs/trading.md#overload-and-cancel-only-blocks.
+// The bounds of docs/trading/overload.md.
 const (
 	longestAfterHalt = 20 * unit.Second
 	longestSpell     = 20 * unit.Second

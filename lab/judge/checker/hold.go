@@ -1,6 +1,6 @@
 package checker
 
-// This file is what docs/trading.md says of triggers that are held near the index.
+// This file is what docs/trading/stops.md says of triggers that are held near the index.
 
 import (
 	"cmp"

@@ -9,7 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxLiquidations bounds one block's liquidation fills, in docs/trading.md.
+// maxLiquidations bounds one block's liquidation fills, in docs/trading/liquidation.md.
 const maxLiquidations = 4096
 
 // maxListed bounds one block's list of due pools.

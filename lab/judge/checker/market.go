@@ -11,7 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A market is the model of one market's index and funding, as docs/trading.md gives them.
+// A market is the model of one market's index and funding, as docs/trading gives them.
 type market struct {
 	*genesis.Market
 	index  unit.Ticks

@@ -1,6 +1,6 @@
 package checker
 
-// This file is "Leverage and isolated margin" of docs/trading.md.
+// This file is "Leverage and isolated margin" of docs/trading/margin.md.
 //
 // The models treat each pool as an account of its own, so liquidation and bankruptcy need not know
 // which kind they have. An isolated pool points to its cross pool, which holds all that belongs to

@@ -1,6 +1,6 @@
 package checker
 
-// This file is what docs/trading.md says of stops, take-profits and exits.
+// This file is what docs/trading/stops.md says of stops, take-profits and exits.
 
 import (
 	"slices"

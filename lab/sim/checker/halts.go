@@ -7,7 +7,7 @@ import (
 
 // This file has the rules on which blocks are cancel-only, and on what those may do.
 
-// The bounds of docs/trading.md#overload-and-cancel-only-blocks.
+// The bounds of docs/trading/overload.md.
 const (
 	longestRespite = 20 * unit.Second // between two long gaps of one series
 	longestSlowGap = 20 * unit.Second

@@ -153,7 +153,7 @@ func roomUsedByTriggers(result *match.Result) (used map[unit.Address]int, first 
 }
 
 // roomForTriggers is the least of the steps, the trades and the requests that a block had left before one of its fills.
-// The limits are those of docs/trading.md.
+// The limits are those of docs/trading.
 func (r *referee) roomForTriggers(fill int, result *match.Result) int {
 	const (
 		mostSteps    = 16_384
@@ -280,7 +280,7 @@ func triggerRestedAt(result *match.Result, market unit.Market, price unit.Ticks)
 	return false
 }
 
-// longestAfterHalt is how long blocks may stay cancel-only after a halt, in docs/trading.md.
+// longestAfterHalt is how long blocks may stay cancel-only after a halt, in docs/trading/overload.md.
 const longestAfterHalt = 20 * unit.Second
 
 // checkCancelOnly requires that a cancel-only block fills no order. Stops wait in such a block, so it must also have a cause.

@@ -47,7 +47,7 @@ type quoter struct {
 }
 
 // noteTestedMargins keeps track of whose orders the book has tested at the present prices.
-// The rules are in "What may rest" in docs/trading.md.
+// The rules are in "What may rest" in docs/trading/orders.md.
 func (r *referee) noteTestedMargins(result *match.Result) {
 	for market := range unit.Market(len(r.genesis.Markets)) {
 		before, after := r.state.Market(market), result.State.Market(market)
@@ -97,7 +97,7 @@ func (r *referee) isCrumb(owner unit.Address, o match.OpenOrder) bool {
 }
 
 // excusedLots sums what a taker could not get from the orders that it met in a trial, for the
-// reasons for which docs/trading.md lets the depth overstate, and for no others.
+// reasons for which docs/trading/orders.md lets the depth overstate, and for no others.
 func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots unit.Lots) {
 	for _, statement := range trial.Statements {
 		maker := quoter{statement.Account, taker.Market, taker.Side.Opposite()}

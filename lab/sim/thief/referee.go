@@ -11,7 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A Promise is something that docs/trading.md says no trader can bring about.
+// A Promise is something that docs/trading says no trader can bring about.
 type Promise string
 
 // The promises that the referee checks.

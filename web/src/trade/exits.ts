@@ -1,4 +1,4 @@
-// From the two prices that a trader types to a take-profit and a stop-loss. docs/trading.md has the rules of exits.
+// From the two prices that a trader types to a take-profit and a stop-loss. docs/trading/stops.md has the rules of exits.
 
 import { type Exit, type Lots, type Market, marketExit, type Side, type Ticks } from "@halyard-exchange/client";
 import { priceOf } from "../parts/format";

@@ -1,5 +1,5 @@
 // What a fill would do to an account, by the ledger's own rules and rounding
-// (docs/trading.md). test/margin.spec.ts holds it against the ledger.
+// (docs/trading/margin.md). test/margin.spec.ts holds it against the ledger.
 //
 // Money is in micros, prices in ticks, sizes in lots and rates in millionths.
 

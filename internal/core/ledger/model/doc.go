@@ -1,7 +1,7 @@
 // Package model holds nothing but a test of the ledger against its
 // specification.
 //
-// The model is docs/trading.md in exact rational arithmetic. It was written from
+// The model is docs/trading in exact rational arithmetic. It was written from
 // that document, without sight of the ledger's code, and shares none of it.
 // The rules on bankruptcy, tiers and withdrawals came later, and one author wrote
 // them in both. Since the document gives every rounding, the two must agree to the micro.
