@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""protocol.md in a second language, checked against its vectors and proofs.
+"""The protocol of docs/api in a second language, checked against its vectors and proofs.
 
 It shares no code with Halyard or CometBFT, and can seed a client.
 Needs `pip install cryptography`. Run: python3 docs/protocol-check.py

@@ -193,8 +193,8 @@ Fresh clones with empty Go and npm caches, on 16 cores of a Debian machine that 
 |---|---|---|
 | 0166a32 | `make test` | Passed, in 8 min 38 s from nothing |
 | 1d9b303 | `make devnet` | Ready in 102 s from nothing |
-| 1d9b303 | The first trade, by the command line and in Chromium; the commands of api.md and bots.md; the TypeScript client's first fill, from a new project; `npm run dev`; `protocol-check.py` | Worked |
-| a08971f | bots.md's second devnet; lab.md's runs of `price-jump` and its check, `eip712`, `false-fills` and `requests-forged`; `make faults VALIDATORS=7`; `make sim SEED=836`; `make generate`; one planted bug; `make model` for 500 blocks | Passed |
+| 1d9b303 | The first trade, by the command line and in Chromium; the commands of api/native.md and api/first-bot.md; the TypeScript client's first fill, from a new project; `npm run dev`; `protocol-check.py` | Worked |
+| a08971f | api/first-bot.md's second devnet; lab.md's runs of `price-jump` and its check, `eip712`, `false-fills` and `requests-forged`; `make faults VALIDATORS=7`; `make sim SEED=836`; `make generate`; one planted bug; `make model` for 500 blocks | Passed |
 | 377814a | lab.md's `overload` and `floods`; `make sim-plants`; `make fuzz` for a second each | Passed |
 
 Homes, output folders and core numbers were changed to suit the machine.

@@ -16,7 +16,7 @@ That can take seconds. If the node caught up meanwhile, the gate took the orders
 
 Those envelopes are judged as if the node were still behind (`Gate.AdmitCancels`).
 
-A session can also end for a reason of its outcomes while a request is under way, as any connection can fail. [api.md](../docs/api.md#submitting) now says that only a receipt is a verdict.
+A session can also end for a reason of its outcomes while a request is under way, as any connection can fail. [Submitting](../docs/api/submitting.md) now says that only a receipt is a verdict.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Open orders are listed with the book's size, which a cut lowers.
 The matcher also gives how much it has cut, and Hyperliquid's orders give the signed size as `signedSz`. At first they gave it as `origSz`, which caused [bug 225](bug-225-cut-shown-as-a-fill.md).
 
 The native API's answer has not changed: there the comment was wrong. That API has no field for what is left, and its clients take `size` less `filled` for it.
-The signed size would have them count on an exit that is no longer there. The comment and [the API's page](../docs/api.md) now say what `size` is.
+The signed size would have them count on an exit that is no longer there. The comment and [the API's page](../docs/api/streams.md) now say what `size` is.
 
 ## Cost
 

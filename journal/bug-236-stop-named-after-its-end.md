@@ -29,7 +29,7 @@ A tester of fixes ran the first script again on four validators, and it passed. 
 It also tried entries with both exits. One expired after filling in part, one expired unfilled, one was replaced after filling in part, one had its stop cancelled first,
 and one had its stop fire and fill in part in the entry's last block. Each report agreed with the account's open orders. No faults were tried, nor a reset of the book.
 
-A stop that its own account had cancelled gave the right status, but the text "error: : ... docs/protocol.md explains this code", since it has no reason.
+A stop that its own account had cancelled gave the right status, but the text "error: : ... docs/api/refusals.md explains this code", since it has no reason.
 The tester mended that (`exitFailure`), and added the case to the test, which fails without it.
 A second tester cancelled the take-profit, and then both exits, before the entry filled on four validators. Each was named with its height, the status was 4, and the stop that was left was reported rightly. The first script still passed, and the new case fails with the change undone.
 The stop of an entry that was replaced is still called its stop-loss. It is open, but waits for the replacement to fill, and the command does not say so.

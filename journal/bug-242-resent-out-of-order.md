@@ -6,7 +6,7 @@
 
 A tester of the clients ran four validators and an observer of two of them, and cut one upstream off from its peers for 7 s. Each of 12 accounts sent one request of six envelopes, which set its leverage to 2, 3, 4, 5, 6 and 7.
 All were received and done. But in each of three runs, those of 3 to 7 accounts were done in another order, which could leave the wrong leverage.
-[The API](../docs/api.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
+[The API](../docs/api/submitting.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
 
 ## Cause
 

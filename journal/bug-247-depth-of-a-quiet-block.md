@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester of the core removed a validator's book on a quiet chain, so that it fetched one and skipped 40 heights. It then said `Whole past: yes`,
-but `StreamDepth` ended with `not_kept` at 27 of those heights. No answer was wrong. recovery.md said that depth is fetched, and api.md that it is not.
+but `StreamDepth` ended with `not_kept` at 27 of those heights. No answer was wrong. recovery.md said that depth is fetched, and api/streams.md that it is not.
 
 ## Cause
 
@@ -15,7 +15,7 @@ that is not empty only from a stored book, since a header with no outcomes does 
 ## Fix
 
 The backfill seeks the terms of every block for which the archive needs a book, also when the block itself comes late. As before, they are believed once a third of the power has given the same hash.
-api.md now says that a validator fetches depth, and that an observer does not. An empty block is left as in [bug 184](bug-184-expiry-in-an-empty-block.md): its page says `incomplete`.
+api/streams.md now says that a validator fetches depth, and that an observer does not. An empty block is left as in [bug 184](bug-184-expiry-in-an-empty-block.md): its page says `incomplete`.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 A developer found it while fixing [bug 242](bug-242-resent-out-of-order.md). There were four validators and an observer of two of them, and each of 12 accounts set its leverage every 150 ms.
 One upstream was cut off for 7 s, and then its batches arrived. For 2 to 6 accounts in every run, one envelope committed about four blocks late, behind three to five later ones. Nothing was lost.
-[The API](../docs/api.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
+[The API](../docs/api/submitting.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
 
 ## Cause
 
@@ -59,7 +59,7 @@ Liars, traders who send copies, and overloads were not tried on real nodes.
 ## The decision
 
 No transport can keep an order across a failover, since the lane that the trader left may commit its envelopes before or after the new lane's. So cutting trials short mended one case of many, and was removed. Its code is in db3998e8.
-[The API](../docs/api.md#submitting) now promises order only to an account that uses one healthy validator, and tells a bot to wait for an outcome on which its next action depends. No numbered promise spoke of order.
+[The API](../docs/api/submitting.md) now promises order only to an account that uses one healthy validator, and tells a bot to wait for an outcome on which its next action depends. No numbered promise spoke of order.
 The lasting harm was to settings, and the book now lets the one that was signed last stand.
 
 Removing the code alone would have left a trap. One copy made a validator hold the account's next envelope, even minutes later, on a connection that had long been healthy. So a trial now begins only within 5 s of the last copy.

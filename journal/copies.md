@@ -50,7 +50,7 @@ That opens three holes, and each is closed.
   envelopes in eight is checked at once, at random. So a forger gets about one through for each good one.
 - **A forger could use up a victim's rate.** An unchecked envelope is neither charged nor remembered by the gate.
 
-What remains is that such a connection may be told "received" of a forgery. [The API's guide](../docs/api.md) says so.
+What remains is that such a connection may be told "received" of a forgery. [The API's guide](../docs/api/submitting.md) says so.
 
 ## What was measured
 

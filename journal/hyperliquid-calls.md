@@ -15,7 +15,7 @@ and looked only at the fields that they knew about. Nothing could be added to a 
 | Write the real replies into a file, and have the compiler assign each to its published type | Chosen. One run of the compiler takes about 2 s for all of them. |
 
 An empty list fits any type, so the test fails if a served call never showed an item. It takes its list of calls from
-[the document](../docs/hyperliquid-calls.md), so a call cannot be claimed there and go untested. It checks shapes only: values are checked in `internal/serve/hlapi` and in the other suites.
+[the document](../docs/api/hyperliquid-calls.md), so a call cannot be claimed there and go untested. It checks shapes only: values are checked in `internal/serve/hlapi` and in the other suites.
 
 Two fields were wrong on purpose, and had to give way. The day's volume was null while history had a gap, and an order known only by its cancel had an empty side.
 Both were honest, and both would fail a strict client's whole reply. The day now has a flag beside its figures. Fills that a node fetched from a peer still lack

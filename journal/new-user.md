@@ -14,7 +14,7 @@ measured. The longest part is `cmd/halyard-lab`, at 162 s, which runs networks i
 
 ## What was run
 
-- **To the end:** the first trade, in Chromium (no console error) and by the command line; all of bots.md and api.md; the TypeScript client's
+- **To the end:** the first trade, in Chromium (no console error) and by the command line; all of api/first-bot.md and api/native.md; the TypeScript client's
   examples, from a new project; a withdrawal and its receipt; `npm run dev`; enrolling and joining four validators, one with TLS and one with a
   remote signer; `make generate`, which changed nothing; and a build with neither Node nor a C compiler. On seven validators:
   `price-jump.toml` and its check, `make faults` and the audit's rehearsal. On four: the two overload files, and a small crowd. One planted bug.
@@ -30,9 +30,9 @@ Every relative link and anchor in the Markdown files resolved.
 | Where | | Now |
 |---|---|---|
 | README | It said that Go, make and a C compiler were enough. The screen needs Node, and the tests Chromium too | Says so |
-| bots.md | Its second devnet failed with `port_in_use`, and left keys in a folder that git does not ignore | Stops the first, and uses `out/` |
+| api/first-bot.md | Its second devnet failed with `port_in_use`, and left keys in a folder that git does not ignore | Stops the first, and uses `out/` |
 | operating.md | Followed exactly, it made a network that refuses Hyperliquid's clients for good, and did not say so. Nor where custodians' keys come from | Names `--stock-domains`, and `halyard keys` |
-| api.md | "Fills are kept for ever" forgot `keep_blocks`; the `buf curl` line had no real URL | Mended |
+| api/native.md | "Fills are kept for ever" forgot `keep_blocks`; the `buf curl` line had no real URL | Mended |
 | `compat/bench/run.sh` | Ctrl-C left its validators' folders behind | Mended |
 | `halyard status` | In a validator's first second it can say "ready" and also warn that the chain may have halted | Mended later, in [the second trial](audit.md#as-a-new-user) |
 

@@ -139,8 +139,8 @@ func TestTheWorkedExample(t *testing.T) {
 	e := sign(t, address, client.Place(bid))
 	want := fmt.Sprintf("seed       %x\nkey        %v\naddress    %v\naction     %x\nroot       %v\nmessage    %x\nsignature  %x\nenvelope   %x\n",
 		key.Seed(), e.Key, address, e.Actions[0].Append(nil), e.Tree.Root(), e.Message(chainID, e.Tree.Root()), e.Signature, e.Raw)
-	if !bytes.Contains(read(t, "protocol.md"), []byte(want)) {
-		t.Errorf("docs/protocol.md lacks:\n%s", want)
+	if !bytes.Contains(read(t, "api/test-vectors.md"), []byte(want)) {
+		t.Errorf("docs/api/test-vectors.md lacks:\n%s", want)
 	}
 }
 
@@ -153,16 +153,16 @@ func TestTheWorkedRequest(t *testing.T) {
 	}
 	want := fmt.Sprintf("request    %s\nsigner     %v\nmsgpack    %x\ndigest     %x\nid         %d\nexpiry     %d\nenvelope   %x\n",
 		body, e.Signer, e.Request.AppendMsgpack(nil), e.Request.Digest(), e.Nonce, e.Actions[0].Order.Expiry, e.Raw)
-	if !bytes.Contains(read(t, "protocol.md"), []byte(want)) {
-		t.Errorf("docs/protocol.md lacks:\n%s", want)
+	if !bytes.Contains(read(t, "api/test-vectors.md"), []byte(want)) {
+		t.Errorf("docs/api/test-vectors.md lacks:\n%s", want)
 	}
 }
 
 func TestEveryCodeAndStatusIsDocumentedUnderItsNumber(t *testing.T) {
-	document := string(read(t, "protocol.md"))
+	document := string(read(t, "api/refusals.md")) + string(read(t, "api/outcomes.md"))
 	require := func(row string, args ...any) {
 		if row = fmt.Sprintf(row, args...); !strings.Contains(document, row) {
-			t.Errorf("docs/protocol.md lacks the row %q", row)
+			t.Errorf("docs/api/refusals.md and outcomes.md lack the row %q", row)
 		}
 	}
 	for code := refusal.Code(1); !strings.HasPrefix(code.String(), "code_"); code++ {

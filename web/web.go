@@ -62,7 +62,7 @@ Install Node.js 20.19 or later, and then:
     make devnet     to build it all and start a network, or
     make build      to build bin/halyard with the screen inside.
 
-The API on this port works as it is: see docs/api.md.
+The API on this port works as it is: see docs/api/native.md.
 `
 
 // policy lets the page, which holds a trader's key, run only its own code and

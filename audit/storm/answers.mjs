@@ -27,7 +27,7 @@ function fundingPayments({ record, blocks }) {
   return cuts.filter((block, i) => period(block) > (i ? period(cuts[i - 1]) : 0));
 }
 
-// mayLackFunding is whether a node has a cause, by docs/hyperliquid-server.md, not to know an account's funding of all time.
+// mayLackFunding is whether a node has a cause, by docs/api/hyperliquid-data.md, not to know an account's funding of all time.
 function mayLackFunding(j, q, height) {
   j.payments ??= fundingPayments(j);
   const since = q.sentAt - HISTORY_LAG_MS,

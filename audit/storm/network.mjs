@@ -1,4 +1,4 @@
-// Real `halyard node` processes on loopback, and the calls of docs/api.md.
+// Real `halyard node` processes on loopback, and the calls of docs/api/native.md.
 import { execFileSync, fork, spawn } from "node:child_process";
 import fs from "node:fs";
 import http from "node:http";

@@ -1,4 +1,4 @@
-// Encoding, signing and proofs, written from docs/protocol.md alone.
+// Encoding, signing and proofs, written from docs/api alone.
 import crypto from "node:crypto";
 
 export const H = (...parts) => crypto.createHash("sha256").update(Buffer.concat(parts)).digest();
@@ -361,7 +361,7 @@ export function settledSince(body, since) {
   return [...settled];
 }
 
-// REASONS are the names of the refusal codes, by number, from docs/protocol.md.
+// REASONS are the names of the refusal codes, by number, from docs/api/refusals.md.
 export const REASONS =
   `none malformed too_large bad_signature replayed nonce_too_old nonce_too_new unknown_account key_not_allowed
   unknown_market off_tick bad_price bad_size below_minimum expired expiry_too_far insufficient_margin

@@ -1,4 +1,4 @@
-// The programs in examples/, in BTC and ETH, by the very commands of docs/bots.md.
+// The programs in examples/, in BTC and ETH, by the very commands of docs/api/first-bot.md.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -9,7 +9,7 @@ import { after, it } from "node:test";
 import { devnet, repository, trader } from "./devnet.js";
 import { connect, eventually, has, near } from "./support.js";
 
-const guide = readFileSync(join(repository, "docs/bots.md"), "utf8");
+const guide = readFileSync(join(repository, "docs/api/first-bot.md"), "utf8");
 const blocks = Array.from(guide.matchAll(/```sh\n(.*?)```/gs), (match) => match[1]);
 const commands = (word) => blocks.find((block) => block.includes(word)) ?? assert.fail(`the guide has no ${word}`);
 

@@ -1,4 +1,4 @@
-// Every call that docs/hyperliquid-calls.md lists is made here, and its real reply is held against the type that
+// Every call that docs/api/hyperliquid-calls.md lists is made here, and its real reply is held against the type that
 // @nktkas/hyperliquid publishes, by the TypeScript compiler. Strictly typed clients, such as NautilusTrader,
 // fail on a reply that lacks a field. This suite trades DOT.
 
@@ -29,7 +29,7 @@ const NEWER_TYPES = { [FAST_CONTEXTS]: "Record<string, { markPx?: string; midPx?
 
 /** The calls that a section's table lists, by what it says of them: "served", "empty" or "refused". */
 async function documented(section) {
-  const page = await readFile(join(repository, "docs/hyperliquid-calls.md"), "utf8");
+  const page = await readFile(join(repository, "docs/api/hyperliquid-calls.md"), "utf8");
   const table = page.split(/^## /m).find((text) => text.startsWith(section));
   const calls = { served: [], empty: [], refused: [] };
   for (const [, names, answer] of table.matchAll(/^\| ([*`].*?) \| (served|empty|refused) \|/gm)) {

@@ -127,7 +127,7 @@ func TestOneLyingUpstreamCannotKeepACancelFromTheOthers(t *testing.T) {
 	}
 }
 
-// docs/hyperliquid-server.md: "err" means that "this request changed nothing", and 503 that "nothing was sent". The observer is
+// docs/api/hyperliquid-actions.md: "err" means that "this request changed nothing", and 503 that "nothing was sent". The observer is
 // honest, and "takes an upstream's word for no fact". A bot that believes it signs the order again, and has it twice.
 func TestAnObserverDoesNotCallAnOrderRefusedOnALiarsWord(t *testing.T) {
 	r := newVerdictRig(t)

@@ -35,7 +35,7 @@ func Refusal(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 	return unexplained
 }
 
-const unexplained = "docs/protocol.md explains this code"
+const unexplained = "docs/api/refusals.md explains this code"
 
 // MarketOf is the market that an action is about, if it names one that exists.
 func MarketOf(g *genesis.Genesis, a *envelope.Action) (unit.Market, bool) {

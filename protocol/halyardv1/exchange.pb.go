@@ -1,5 +1,5 @@
 // The trader's API. Every validator serves it on one port to gRPC, gRPC-Web
-// and Connect clients, in protobuf or JSON. See docs/api.md.
+// and Connect clients, in protobuf or JSON. See docs/api/native.md.
 //
 // Prices and money are decimal strings in dollars, and sizes in contracts.
 // An address is 0x and 40 hex digits; a hash in a string field is hex. A time
@@ -91,7 +91,7 @@ func (Format) EnumDescriptor() ([]byte, []int) {
 // Refusal says no.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stable, such as "bad_signature". docs/protocol.md lists them.
+	// Stable, such as "bad_signature". docs/api/refusals.md lists them.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// For a person: what was wrong, and what would work.
 	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -325,7 +325,7 @@ func (x *Receipt) GetRefusal() *Refusal {
 
 // SessionUpdate is what a validator sends on a session: the WebSocket at
 // /session, over which one account sends SubmitRequests and follows its own
-// fills and outcomes. docs/api.md describes it.
+// fills and outcomes. docs/api/streams.md describes it.
 type SessionUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each SubmitRequest, in order.
@@ -4901,7 +4901,7 @@ type GetChartersResponse struct {
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// By number. The last is pending if its height is above height + 1.
 	Charters []*Charter `protobuf:"bytes,2,rep,name=charters,proto3" json:"charters,omitempty"`
-	// The same in the canonical encoding, with what gives the ledger's root; see docs/protocol.md.
+	// The same in the canonical encoding, with what gives the ledger's root; see docs/api/proofs.md.
 	Proof []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest block that is not empty, with its proof. Its header has that root.
 	Block         *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`

@@ -36,6 +36,6 @@ var alternatives = map[eip712.Type]string{
 
 // Unsupported is the refusal of a type of action that Halyard has no equal of.
 func Unsupported(t eip712.Type) error {
-	const otherwise = "Halyard has perpetuals only, and docs/hyperliquid-calls.md lists the actions that it takes"
+	const otherwise = "Halyard has perpetuals only, and docs/api/hyperliquid-calls.md lists the actions that it takes"
 	return refusal.Errorf(refusal.BadRequest, "action type %.40q is not supported: %s", t, cmp.Or(alternatives[t], otherwise))
 }

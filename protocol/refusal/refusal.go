@@ -12,7 +12,7 @@ import (
 // Code is a reason. Zero means none.
 type Code uint8
 
-// The codes. Their meanings are in docs/protocol.md.
+// The codes. Their meanings are in docs/api/refusals.md.
 const (
 	None Code = iota
 	Malformed

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// The numbers themselves are pinned by the table in docs/protocol.md.
+// The numbers themselves are pinned by the table in docs/api/refusals.md.
 func TestEveryCodeHasItsOwnName(t *testing.T) {
 	for n := 1; n < len(names); n++ {
 		if got, ok := Parse(Code(n).String()); !ok || got != Code(n) {

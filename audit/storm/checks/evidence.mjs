@@ -1,4 +1,4 @@
-// Checks the evidence of a lie against the genesis, as docs/api.md describes it. Only CometBFT's two formats are published.
+// Checks the evidence of a lie against the genesis, as docs/api/native.md describes it. Only CometBFT's two formats are published.
 import crypto from "node:crypto";
 import { field, fields, fixed64, headerHash, root, uint } from "../wire.mjs";
 

@@ -1,4 +1,4 @@
-/** The refusal codes of docs/protocol.md, by number. 0 is no reason. */
+/** The refusal codes of docs/api/refusals.md, by number. 0 is no reason. */
 export const REASONS: readonly string[] = [
   "",
   "malformed",

@@ -9,7 +9,7 @@ const MAX_UNREAD_BYTES = 64 << 20;
 /** Even an empty message takes room. */
 const costOf = (message: Uint8Array) => message.length + 256;
 
-/** An open session, as docs/api.md describes it. */
+/** An open session, as docs/api/streams.md describes it. */
 export interface SessionSocket {
   send(envelopes: Uint8Array[]): void;
   /** Ends by throwing the reason. */

@@ -75,7 +75,7 @@ test("keys, actions and envelopes are those of the published vectors", () => {
 });
 
 test("refusal codes are numbered as the protocol says", () => {
-  const table = readFileSync(inRepository("docs/protocol.md"), "utf8").split("## Refusal codes")[1]!;
+  const table = readFileSync(inRepository("docs/api/refusals.md"), "utf8");
   const rows = [...table.matchAll(/^\| (\d+) \| `(\w+)`/gm)].map(([, number, name]) => [Number(number), name]);
   assert.deepEqual([...REASONS.entries()].slice(1), rows);
 });

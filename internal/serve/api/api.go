@@ -1,5 +1,5 @@
 // Package api serves the trader's API, which proto/halyard/v1 defines and
-// docs/api.md describes, to gRPC, Connect and plain JSON clients.
+// docs/api/native.md describes, to gRPC, Connect and plain JSON clients.
 //
 // It decides nothing. It hands envelopes to the gate, and shows what the
 // ledger, the book, the archive and the history hold.

@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// docs/api.md: the lists give the pages "up to the present", and a client calls again "while more is true".
+// docs/api/streams.md: the lists give the pages "up to the present", and a client calls again "while more is true".
 // A validator that has come back with an old or empty disk knows that it does not have the present.
 func TestAValidatorThatIsCatchingUpDoesNotSayThatThereAreNoMoreFills(t *testing.T) {
 	v := start(t, nil)

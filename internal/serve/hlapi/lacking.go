@@ -59,7 +59,7 @@ func replyTo(kind string) (reply, error) {
 
 func unserved(what, kind string) error {
 	return refusal.Errorf(refusal.BadRequest, "Halyard does not serve %s of type %.40q: it has perpetuals only, "+
-		"and docs/hyperliquid-calls.md lists what it serves", what, kind)
+		"and docs/api/hyperliquid-calls.md lists what it serves", what, kind)
 }
 
 // builderApproval is the answer to approveBuilderFee, which sets the most that a builder may charge.

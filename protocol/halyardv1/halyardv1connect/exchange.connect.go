@@ -1,5 +1,5 @@
 // The trader's API. Every validator serves it on one port to gRPC, gRPC-Web
-// and Connect clients, in protobuf or JSON. See docs/api.md.
+// and Connect clients, in protobuf or JSON. See docs/api/native.md.
 //
 // Prices and money are decimal strings in dollars, and sizes in contracts.
 // An address is 0x and 40 hex digits; a hash in a string field is hex. A time

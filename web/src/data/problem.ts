@@ -7,7 +7,7 @@ export interface Problem {
   text: string;
 }
 
-/** The reasons that a trader at this screen is likely to meet. docs/protocol.md has them all. */
+/** The reasons that a trader at this screen is likely to meet. docs/api/refusals.md has them all. */
 const REASONS: Record<string, string> = {
   unreachable: "No validator is answering.",
   insufficient_margin: "Not enough margin.",

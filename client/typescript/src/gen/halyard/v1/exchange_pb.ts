@@ -1,5 +1,5 @@
 // The trader's API. Every validator serves it on one port to gRPC, gRPC-Web
-// and Connect clients, in protobuf or JSON. See docs/api.md.
+// and Connect clients, in protobuf or JSON. See docs/api/native.md.
 //
 // Prices and money are decimal strings in dollars, and sizes in contracts.
 // An address is 0x and 40 hex digits; a hash in a string field is hex. A time
@@ -29,7 +29,7 @@ export const file_halyard_v1_exchange: GenFile = /*@__PURE__*/
  */
 export type Refusal = Message<"halyard.v1.Refusal"> & {
   /**
-   * Stable, such as "bad_signature". docs/protocol.md lists them.
+   * Stable, such as "bad_signature". docs/api/refusals.md lists them.
    *
    * @generated from field: string code = 1;
    */
@@ -144,7 +144,7 @@ export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
 /**
  * SessionUpdate is what a validator sends on a session: the WebSocket at
  * /session, over which one account sends SubmitRequests and follows its own
- * fills and outcomes. docs/api.md describes it.
+ * fills and outcomes. docs/api/streams.md describes it.
  *
  * @generated from message halyard.v1.SessionUpdate
  */
@@ -2690,7 +2690,7 @@ export type GetChartersResponse = Message<"halyard.v1.GetChartersResponse"> & {
   charters: Charter[];
 
   /**
-   * The same in the canonical encoding, with what gives the ledger's root; see docs/protocol.md.
+   * The same in the canonical encoding, with what gives the ledger's root; see docs/api/proofs.md.
    *
    * @generated from field: bytes proof = 3;
    */
