@@ -200,8 +200,13 @@ export function answers(j) {
             `${who()}: lacks ${settled.length}, committed up to ${q.sentAt - blocks[settled[0].height - 1].seenAt} ms before; ${JSON.stringify(answer.coverage)}`,
         );
       if (gaps.length) j.figure("pages with gaps");
-      if (q.final && gaps.some((g) => g.cause === "missed" && isOwedTime(g.to)) && promise === 72)
-        j.fail(48, "fills are still missing from history at the end", `${who()}: ${JSON.stringify(gaps)}`);
+      if (q.final)
+        check(
+          promise === 72 ? 48 : record.nodes[q.node].observer ? 121 : 96,
+          !gaps.some((g) => g.cause === "missed" && isOwedTime(g.to)),
+          "history is still missing at the end",
+          () => `${who()}: ${JSON.stringify(gaps)}`,
+        );
       if (limit < got.length) j.fail(promise, "over the limit", who());
     };
     // list judges one of Hyperliquid's lists with a start, which has no place for a gap.

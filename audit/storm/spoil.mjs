@@ -40,6 +40,11 @@ function refuseRepeat(record) {
   attempts.push(repeat);
 }
 
+function leaveGap(record) {
+  const { answer } = asked(record, "ListOrders", (_, q) => q.final && !record.nodes[q.node].observer);
+  answer.coverage.gaps.push({ cause: "missed", from: record.loadFrom * 1000, to: record.loadTo * 1000 });
+}
+
 const lastTrading = (r) => [...r.blocks.values()].findLast((b) => b.fills.length && r.bodies.has(b.height));
 const addSpell = (r, node, kind, what) => r.spells.push({ node, kind, what, from: r.loadFrom, to: r.loadTo });
 const accuse = (r, proof) => r.accusations.push({ node: 0, at: r.loadTo, validator: 1, kind: "double_vote", proof });
@@ -290,6 +295,7 @@ const SPOILERS = [
   [46, "a laggard stands still", stallLaggard],
   [47, "a false block commits", commitFalseBlock],
   [68, "a session's proof is spoiled", spoilSessionProof],
+  [96, "finished orders are never fetched", leaveGap],
   [103, "a block carries a cancel", carryCancel],
 ];
 
