@@ -165,6 +165,7 @@ func TestOperatorsUpgradeANetworkThatTheFirstReleaseLeftStopped(t *testing.T) {
 		u.run("upgrade agree --home %s %s", config.HomeOf(devnet, i), agreed)
 		u.run("check --home %s", config.HomeOf(devnet, i))
 	}
+	u.run("upgrade agree --home %s %s", signer, agreed)
 	u.run("upgrade agree --home %s %s", devnet, agreed)
 	stop := u.findsAllAsItWas()
 	u.fails("upgrade agree --home "+first+" "+agreed, "archive")

@@ -221,7 +221,7 @@ func signUpgrade(cmd *cobra.Command, seat seatFlags, expected unit.Height, path 
 func agreeCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use: "agree --home DIR SIGNED...", Short: "Commit a stopped validator or observer to the upgrade",
+		Use: "agree --home DIR SIGNED...", Short: "Commit a stopped validator, observer or signer to the upgrade",
 		Long: `Give it the signed copies of over two thirds of the power, or the upgrade.json of a node that has agreed.
 It writes upgrade.json into the home folder, which the first release can then no longer open.
 

@@ -35,6 +35,7 @@ const (
 
 var (
 	errRebooted   = errors.New("this machine has restarted since it was written, so it may be from a snapshot")
+	errUnvouched  = errors.New("the first release wrote it, and `halyard upgrade agree` has not vouched for it since this machine started")
 	errRolledBack = errors.New("this machine has written a newer one, so it is from a snapshot")
 
 	// thisBoot begins every mark, so that none outlives a reboot even if its folder does.
@@ -89,11 +90,14 @@ func (f *File) checkMark(text []byte) error {
 	if err != nil {
 		return err
 	}
+	_, origin, _ := decode(text) // The caller has checked it.
 	switch digests := m.read(); {
 	case slices.Contains(digests, digest(text)):
 		f.marked = digest(text)
 	case len(digests) > 0:
 		f.Loss = errRolledBack
+	case !origin.Marked:
+		f.Loss = errUnvouched
 	default:
 		f.Loss = errRebooted
 	}

@@ -19,7 +19,7 @@ func expectLoss(t *testing.T, path string, want error) {
 	t.Helper()
 	f := open(t, path)
 	isDoubted := f.Record().ForgotTo == Unknown
-	if f.Loss != want || isDoubted != (want != nil) || f.Record().Rebooted != (want == errRebooted) {
+	if f.Loss != want || isDoubted != (want != nil) || f.Record().Rebooted != (want == errRebooted || want == errUnvouched) {
 		t.Fatalf("the loss is %v, not %v, and the record is %+v", f.Loss, want, f.Record())
 	}
 }
@@ -118,7 +118,7 @@ func TestVouchServesOnlyForARecordOfTheFirstRelease(t *testing.T) {
 	expectLoss(t, path, errRebooted)
 
 	writeAsTheFirstRelease(t, path)
-	expectLoss(t, path, errRebooted)
+	expectLoss(t, path, errUnvouched)
 	check(t, Vouch(path))
 	expectLoss(t, path, nil)
 
@@ -150,5 +150,5 @@ func TestASnapshotFromBeforeTheUpgradeIsNotVouchedForAfterAReboot(t *testing.T) 
 	check(t, os.Chtimes(path, beforeTheBoot, beforeTheBoot))
 	check(t, Unmark(path))
 	check(t, Vouch(path))
-	expectLoss(t, path, errRebooted)
+	expectLoss(t, path, errUnvouched)
 }

@@ -41,7 +41,7 @@ type Record struct {
 // doubted returns what is left of a record after that loss.
 func (r Record) doubted(loss error) Record {
 	wasWhole := r.ForgotTo == 0 || r.ForgotTo < r.Last().Height
-	r.Rebooted = loss == errRebooted && (wasWhole || r.Rebooted)
+	r.Rebooted = (loss == errRebooted || loss == errUnvouched) && (wasWhole || r.Rebooted)
 	r.ForgotTo = Unknown
 	return r
 }
