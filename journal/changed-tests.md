@@ -797,3 +797,43 @@ A reviewer who wrote none of them read every hunk that removed or changed a line
 That reviewer changed four tests of `hlapi` itself, and nobody has checked those. Two required the loss of [bug 300](bug-300-two-modifications.md). One now requires the stop to move,
 and the other has a new order outside the band, so its answer must still name the old one. For [bug 301](bug-301-cancel-of-nothing.md), `TestAnOrderThatItsCancelOvertookIsCanceled` now has the order in its cancel's block,
 and the test of an unknown `oid` expects `unknownOid`. The storm allows that answer only with `inForce`, for an ID whose outcome says that no order had it.
+
+## The window, the rigs, and the reviewers' own changes
+
+A reviewer who wrote none of them read the commits' differences. No older workload changed its seed, faults or timing. Eleven lost their guests, who traded only for the Go audit.
+
+### Weaker
+
+The old cases of the second and third rows were run against the window, and fail at their old limits. So those rules are weaker, and only a change of the window can restore them.
+
+| Test | What was lost | What was done |
+|---|---|---|
+| `TestWhatALaneTakesBetweenSlowBlocksFitsInOne` (not declared) | It filled a real queue. Its successor only compared two sizes, though a full window still admits an eighth of a lane's rate | **Restored,** with the real queue and window, and the old gap and limit. It passes |
+| `TestBlocksThatAreSlowForOtherReasonsShedNothing` | Its blocks went from 2 s to 1.9 s. At 2 s the window admits 163,341 of 170,000 a second | The case runs again, held to 96%. **Still weaker** |
+| `TestASmallMachineFindsItsLimitWithinTwoLateBlocks` | It went from 60 lanes to 4. Sixty machines that can do 20,000 a second admit 55,588, where the old limit on what was affordable was 22,000 | The case runs again, held to 56,000. **Still weaker** |
+| `TestDearWorkIsHeldToShortBlocks` | Blocks may take 1 s, not 0.7 s, and 1.2 s at the onset, not 1 s. It asks for more throughput | **Left weaker** |
+| The Go audit's `lies_told`, and its check of `withdrawable` in a pause | Nothing now requires that an honest validator read each kind of false block, or that 0 is withdrawable | **Left weaker** |
+| The adversary's traders | With them, [two undone fixes were not found](test-rigs.md#the-simulators), and three were not tried | Not run again, so a loss is not ruled out |
+
+### These stand
+
+| Test | Verdict |
+|---|---|
+| A flood, busy cores, late blocks, and one slow validator | `TestFullCoresAloneShedNothing` allows no shedding at all, where the flood's test allowed three quarters. It also stands for a liar who floods the verifiers, and for other programs on the cores |
+| A liar's work beyond its credit | The same attack on the window, with an exact bound. The slow test of liars' cheap work keeps its assertions |
+| A lost round, a quiet network, climbing out of an overload, and the relapses | As strict or stricter. The relapses have the same hosts and limits |
+| The meter and its clock; a cut-off, a restart, cheap work and unchecked work | They moved a measured capacity, which is now a constant. Its cap is still tested |
+| The test of full cores | The rule changed: it goes by idle time, not by waiting. The tests of starvation are all kept |
+| A lane under overload; cancels beside held-back placements | The rule changed. The margins are the same |
+| The test of a held-back lane (10f497fb, not declared) | The rule changed, and both cases have new adverts. The control now has two liars |
+| The adversary's spenders | They state the figure that they used to fake. Other seeds state 2,000,000 (not declared), so seeds have new histories |
+| The lab's checker | Stricter: it also requires real fills, and no longer excuses guests |
+| The simulators' shared checker | Read only as a list of the lines that did not move. No limit among those grew |
+| The storm | All 14 schedules are kept by name, and the deleted `judge()` had no caller. The moved code was not read line by line. The new excuses need a full or failing disk, a wallet's early cancel, or suspended withdrawals |
+| The false ledger; profit after an absence; the genesis on an empty volume; the marks | As strict or stricter |
+| Four tests of `hlapi`, the matcher's model and the storm's `unknownOid` (bugs 300 and 301) | They follow new rules. The model's `idsInWindow` is the same limit |
+| `TestACancelOfAnOidFarInTheFutureIsRefusedForThatOid` (not declared) | Its bot's clock is 2 s ahead. The assertion is the same |
+| The migration's power cuts | Stricter: keys are rewritten and deleted meanwhile. The case of a disk with no room went with its branch |
+
+That reviewer's own changes have not been checked. `TestAnObserverTakesOnlyWhatItsBlocksCommitTo` became `TestAnObserverTakesOnlyWhatBlocksOrEnoughValidatorsProve`, with the same assertions.
+Two tests of marks expect a new reason for the same doubt. The adversary has two more kinds of message, so seeds with liars have new histories.

@@ -71,6 +71,25 @@ func TestBlocksThatAreSlowForOtherReasonsShedNothing(t *testing.T) {
 	}
 }
 
+func TestBlocksOfTwoSecondsShedLittle(t *testing.T) {
+	if got := newFlow().steady(30, 2*unit.Second, peak); got < peak*96/100 {
+		t.Errorf("only %d a second was admitted", got)
+	}
+}
+
+// The window is never below the least budget, which for sixty lanes is about twice what these machines can do.
+func TestSixtySmallMachinesAreHeldToTheLeastBudgetWithinTwoLateBlocks(t *testing.T) {
+	const limit, interval = 20_000, 700 * unit.Millisecond
+	f := newFlow()
+	f.steady(100, promptly, 1_000)
+	f.coresAreFull = true
+	f.commit(interval, limit, 0)
+	f.commit(interval, limit, 0)
+	if got := f.admits(peak, interval); got > 56_000 {
+		t.Errorf("%d a second is admitted", got)
+	}
+}
+
 // The cores may be full with a flood, or this validator may be slower than those for which blocks wait.
 func TestFullCoresAloneShedNothing(t *testing.T) {
 	f := newFlow()

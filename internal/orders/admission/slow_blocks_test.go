@@ -3,6 +3,7 @@ package admission
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -67,6 +68,37 @@ func TestALaneTakesOrdersBetweenSlowBlocks(t *testing.T) {
 	commit(3 * unit.Second)
 	if r.offer(r.envelope(1, place)) == nil {
 		t.Error("an order was taken although the block left a backlog")
+	}
+}
+
+// Sixty lanes are all offered more than they can take. The last block was full, and its cut came 6 s after the one before.
+func TestWhatALaneTakesBetweenSlowBlocksFitsInOne(t *testing.T) {
+	const rate = 10 * rate // so that its savings are small beside it
+	const lanes, gap = 60, 6 * unit.Second
+	r := newRig(t)
+	r.halt()
+	b := budget.New(lanes)
+	b.Total = lanes * rate
+	var window budget.Window
+	for ago := 5 * unit.Second; ago >= 0; ago -= 250 * unit.Millisecond {
+		window.Committed(r.now-ago, b.Total/4, 0, false)
+	}
+	r.hearQuorum(gap)
+	window.Committed(r.now, window.CutWork(b, false), 0, false)
+	terms := Terms{Rate: rate, Total: b.Total, Window: window.Size(b, false, haltGap), CutTime: r.now, Pending: r.now}
+	var taken cost
+	for end := r.now + gap; r.now < end; {
+		terms.Backlog, terms.TotalBacklog = taken.work(), lanes*taken.work()
+		r.SetTerms(terms)
+		r.fill()
+		r.hearQuorum(tick)
+		for _, e := range r.carried {
+			taken += costOf(e)
+		}
+		r.carried = nil
+	}
+	if most := rate.During(1250 * unit.Millisecond); taken == 0 || taken.work() > most {
+		t.Errorf("the lane took %d, and its part of a block is %d", taken.work(), most)
 	}
 }
 
