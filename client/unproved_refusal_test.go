@@ -101,7 +101,7 @@ func TestAResetDoesNotRefuseAWideCancelThatMayHaveActed(t *testing.T) {
 	}
 }
 
-// Once an account is past its rate, all its lower IDs count as used. A cancel under one of those still acts, and has no outcome.
+// Once an account is far past its rate, its lower IDs count as used. A cancel under one of those still acts, and has no outcome.
 func TestAResetDoesNotRefuseAWideCancelThatActedBeyondTheRate(t *testing.T) {
 	g := testkit.Genesis(1, 1, "ana")
 	g.Rules.EquityPerMessage = 10_000_000 * unit.USD
@@ -111,7 +111,8 @@ func TestAResetDoesNotRefuseAWideCancelThatActedBeyondTheRate(t *testing.T) {
 	c.Commit(testkit.Sign(ana, now, Place(envelope.Order{Price: 99_000, Size: 100, Expiry: 100})))
 	cancel := testkit.Sign(ana, now+1, CancelAll())
 	var flood []*envelope.Envelope
-	for i := range genesis.MinMessageRate * unit.ID(g.Rules.NonceBehind/unit.Second) {
+	const beyond = 1000 // more throttled IDs than the book remembers one by one
+	for i := range genesis.MinMessageRate*unit.ID(g.Rules.NonceBehind/unit.Second) + beyond {
 		flood = append(flood, testkit.Sign(ana, now+2+i, CancelByClientID(unit.ClientID{1})))
 	}
 	c.Commit(flood...)
