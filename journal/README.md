@@ -300,3 +300,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 315 | [A book with nothing in it was held on to for 20 s](bug-315-blank-book-waits.md) | fixed |
 | 316 | [A proposer spun, and leaked goroutines](bug-316-proposer-spins.md) | fixed |
 | 380 | [Forged decrees cost their sender nothing](bug-380-forged-decrees-were-free.md) | fixed |
+| 400 | [An upgraded observer never got the finished orders that it had missed](bug-400-observer-gap-of-protocol-1.md) | fixed |
+| 401 | [An upgraded signer said that its machine had restarted](bug-401-signer-blames-a-reboot.md) | fixed |

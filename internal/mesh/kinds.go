@@ -67,6 +67,10 @@ const (
 	KindAskPrecommitted // control: a request for the highest block that the receiver has precommitted
 	KindPrecommitted    // control: the answer to that request
 
+	// Package recovery gathers the validators' word on blocks of protocol 1, for observers.
+	KindGetHashes // control: a request for the hashes of some blocks' terms or endings
+	KindHashes    // orders: the answer to that, which is signed
+
 	kindsEnd
 )
 
@@ -115,6 +119,8 @@ var kindNames = [kindsEnd]string{
 
 	KindAskPrecommitted: "ask_precommitted",
 	KindPrecommitted:    "precommitted",
+	KindGetHashes:       "get-hashes",
+	KindHashes:          "hashes",
 }
 
 // Kinds lists every kind that validators send.

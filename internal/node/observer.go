@@ -306,7 +306,7 @@ func (s observerSource) Batches(height unit.Height) ([]lane.Checked, error) {
 	return s.lanes.Batches(height)
 }
 
-// AnswerBook passes the request on, since only validators can sign a checkpoint.
+// AnswerBook passes the request on, since only validators can sign a checkpoint or a hash.
 func (s observerSource) AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte {
 	return s.upstreams.Relay(ctx, kind, request)
 }

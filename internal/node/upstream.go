@@ -92,9 +92,12 @@ func (s validatorSource) Batches(height unit.Height) ([]lane.Checked, error) {
 	return s.gossip.BatchesOf(height)
 }
 
-func (s validatorSource) AnswerBook(_ context.Context, kind mesh.Kind, request []byte) []byte {
-	if kind == mesh.KindWant {
+func (s validatorSource) AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte {
+	switch kind {
+	case mesh.KindWant:
 		return s.recovery.AnswerWant(request)
+	case mesh.KindGetHashes:
+		return s.backfill.AnswerGetHashes(ctx, request)
 	}
 	return s.recovery.AnswerGet(request)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -36,7 +37,7 @@ type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 //
 // A block's commit proves each of its parts, so any one peer will do as their source. The exceptions are the terms and
 // endings of a block of protocol 1. As with the book itself, those are believed once validators with over a third of
-// the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
+// the power have given the same hash. An observer cannot weigh its upstreams, so it needs those hashes signed (signed_hashes.go).
 type Backfill struct {
 	*pager
 	// Salvage, if set, fills gaps from this node's own disk. It runs before any peer is asked, or is told what is here.
@@ -48,6 +49,8 @@ type Backfill struct {
 	restsUntil []time.Time // by peer
 	searches   []*search   // each depends only on those before it
 	status     *watch.Value[BackfillStatus]
+	agent      *hashAgent    // only a validator's
+	gathered   chan gathered // only an observer's
 
 	askAgainAfter time.Duration // the constant, except in tests
 }
@@ -86,7 +89,9 @@ type search struct {
 	givenUp  uint64 // the greatest height whose item was needed and could not be had
 
 	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
-	answers map[uint64]map[unit.Validator]unit.Hash
+	answers answers
+	// vouched is the same by validator. It is that very map unless this node is an observer, whose peers are its upstreams.
+	vouched answers
 	// lackers has, for endings, the peers that have said that they lack an item. They may still know its hash.
 	lackers   map[uint64]map[unit.Validator]bool
 	goneSince time.Time               // zero unless no peer has the next item, and it is one that is never given up
@@ -102,11 +107,21 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 	b.askAgainAfter = askAgainAfter
 	b.restsUntil = make([]time.Time, peers)
 	for _, part := range searchOrder {
-		b.searches = append(b.searches, &search{
+		s := &search{
 			part: part, turn: rand.IntN(peers),
-			answers: map[uint64]map[unit.Validator]unit.Hash{}, asked: map[unit.Validator]bool{},
+			answers: answers{}, vouched: answers{}, asked: map[unit.Validator]bool{},
 			lackers: map[uint64]map[unit.Validator]bool{},
-		})
+		}
+		if !b.isObserver() {
+			s.vouched = s.answers
+		}
+		b.searches = append(b.searches, s)
+	}
+	if b.isObserver() {
+		b.gathered = make(chan gathered, 1)
+		cfg.Orders.Handle(mesh.KindHashes, mesh.Decoded(b.onGathered))
+	} else {
+		b.agent = newHashAgent(b.pager)
 	}
 	return b
 }
@@ -191,7 +206,8 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		if err != nil {
 			return nil, err
 		}
-		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
+		s.answers.forgetAbove(s.next)
+		s.vouched.forgetAbove(s.next)
 		maps.DeleteFunc(s.lackers, func(number uint64, _ map[unit.Validator]bool) bool { return number > s.next })
 		switch {
 		case s.part == archive.Records && !s.goneSince.IsZero(): // Their blocks are listed as gone.
@@ -315,7 +331,7 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 			s.next = s.soughtTo
 		case need == lacksItem && !b.hopeless(s, s.next):
 			return true, nil
-		case need == lacksItem && b.couldCheck(s, s.next):
+		case need == lacksItem:
 			s.givenUp = max(s.givenUp, s.next)
 			s.next--
 		default:
@@ -413,6 +429,11 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	_, hashIsKnown := b.trueHash(s, s.next)
 	g := getPage{Part: s.part, Hashes: isCheckedByHash(s.part) && !hashIsKnown, From: s.soughtTo + 1, To: s.next}
 	began := time.Now()
+	if g.Hashes && b.isObserver() {
+		b.askValidators(ctx, s, peer, g)
+		b.restIfSlow(peer, began, time.Now())
+		return nil
+	}
 	items, answered := b.fetch(ctx, peer, g)
 	b.restIfSlow(peer, began, time.Now())
 	s.asked[peer] = true

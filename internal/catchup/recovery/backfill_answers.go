@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"maps"
+
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -12,14 +14,25 @@ func (s *search) hear(peer unit.Validator, number uint64, answer []byte) {
 	if neverGivenUp(s.part) && number != s.next {
 		return
 	}
-	if s.answers[number] == nil {
-		s.answers[number] = map[unit.Validator]unit.Hash{}
+	s.answers.note(peer, number, answer)
+}
+
+// answers has, for each item's number, the hash that each node gave.
+type answers map[uint64]map[unit.Validator]unit.Hash
+
+func (a answers) forgetAbove(top uint64) {
+	maps.DeleteFunc(a, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > top })
+}
+
+func (a answers) note(peer unit.Validator, number uint64, answer []byte) {
+	if a[number] == nil {
+		a[number] = map[unit.Validator]unit.Hash{}
 	}
 	var hash unit.Hash
 	if len(answer) == len(hash) {
 		hash = unit.Hash(answer)
 	}
-	s.answers[number][peer] = hash
+	a[number][peer] = hash
 }
 
 // hearOfLack notes that a peer lacks an item. One that has pruned a block's endings still vouches for their hash.
@@ -46,25 +59,16 @@ func (b *Backfill) mayAnyGive(s *search, number uint64, hash unit.Hash) bool {
 	return false
 }
 
-// couldCheck reports whether this node could tell a true item from a false one, given its peers' answers.
-func (b *Backfill) couldCheck(s *search, number uint64) bool {
-	if !isCheckedByHash(s.part) || !b.isObserver() {
-		return true
-	}
-	_, isKnown := b.trueHash(s, number)
-	return isKnown
-}
-
 // trueHash is the hash of an item that its block commits to, or else the one that an honest validator is known to have given.
 func (b *Backfill) trueHash(s *search, number uint64) (_ unit.Hash, isKnown bool) {
 	if !isCheckedByHash(s.part) {
 		return unit.Hash{}, false
 	}
 	digest, isCommitted, _ := b.archive.Digest(s.part, unit.Height(number)) // The archive reports its own damage.
-	if isCommitted || b.isObserver() {
-		return digest, isCommitted
+	if isCommitted {
+		return digest, true
 	}
-	hash, power := b.likeliest(s.answers[number])
+	hash, power := b.likeliest(s.vouched[number])
 	return hash, power >= b.Genesis.Validators.OneHonest()
 }
 
@@ -88,22 +92,19 @@ func (b *Backfill) hopeless(s *search, number uint64) bool {
 	if hash, isKnown := b.trueHash(s, number); isKnown {
 		return !b.mayAnyGive(s, number, hash)
 	}
-	if !b.couldCheck(s, number) {
+	if !isCheckedByHash(s.part) {
+		for peer := range unit.Validator(b.peers) {
+			if _, heard := s.answers[number][peer]; !heard && peer != b.Self {
+				return false
+			}
+		}
 		return true
 	}
-	answers := s.answers[number]
-	var unheard []unit.Validator
-	for peer := range unit.Validator(b.peers) {
-		if _, heard := answers[peer]; !heard && peer != b.Self {
-			unheard = append(unheard, peer)
+	_, power := b.likeliest(s.vouched[number])
+	for v := range unit.Validator(len(b.Genesis.Validators)) {
+		if _, heard := s.vouched[number][v]; !heard && (v != b.Self || b.isObserver()) {
+			power += b.Genesis.Validators[v].Power
 		}
-	}
-	if !isCheckedByHash(s.part) {
-		return len(unheard) == 0
-	}
-	_, power := b.likeliest(answers)
-	for _, peer := range unheard {
-		power += b.Genesis.Validators[peer].Power
 	}
 	return power < b.Genesis.Validators.OneHonest()
 }

@@ -391,21 +391,6 @@ func (p *past) fillFrom(peers int) *Backfill {
 	return b
 }
 
-// An observer's upstreams have no voting power, however many of them agree.
-func TestAnObserverTakesOnlyWhatItsBlocksCommitTo(t *testing.T) {
-	const upgrade = pastBlocks / 2
-	p := newUpgradedPast(t, archive.Options{}, upgrade)
-	for v := range 3 {
-		p.serve(v, p.Archive, p.Txs)
-	}
-	p.awaitAllSought(p.fillFrom(3))
-	p.mustHave(2, archive.Statements)
-	p.mustHave(upgrade, archive.Terms, archive.Endings)
-	if p.has(archive.Terms, upgrade-1) || p.has(archive.Endings, upgrade-1) {
-		t.Error("it took its upstreams' word")
-	}
-}
-
 func TestAnObserverIsNotToldThatAnItemIsLackingWhileItsUpstreamSeeksIt(t *testing.T) {
 	p := newPast(t, archive.Options{})
 	p.newcomer.PublishBook(pastBlocks+2, nil, nil, nil)

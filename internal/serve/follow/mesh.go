@@ -25,6 +25,7 @@ var exchanges = map[mesh.Kind]exchange{
 	mesh.KindWant:          {answer: mesh.KindOffer, limit: 1 << 20},
 	mesh.KindGet:           {answer: mesh.KindChunk, limit: 1 << 20},
 	mesh.KindGetPage:       {answer: mesh.KindPage, limit: mesh.MaxMessage},
+	mesh.KindGetHashes:     {answer: mesh.KindHashes, limit: mesh.MaxMessage},
 	mesh.KindAskStatements: {answer: mesh.KindStatements, refusal: mesh.KindNoStatements, limit: mesh.MaxMessage},
 }
 

@@ -119,6 +119,11 @@ type (
 		More  bool
 		Bytes []byte
 	}
+	signedHashes struct {
+		Asked  getPage
+		Hashes []struct{ Hash []byte }
+		Signer block.Endorsement
+	}
 
 	suspects struct{ Bits rest }
 	bulletin struct {
