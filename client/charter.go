@@ -32,7 +32,10 @@ func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf B
 		if asOf, err = conn.verify(response.Msg.Block, unit.Height(response.Msg.Block.GetHeight())); err != nil {
 			return err
 		}
-		charters, err = asOf.Charters(response.Msg.Proof)
+		if charters, err = asOf.Charters(response.Msg.Proof); err != nil {
+			return err
+		}
+		charters, err = charters.Bind(c.config.Genesis)
 		return err
 	})
 	return charters, asOf, err

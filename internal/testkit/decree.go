@@ -28,7 +28,7 @@ func WithOperators(g *genesis.Genesis) *genesis.Genesis {
 func Decree(g *genesis.Genesis, edits ...func(*charter.Decree)) *charter.Decree {
 	d := &charter.Decree{
 		Genesis: g.Hash(), Amends: charter.OfUpgrade, Expires: unit.TimeOf(g.Time.AddDate(0, 0, 1)),
-		Changes: charter.Terms{charter.ProtocolTerm(genesis.Protocol2 + 1)},
+		Changes: charter.Changes{charter.ProtocolTerm(genesis.Protocol2 + 1)},
 	}
 	for _, edit := range edits {
 		edit(d)

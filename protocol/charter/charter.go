@@ -3,7 +3,7 @@
 // The genesis is charter 0. Charter 1 begins protocol 2 and names the operators' keys. Each later charter is made
 // by a Decree. The ledger keeps them all, so the terms of any height can be looked up, and a block.CharterProof shows them to a client.
 //
-// A charter is stored as the Terms in which it differs from the one before. Any release can read a list of terms
+// A charter is stored as the Changes in which it differs from the one before. Any release can read a list of terms
 // whose kinds it does not know, so a binary that is too old for a chain can still prove to itself that it is.
 package charter
 
@@ -29,7 +29,9 @@ const (
 type Charter struct {
 	Height  unit.Height // of the first block under it
 	Decree  unit.Hash   // of the decree that made it, or zero
-	Changes Terms
+	Changes Changes
+
+	terms *genesis.Genesis // see History.Terms
 }
 
 // History is every charter, by number. The last may be pending, which is to say that its height is still to come.
@@ -39,10 +41,11 @@ type History []Charter
 // Founding is the History of a network that has had no decree.
 func Founding(g *genesis.Genesis) History {
 	return History{
-		OfGenesis: {Changes: Terms{ProtocolTerm(genesis.Protocol1)}},
+		OfGenesis: {Changes: Changes{ProtocolTerm(genesis.Protocol1)}, terms: g.Founding()},
 		OfUpgrade: {
 			Height:  max(g.Upgrade.Height, 1),
-			Changes: Terms{ProtocolTerm(genesis.Protocol2), operatorsTerm(g.Upgrade.Operators, len(g.Validators))},
+			Changes: Changes{ProtocolTerm(genesis.Protocol2), operatorsTerm(g.Upgrade.Operators, len(g.Founding().Validators))},
+			terms:   g.Founding(),
 		},
 	}
 }
@@ -120,5 +123,5 @@ func (c *Charter) Append(b []byte) []byte {
 func (c *Charter) Read(r *wire.Reader) {
 	c.Height = wire.Uint[unit.Height](r)
 	r.Fill(c.Decree[:])
-	c.Changes = readTerms(r)
+	c.Changes = readChanges(r)
 }

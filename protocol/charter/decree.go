@@ -3,6 +3,7 @@ package charter
 import (
 	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -24,7 +25,7 @@ type Decree struct {
 	Genesis    unit.Hash // of the network that it is for
 	Amends     Number    // it is good only while this is the newest charter, and so only once
 	Expires    unit.Time // it must commit before this time
-	Changes    Terms
+	Changes    Changes
 	Signatures []Signature // in the order of their seats
 }
 
@@ -117,7 +118,7 @@ func (h History) Admit(d *Decree, network unit.Hash, height unit.Height, now uni
 
 // admitChanges allows only a step to the next protocol. A decree cannot be taken back, and
 // a mistyped number would stop every node until a release with that protocol came out.
-func (h History) admitChanges(changes Terms) error {
+func (h History) admitChanges(changes Changes) error {
 	if len(changes) == 0 {
 		return refusal.Errorf(refusal.BadRequest, "the decree changes nothing")
 	}
@@ -132,7 +133,11 @@ func (h History) admitChanges(changes Terms) error {
 
 // Enact is the History after the block at a height has committed d, which Admit and CheckSignatures have passed.
 func (h History) Enact(d *Decree, height unit.Height) History {
-	return append(slices.Clip(h), Charter{Height: height + Notice, Decree: d.Hash(), Changes: d.Changes})
+	terms := h.Newest().Amendable()
+	if err := d.Changes.amend(terms); err != nil {
+		panic(fmt.Sprint("charter: a decree is enacted that was not admitted: ", err))
+	}
+	return append(slices.Clip(h), Charter{Height: height + Notice, Decree: d.Hash(), Changes: d.Changes, terms: terms})
 }
 
 func (d *Decree) appendContent(b []byte) []byte {
@@ -150,7 +155,7 @@ func (d *Decree) Read(r *wire.Reader) {
 	r.Fill(d.Genesis[:])
 	d.Amends = wire.Uint[Number](r)
 	d.Expires = wire.Int[unit.Time](r)
-	d.Changes = readTerms(r)
+	d.Changes = readChanges(r)
 	d.Signatures = wire.List[Signature](r, MaxSignatures)
 	for i := 1; i < len(d.Signatures); i++ {
 		if d.Signatures[i].Seat <= d.Signatures[i-1].Seat {

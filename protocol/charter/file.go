@@ -77,7 +77,7 @@ func parseDecree(text []byte) (*Decree, error) {
 	if f.Changes.Protocol == 0 {
 		return nil, errors.New("it changes nothing")
 	}
-	d := &Decree{Amends: f.Amends, Expires: unit.TimeOf(f.Expires), Changes: Terms{ProtocolTerm(f.Changes.Protocol)}}
+	d := &Decree{Amends: f.Amends, Expires: unit.TimeOf(f.Expires), Changes: Changes{ProtocolTerm(f.Changes.Protocol)}}
 	if err := unhex(d.Genesis[:], f.Genesis, "the genesis"); err != nil {
 		return nil, err
 	}

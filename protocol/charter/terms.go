@@ -33,12 +33,12 @@ type Term struct {
 	Value []byte
 }
 
-// Terms has at most one Term of each kind, in the order of the kinds.
-type Terms []Term
+// Changes has at most one Term of each kind, in the order of the kinds.
+type Changes []Term
 
 // Find returns the term of a kind.
-func (ts Terms) Find(kind Kind) (Term, bool) {
-	for _, t := range ts {
+func (cs Changes) Find(kind Kind) (Term, bool) {
+	for _, t := range cs {
 		if t.Kind == kind {
 			return t, true
 		}
@@ -96,7 +96,7 @@ func (t *Term) Read(r *wire.Reader) {
 	t.Value = bytes.Clone(r.Bytes(maxTermBytes))
 }
 
-func readTerms(r *wire.Reader) Terms {
+func readChanges(r *wire.Reader) Changes {
 	terms := wire.List[Term](r, maxTerms)
 	for i := 1; i < len(terms); i++ {
 		if terms[i].Kind <= terms[i-1].Kind {

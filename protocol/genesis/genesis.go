@@ -27,6 +27,8 @@ type Genesis struct {
 
 	// Upgrade comes from a file of its own, and is no part of this one or of its hash.
 	Upgrade Upgrade `json:"-"`
+
+	founding *Genesis // nil, except in an Amendable
 }
 
 // Custodians are the keys that vouch for deposits, Threshold of them at a time.
@@ -60,10 +62,11 @@ type Position struct {
 }
 
 // Marshal writes the genesis file.
-func (g *Genesis) Marshal() ([]byte, error) { return json.MarshalIndent(g, "", "  ") }
+func (g *Genesis) Marshal() ([]byte, error) { return json.MarshalIndent(g.Founding(), "", "  ") }
 
 // Hash identifies the genesis, however its file is laid out.
 func (g *Genesis) Hash() unit.Hash {
+	g = g.Founding()
 	plain := *g
 	plain.Time = g.Time.UTC()
 	if len(g.Accounts) == 0 {

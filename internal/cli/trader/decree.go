@@ -62,7 +62,7 @@ func draftDecreeCommand() *cobra.Command {
 		}
 		d := &charter.Decree{
 			Genesis: s.genesis.Hash(), Amends: charters.Last(), Expires: unit.TimeOf(time.Now().Add(life).Round(time.Second)),
-			Changes: charter.Terms{charter.ProtocolTerm(genesis.Protocol(protocol))},
+			Changes: charter.Changes{charter.ProtocolTerm(genesis.Protocol(protocol))},
 		}
 		earliest := max(asOf.Height+1, charters[d.Amends].Height) // It may be drafted while that charter is pending.
 		if err := charters.Admit(d, d.Genesis, earliest, asOf.Time); err != nil {

@@ -149,7 +149,7 @@ func (a *Account) AppendTo(b []byte) []byte {
 	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
 }
 
-func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
+func readAccount(r *wire.Reader) *Account {
 	a := new(Account)
 	r.Fill(a.owner[:])
 	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
@@ -157,11 +157,11 @@ func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	a.ownSince = wire.Uint[unit.ID](r)
 	a.subaccounts = readSubaccountNames(r)
 	a.spent = wire.Int[unit.Time](r)
-	a.setPositions(wire.List[margin.Position](r, len(g.Markets)))
+	a.setPositions(wire.List[margin.Position](r, genesis.MaxMarkets))
 	a.keys = wire.List[Key](r, MaxKeys)
 	for i, p := range a.positions {
-		if int(p.Market) >= len(g.Markets) || i > 0 && p.Market <= a.positions[i-1].Market {
-			r.Fail("market %d is unknown or out of order", p.Market)
+		if i > 0 && p.Market <= a.positions[i-1].Market {
+			r.Fail("market %d is out of order", p.Market)
 		}
 	}
 	return a

@@ -17,6 +17,17 @@ import (
 // Charters is every charter so far, with any that is pending.
 func (h *head) Charters() charter.History { return h.charters }
 
+// Terms are the markets, rules and custodians of a Draft's block, or of the last block that changed a State.
+// Charters has those of any other height.
+func (h *head) Terms() *genesis.Genesis { return h.genesis }
+
+// enterCharter puts the head under the charter of the block at a height. Every block that is not empty begins with it.
+// A charter never goes back, so a trial that has no height stays under the state's own.
+func (h *head) enterCharter(height unit.Height) {
+	h.charter = max(h.charter, h.charters.At(height))
+	h.protocol, h.genesis = h.charters.Protocol(h.charter), h.charters.Terms(h.charter)
+}
+
 // recordsCharters reports whether the charters are among the state's records, and so beneath its root.
 // Under protocol 1 they are not: they come from the genesis and its upgrade, until the first block of protocol 2 records them.
 func (h *head) recordsCharters() bool { return h.protocol >= genesis.Protocol2 }
@@ -49,17 +60,38 @@ func (s *State) putCharters(since *State, put func(key, value []byte)) {
 	}
 }
 
-// loadCharters completes a head that has been read. The record is nil if there was none.
-func (h *head) loadCharters(record []byte) error {
-	if !h.recordsCharters() {
-		h.charters = charter.Founding(h.genesis)
-		return nil
+// load reads a head from its record and that of the charters, which is nil if there was none.
+// It is safe on hostile records, and leaves the charters without their terms.
+func (h *head) load(g *genesis.Genesis, record, charters []byte) error {
+	if record == nil {
+		return errNoHead
 	}
-	charters, err := wire.Decode[charter.History](record)
+	r := wire.NewReader(record)
+	h.protocol, h.charters = readProtocol(r), charter.Founding(g)
+	if h.recordsCharters() {
+		recorded, err := wire.Decode[charter.History](charters)
+		if err != nil {
+			return fmt.Errorf("the ledger's record of charters: %w", err)
+		}
+		h.charters, h.charter = *recorded, wire.Uint[charter.Number](r)
+	}
+	terms, err := h.charters.Derive(g, h.charter)
 	if err != nil {
 		return fmt.Errorf("the ledger's record of charters: %w", err)
 	}
-	h.charters = *charters
+	h.read(r, terms)
+	if err := r.Close(); err != nil {
+		return fmt.Errorf("the ledger's head record: %w", err)
+	}
+	return nil
+}
+
+// bindCharters completes a head that has been loaded.
+func (h *head) bindCharters() (err error) {
+	if h.charters, err = h.charters.Bind(h.genesis); err != nil {
+		return fmt.Errorf("the ledger's record of charters: %w", err)
+	}
+	h.genesis = h.charters.Terms(h.charter)
 	return nil
 }
 

@@ -147,7 +147,7 @@ func TestARefusedDecreeChangesNothing(t *testing.T) {
 	sets := func(terms ...charter.Term) *charter.Decree {
 		return signed(func(d *charter.Decree) { d.Changes = terms })
 	}
-	second := signed(func(d *charter.Decree) { d.Amends, d.Changes = 2, charter.Terms{charter.ProtocolTerm(4)} })
+	second := signed(func(d *charter.Decree) { d.Amends, d.Changes = 2, charter.Changes{charter.ProtocolTerm(4)} })
 	for name, c := range map[string]struct {
 		state  *ledger.State
 		height unit.Height

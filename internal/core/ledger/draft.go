@@ -86,15 +86,16 @@ type Result struct {
 // CheckCut does its time and cut.
 func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft {
 	d := &Draft{
-		head: s.head, parent: s, rules: &s.genesis.Rules, height: height,
+		head: s.head, parent: s, height: height,
 		reports: s.reports.Edit(),
 		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(),
 		orders:   map[traderOrder]uint32{},
 	}
-	d.enterProtocol(height)
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
+	d.enterCharter(height)
+	d.rules = &d.genesis.Rules
 	d.body.Cut = d.cut
 	d.noteStaleness()
 	d.survey = sync.OnceValue(d.takeSurvey)
@@ -248,7 +249,7 @@ func (d *Draft) sealAccounts() (trie.Trie[*Account], directory) {
 // have been admitted so far, so that no order comes back without its cancel.
 func (s *State) Reset(height unit.Height) *Result {
 	next := *s
-	next.enterProtocol(height)
+	next.enterCharter(height)
 	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
 	next.resets++ // changes the root, so that a reset's certificate works once
 	r := &Result{State: &next, Header: block.Header{Reset: true}}

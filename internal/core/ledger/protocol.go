@@ -16,10 +16,6 @@ func (h *head) Protocol() genesis.Protocol { return h.protocol }
 // and also for past ones, because empty blocks leave the state as it is.
 func (h *head) ProtocolAt(height unit.Height) genesis.Protocol { return h.charters.ProtocolAt(height) }
 
-// enterProtocol puts the head under the protocol of the block at a height. Every block that is not empty begins with it.
-// A protocol never goes back, so a trial that has no height stays under the state's own.
-func (h *head) enterProtocol(height unit.Height) { h.protocol = max(h.protocol, h.ProtocolAt(height)) }
-
 // protocolTag and a number begin the head's record, except in protocol 1, where the genesis's hash comes first.
 const protocolTag = "halyard/protocol"
 

@@ -51,10 +51,11 @@ type State struct {
 
 // head is the small part of a State, which every block rewrites.
 type head struct {
-	genesis     *genesis.Genesis
+	genesis     *genesis.Genesis // as amended: the terms of charter
 	genesisHash unit.Hash
 	protocol    genesis.Protocol
 	charters    charter.History
+	charter     charter.Number // of a Draft's block, or of the last block that changed a State
 
 	time     unit.Time
 	cut      block.Cut
@@ -108,7 +109,7 @@ func New(g *genesis.Genesis) *State {
 		markets: make([]market, len(g.Markets)),
 		funds:   funds{custody: g.Insurance, insurance: wide.Of(g.Insurance)},
 	}}
-	s.enterProtocol(1)
+	s.enterCharter(1)
 	for i := range s.markets {
 		start := g.Markets[i].StartPrice()
 		s.markets[i] = market{spec: &g.Markets[i], stale: true, thisRange: rangeAt(start), lastRange: rangeAt(start)}
@@ -169,8 +170,8 @@ func (h *head) indexWith(roots [][32]byte) (index block.Index, others unit.Hash)
 // Root commits to the whole state and to the genesis.
 func (s *State) Root() unit.Hash { return s.root }
 
-// Genesis is the network's.
-func (h *head) Genesis() *genesis.Genesis { return h.genesis }
+// Genesis is the network's, as it was founded. See Terms for what decrees can change.
+func (h *head) Genesis() *genesis.Genesis { return h.genesis.Founding() }
 
 // Time is that of the cut.
 func (h *head) Time() unit.Time { return h.time }
@@ -184,7 +185,7 @@ func (h *head) Floor() unit.ID { return h.floor }
 // Withdrawals is how many there have been. They are numbered from 1.
 func (h *head) Withdrawals() uint64 { return h.withdrawals }
 
-// Price is the index of one of the genesis's markets.
+// Price is the index of one of the markets of Terms.
 func (h *head) Price(m unit.Market) unit.Ticks { return h.markets[m].index }
 
 // Stale reports whether m's index lacks a quorum of recent reports.

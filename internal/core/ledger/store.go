@@ -93,7 +93,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 		switchesTable: s.switches.Edit(),
 	}
-	var charters []byte
+	var headRecord, charters []byte
+	var lastHeld unit.Market
 	for key, value := range records {
 		if bytes.Equal(key, chartersKey) {
 			charters = bytes.Clone(value)
@@ -108,9 +109,14 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			if err := checkProtocol(value); err != nil {
 				return nil, err
 			}
-			s.head.read(r, g)
+			headRecord = bytes.Clone(value)
+			continue
 		case accountsTable:
-			accounts.Set(rest, readAccount(r, g))
+			a := readAccount(r)
+			accounts.Set(rest, a)
+			if len(a.positions) > 0 {
+				lastHeld = max(lastHeld, a.positions[len(a.positions)-1].Market)
+			}
 		case reportsTable:
 			p := new(report)
 			p.Read(r)
@@ -130,10 +136,13 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			return nil, fmt.Errorf("ledger record %x: %w", key, err)
 		}
 	}
-	if s.genesis == nil {
-		return nil, errNoHead
+	if err := s.head.load(g, headRecord, charters); err != nil {
+		return nil, err
 	}
-	if err := s.loadCharters(charters); err != nil {
+	if int(lastHeld) >= len(s.markets) {
+		return nil, fmt.Errorf("an account of the ledger has a position in market %d, which is unknown", lastHeld)
+	}
+	if err := s.bindCharters(); err != nil {
 		return nil, err
 	}
 	s.setAccounts(accounts)
@@ -149,7 +158,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, error) {
 	var h head
 	var tables [len(keyLengths)]trie.Hasher
-	var charters []byte
+	var headRecord, charters []byte
 	for key, value := range records {
 		if bytes.Equal(key, chartersKey) {
 			charters = bytes.Clone(value)
@@ -162,19 +171,11 @@ func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, e
 		if !inOrder {
 			return unit.Hash{}, fmt.Errorf("ledger record %x is repeated or out of order", key)
 		}
-		if key[0] != headTable {
-			continue
-		}
-		r := wire.NewReader(value)
-		h.read(r, g)
-		if err := r.Close(); err != nil {
-			return unit.Hash{}, fmt.Errorf("the ledger's head record: %w", err)
+		if key[0] == headTable {
+			headRecord = bytes.Clone(value)
 		}
 	}
-	if h.genesis == nil {
-		return unit.Hash{}, errNoHead
-	}
-	if err := h.loadCharters(charters); err != nil {
+	if err := h.load(g, headRecord, charters); err != nil {
 		return unit.Hash{}, err
 	}
 	var roots [][32]byte
@@ -196,6 +197,9 @@ func checkKey(key []byte) error {
 
 func (h *head) append(b []byte) []byte {
 	b = appendProtocol(b, h.protocol)
+	if h.recordsCharters() {
+		b = wire.AppendUint(b, h.charter)
+	}
 	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
 	b = append(b, h.notesHash[:]...)
@@ -212,8 +216,8 @@ func (h *head) append(b []byte) []byte {
 	return b
 }
 
+// read decodes what follows the protocol and the charter, whose terms are g.
 func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
-	h.protocol = readProtocol(r)
 	if r.Fill(h.genesisHash[:]); h.genesisHash != g.Hash() {
 		r.Fail("the ledger belongs to another genesis")
 	}
