@@ -18,16 +18,21 @@ const MaxKeys = genesis.MaxKeys
 
 // Account is one trader's money, positions and keys. State.View values it.
 type Account struct {
-	owner       unit.Address      // of a subaccount; otherwise zero
-	overdue     uint32            // for how many blocks it has been due for liquidation; see overdueAfter
-	balance     wide.Int          // the cross pool's
+	plainFields
 	positions   []margin.Position // by market
-	held        uint64            // bit m is set if positions has market m, for the first heldBits markets
 	keys        []Key             // in the order granted
-	since       unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
-	ownSince    unit.ID           // requests with lower IDs that name no account were signed as another's wallet
-	spent       unit.Time         // of ownAllowance
 	subaccounts *subaccountNames
+}
+
+// plainFields are all of an Account that has no pointer. A page packs only these and the positions: see fitsInPage.
+type plainFields struct {
+	owner    unit.Address // of a subaccount; otherwise zero
+	overdue  uint32       // for how many blocks it has been due for liquidation; see overdueAfter
+	balance  wide.Int     // the cross pool's
+	held     uint64       // bit m is set if positions has market m, for the first heldBits markets
+	since    unit.ID      // orders with lower IDs are from before it was opened, and their records may be gone
+	ownSince unit.ID      // requests with lower IDs that name no account were signed as another's wallet
+	spent    unit.Time    // of ownAllowance
 	// unrecorded is above every ID that the table of records covers for this address.
 	// Most orders that fill are newer than that, and so need no search of the table.
 	unrecorded unit.ID

@@ -14,10 +14,10 @@ import (
 func (s *State) Audit() error {
 	money := s.insurance.Add(s.treasury).Sub(s.advanced)
 	long, short := make([]unit.Lots, len(s.markets)), make([]unit.Lots, len(s.markets))
-	for address, a := range s.accounts.Range(nil) {
+	for address, a := range s.directory.scan(isPresent) {
 		money = money.Add(s.standing(a).equity())
 		if !s.unsettled && s.anyBankrupt(a) {
-			return fmt.Errorf("account %v has a pool with less than nothing", unit.Address(address))
+			return fmt.Errorf("account %v has a pool with less than nothing", address)
 		}
 		exposed := false
 		for _, p := range a.positions {
@@ -25,11 +25,11 @@ func (s *State) Audit() error {
 			short[p.Market] += max(-p.Size, 0)
 			exposed = exposed || p.Size != 0 && !p.Isolated
 			if p.Size == 0 && p.Cost != wide.Zero || (p.Size == 0 || !p.Isolated) && p.Margin != wide.Zero {
-				return fmt.Errorf("account %v has money stranded in market %d", unit.Address(address), p.Market)
+				return fmt.Errorf("account %v has money stranded in market %d", address, p.Market)
 			}
 		}
 		if !exposed && a.balance.Negative() {
-			return fmt.Errorf("account %v owes %v micros and has nothing to liquidate", unit.Address(address), a.balance.Neg())
+			return fmt.Errorf("account %v owes %v micros and has nothing to liquidate", address, a.balance.Neg())
 		}
 	}
 	for i := range s.markets {

@@ -67,8 +67,17 @@ func (d *Draft) closeBankrupt() {
 	}
 }
 
+// anyPoolIsBankrupt waits for the survey only if it must.
 func (d *Draft) anyPoolIsBankrupt() bool {
-	return slices.ContainsFunc(d.mayBeBankrupt(), func(a addressedAccount) bool { return d.anyBankrupt(a.Account) })
+	if !d.onlyOverdueMayBeBankrupt() {
+		return slices.ContainsFunc(d.survey().suspects, func(a addressedAccount) bool { return d.anyBankrupt(a.Account) })
+	}
+	for _, a := range d.parent.directory.scan(isOverdue) {
+		if d.anyBankrupt(a) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *head) anyBankrupt(a *Account) bool {
@@ -80,26 +89,16 @@ func (h *head) anyBankrupt(a *Account) bool {
 	return false
 }
 
-// mayBeBankrupt lists accounts by address. An ordinary block need not wait for the survey:
-// if no lot lost more than its maintenance margin, only a pool that was already due can
-// be bankrupt. Its account is then overdue, unless its markets were all stale or the list of due pools was full.
-func (d *Draft) mayBeBankrupt() (accounts []addressedAccount) {
-	if d.parent.listOverdue > 0 {
-		return d.survey().suspects
-	}
+// onlyOverdueMayBeBankrupt is true of an ordinary block. If no lot lost more than its maintenance margin, only a pool that was
+// already due can be bankrupt. Its account is then overdue, unless its markets were all stale or the list of due pools was full.
+func (d *Draft) onlyOverdueMayBeBankrupt() bool {
 	for i := range d.markets {
 		m, before := &d.markets[i], &d.parent.markets[i]
 		if max(m.move, -m.move) > before.mark.Maintenance || before.stale && !m.stale {
-			return d.survey().suspects
+			return false
 		}
 	}
-	directory := d.parent.directory
-	for i, a := range directory.accounts {
-		if a.overdue > 0 {
-			accounts = append(accounts, addressedAccount{directory.addresses[i], a})
-		}
-	}
-	return accounts
+	return d.parent.listOverdue == 0
 }
 
 // handOver makes one planned fill.

@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -23,7 +23,7 @@ func (d *Draft) deleverage(due []pool) {
 	if len(due) == 0 {
 		return
 	}
-	others := d.rankCounterparties()
+	others := d.rankCounterparties(due)
 	for _, p := range due {
 		if !p.health().Due() {
 			continue // it has been the counterparty to a worse pool
@@ -69,20 +69,11 @@ func (d *Draft) recordDeleveraging(m unit.Market, side unit.Side, lots unit.Lots
 // shorts, so there are always enough. No position may grow while it is in use.
 type counterparties struct {
 	draft  *Draft
-	queues map[exit]*queue
+	queues [][2]*queue // by market, and by the side on which the due position closes; nil where none does
 }
 
-// An exit is a market and the side on which a position in it closes.
-type exit struct {
-	market unit.Market
-	side   unit.Side
-}
-
-// A queue is the holders of the positions that can take an exit.
-type queue struct {
-	unranked [][]holder // until the queue is first needed
-	ranking[holder]
-}
+// A queue is the holders of the positions that can take another.
+type queue = ranking[holder]
 
 type holder struct {
 	address unit.Address
@@ -96,47 +87,61 @@ func highestScoreFirst(a, b *holder) int {
 	return compareAddresses(a.address, b.address)
 }
 
-// rankingCrew is how many goroutines score positions. After a gap in a price, the whole block waits for that.
-const rankingCrew shard.Crew = 4
-
-// rankCounterparties scores every position.
-func (d *Draft) rankCounterparties() *counterparties {
-	c := &counterparties{d, map[exit]*queue{}}
-	for m := range unit.Market(len(d.markets)) {
-		c.queues[exit{m, unit.Buy}] = new(queue)
-		c.queues[exit{m, unit.Sell}] = new(queue)
+// rankCounterparties scores the positions that those pools could be closed against, and no others.
+func (d *Draft) rankCounterparties(due []pool) *counterparties {
+	c := &counterparties{d, make([][2]*queue, len(d.markets))}
+	var wanted traits
+	for _, p := range due {
+		for i := range p.trader.account.positions {
+			position := &p.trader.account.positions[i]
+			if q := &c.queues[position.Market][position.ClosingSide()]; *q == nil && d.mayClose(p.poolID, position) {
+				*q = &queue{compare: highestScoreFirst}
+				wanted |= holds(position.Market)
+			}
+		}
 	}
-	accounts := d.everyAccount()
-	var parts [rankingCrew][][2][]holder
-	rankingCrew.Each(len(parts), func(i int) {
-		first := len(accounts) * i / len(parts)
-		end := len(accounts) * (i + 1) / len(parts)
-		parts[i] = d.scorePositions(accounts[first:end])
+	parts := d.parent.directory.parts()
+	scored := make([][]scoredPosition, len(parts)+1)
+	scanCrew.Each(len(scored), func(i int) {
+		if i == 0 {
+			scored[i] = c.score(d.editedAccounts)
+		} else {
+			scored[i] = c.score(d.uneditedIn(parts[i-1], wanted))
+		}
 	})
-	for at, q := range c.queues {
-		q.compare = highestScoreFirst
-		for _, part := range parts {
-			q.unranked = append(q.unranked, part[at.market][at.side])
+	for _, part := range scored {
+		for _, s := range part {
+			s.queue.add(s.holder)
 		}
 	}
 	return c
 }
 
-// scorePositions lists the positions of some accounts by the market and side of the exit that each can take.
-func (d *Draft) scorePositions(accounts []addressedAccount) [][2][]holder {
-	holders := make([][2][]holder, len(d.markets))
-	for _, a := range accounts {
-		equity := d.standing(a.Account).cross.Equity
-		notional := d.crossNotional(a.Account)
+// A scoredPosition is a holder on its way to a queue.
+type scoredPosition struct {
+	holder
+	queue *queue
+}
+
+// score lists the positions of some accounts for which there is a queue.
+func (c *counterparties) score(accounts iter.Seq2[unit.Address, *Account]) (scored []scoredPosition) {
+	d := c.draft
+	for address, a := range accounts {
+		var equity, notional wide.Int
+		isValued := false
 		for i := range a.positions {
-			if p := &a.positions[i]; p.Size != 0 {
-				list := &holders[p.Market][p.ClosingSide().Opposite()]
-				mark := &d.markets[p.Market].mark
-				*list = grow.Append(*list, holder{address: a.address, score: score(p, mark, equity, notional)})
+			p := &a.positions[i]
+			q := c.queues[p.Market][p.ClosingSide().Opposite()]
+			if q == nil || p.Size == 0 {
+				continue
 			}
+			if !isValued {
+				equity, notional, isValued = d.standing(a).cross.Equity, d.crossNotional(a), true
+			}
+			scored = grow.Append(scored, scoredPosition{holder{address, score(p, &d.markets[p.Market].mark, equity, notional)}, q})
 		}
 	}
-	return holders
+	return scored
 }
 
 func (h *head) crossNotional(a *Account) (sum wide.Int) {
@@ -167,13 +172,7 @@ func score(p *margin.Position, m *margin.Mark, equity, notional wide.Int) wide.I
 // next is the first in rank who can take a position that closes on that side, and how
 // many of the wanted lots it can take.
 func (c *counterparties) next(m unit.Market, side unit.Side, wanted unit.Lots) (*Trader, unit.Lots) {
-	q := c.queues[exit{m, side}]
-	for _, part := range q.unranked {
-		for _, h := range part {
-			q.add(h)
-		}
-	}
-	q.unranked = nil
+	q := c.queues[m][side]
 	for {
 		t := c.draft.Trader(q.first().address)
 		if size := t.Position(m); size != 0 {

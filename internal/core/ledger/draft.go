@@ -42,8 +42,9 @@ type Draft struct {
 	advances *trie.Editor[advance]
 
 	traders  [shard.Count]map[unit.Address]*Trader
-	edited   []*Trader              // Seal puts their accounts in the trie
+	edited   []*Trader              // Seal puts their accounts in the directory
 	survey   func() survey          // takeSurvey, run once
+	watching func() watchlist       // renewWatchlist, likewise
 	emptied  []*Trader              // by a payment, or see listEmptied; Seal closes those that stay so
 	lostKeys []unit.Address         // see TakeLostKeys
 	orders   map[traderOrder]uint32 // indexes in body.Orders
@@ -98,7 +99,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.rules = &d.genesis.Rules
 	d.body.Cut = d.cut
 	d.noteStaleness()
-	d.survey = sync.OnceValue(d.takeSurvey)
+	d.survey, d.watching = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.renewWatchlist)
 	return d
 }
 
@@ -113,7 +114,7 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	if !d.parent.unsettled {
 		d.movePrices()
 	}
-	go d.survey() // prices are set, so it can run beside the trading
+	go d.watching() // prices are set, so it can run beside the trading
 	d.renewInsurance()
 	d.renewWithdrawalLimit()
 	d.closeBankrupt()
@@ -188,8 +189,9 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
 		next.switches = d.switches.Freeze()
 	})
-	next.accounts, next.directory = d.sealAccounts()
-	next.watchlist = d.survey().watchlist.with(d.edited)
+	edits := d.accountEdits()
+	next.directory = d.parent.directory.with(edits)
+	next.watchlist = d.watching().with(edits)
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()
 	hashing.Wait()
@@ -222,27 +224,26 @@ func (d *Draft) parties() []*Trader {
 	return parties
 }
 
-// sealAccounts puts the block's changes into the parent's accounts.
-func (d *Draft) sealAccounts() (trie.Trie[*Account], directory) {
-	accounts := d.parent.accounts.Edit()
-	opensOrCloses := false
-	for _, t := range d.edited {
-		accounts.Set(t.address[:], t.account)
-		opensOrCloses = opensOrCloses || t.place == nowhere
-	}
+// accountEdits closes the accounts that are to close, and lists the block's changes by address.
+func (d *Draft) accountEdits() []addressedAccount {
+	closed := map[*Trader]bool{}
+	var edits []addressedAccount
 	for _, t := range d.emptied {
 		if t.account.empty() {
 			d.setWallets(t, nil)
 			d.reserveKey(t)
-			accounts.Delete(t.address[:])
-			opensOrCloses = true
+			closed[t] = true
+			edits = append(edits, addressedAccount{address: t.address})
 		}
 	}
-	sealed := accounts.Freeze()
-	if opensOrCloses {
-		return sealed, d.parent.directory.with(sealed.ChangesSince(d.parent.accounts))
+	edits = slices.Grow(edits, len(d.edited))
+	for _, t := range d.edited {
+		if !closed[t] {
+			edits = append(edits, addressedAccount{t.address, t.account})
+		}
 	}
-	return sealed, d.parent.directory.withEdited(d.edited)
+	slices.SortFunc(edits, addressedAccount.compare)
+	return edits
 }
 
 // Reset is the block that declares the book lost. It voids every ID that could

@@ -28,11 +28,11 @@ func (d *Draft) listEmptied() {
 	if !d.enters(day) || d.settling() {
 		return
 	}
-	directory := d.parent.directory
-	for i, a := range directory.accounts {
-		if a.empty() && len(d.emptied) < maxPruned {
-			d.emptied = append(d.emptied, d.Trader(directory.addresses[i]))
+	for address := range d.parent.directory.scan(isEmpty) {
+		if len(d.emptied) >= maxPruned {
+			return
 		}
+		d.emptied = append(d.emptied, d.Trader(address))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -58,7 +57,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 func (d *Draft) liquidationsWait() bool { return d.settling() || d.CancelOnly() }
 
 // overdueAfter is the count of an account that is due in this block. The grace is the book's time to
-// take a position, so it stands still while liquidations wait. But the count is never 0: see mayBeBankrupt.
+// take a position, so it stands still while liquidations wait. But the count is never 0: see onlyOverdueMayBeBankrupt.
 func (d *Draft) overdueAfter(before uint32) uint32 {
 	if d.liquidationsWait() {
 		return max(before, 1)
@@ -98,7 +97,7 @@ func (d *Draft) suspects() []addressedAccount {
 	surveyed := d.survey().suspects
 	suspects := make([]addressedAccount, 0, len(surveyed))
 	for _, a := range surveyed {
-		if t, ok := d.traders[shard.Of(a.address)][a.address]; !ok || !t.owned {
+		if d.editedTrader(a.address) == nil {
 			suspects = append(suspects, a)
 		}
 	}

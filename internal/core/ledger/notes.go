@@ -201,7 +201,7 @@ func (r *Result) transfers() (transfers []Transfer) {
 }
 
 func (s *State) holders(paid []FundingPaid) (holders []Holder) {
-	for address, a := range s.accounts.Range(nil) {
+	for address, a := range s.directory.scan(holdsAny) {
 		var holdings []Holding
 		for i := range a.positions {
 			if p := &a.positions[i]; p.Size != 0 && paid[p.Market].PerLot != 0 {
@@ -209,7 +209,7 @@ func (s *State) holders(paid []FundingPaid) (holders []Holder) {
 			}
 		}
 		if holdings != nil {
-			holders = append(holders, Holder{unit.Address(address), holdings})
+			holders = append(holders, Holder{address, holdings})
 		}
 	}
 	return holders

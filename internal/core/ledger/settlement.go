@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -30,8 +31,8 @@ type planner struct {
 	work      int64 // done so far; see planning.go
 	finished  bool
 
-	examined      int // accounts of the directory
-	bankruptFound int // pools, in those accounts
+	unexamined    []directory // its parts
+	bankruptFound int         // pools, in the other parts
 	bankrupt      ranking[ratedPool]
 	winners       []ranking[winner] // by market
 
@@ -51,7 +52,8 @@ type planner struct {
 // A winner is a position that gained in the move.
 type winner struct {
 	holder
-	lots unit.Lots // that no handover has taken
+	market unit.Market
+	lots   unit.Lots // that no handover has taken
 }
 
 // A turn is what is left to do for one bankrupt pool.
@@ -97,12 +99,13 @@ type payment struct {
 // newPlanner begins the plan that leaves none of those accounts' pools below zero. The head must not change.
 func newPlanner(h *head, accounts directory) *planner {
 	p := &planner{
-		head:      h,
-		directory: accounts,
-		bankrupt:  ranking[ratedPool]{compare: worstFirst},
-		pools:     map[poolID]*plannedPool{},
-		fund:      h.insurance,
-		insurer:   newPlannedPool(),
+		head:       h,
+		directory:  accounts,
+		unexamined: accounts.parts(),
+		bankrupt:   ranking[ratedPool]{compare: worstFirst},
+		pools:      map[poolID]*plannedPool{},
+		fund:       h.insurance,
+		insurer:    newPlannedPool(),
 	}
 	byRank := func(a, b *winner) int { return highestScoreFirst(&a.holder, &b.holder) }
 	for i := range h.markets {
@@ -115,9 +118,8 @@ func newPlanner(h *head, accounts directory) *planner {
 // step does the next small piece of the plan.
 func (p *planner) step() {
 	switch {
-	case p.examined < len(p.directory.accounts):
-		p.examine(p.directory.addresses[p.examined], p.directory.accounts[p.examined])
-		p.examined++
+	case len(p.unexamined) > 0:
+		p.examineMore()
 	case len(p.turn.closing) > 0:
 		p.continueTurn()
 	case len(p.bankrupt.items) > 0:
@@ -131,29 +133,60 @@ func (p *planner) step() {
 	}
 }
 
-// examine ranks an account's bankrupt pools and its winning positions.
-func (p *planner) examine(address unit.Address, a *Account) {
+// partsPerStep is how many parts of the directory one step examines, side by side.
+const partsPerStep = 2 * int(scanCrew)
+
+// examineMore ranks the bankrupt pools and the winning positions of the next accounts.
+func (p *planner) examineMore() {
+	found := make([]findings, min(partsPerStep, len(p.unexamined)))
+	scanCrew.Each(len(found), func(i int) {
+		var f findings
+		for address, a := range p.unexamined[i].scan(isPresent) {
+			f.examine(p.head, address, a)
+		}
+		found[i] = f
+	})
+	p.unexamined = p.unexamined[len(found):]
+	for _, f := range found {
+		for _, pool := range f.bankrupt {
+			p.bankrupt.add(pool)
+		}
+		for _, w := range f.winners {
+			p.winners[w.market].add(w)
+		}
+		p.bankruptFound += len(f.bankrupt)
+		p.work += workPerPosition * f.positions
+	}
+}
+
+// findings are what a plan needs to know of some accounts.
+type findings struct {
+	bankrupt  []ratedPool
+	winners   []winner
+	positions int64 // that are open
+}
+
+func (f *findings) examine(h *head, address unit.Address, a *Account) {
 	var crossEquity wide.Int
-	for id, health := range p.poolsOf(address, a) {
+	for id, health := range h.poolsOf(address, a) {
 		if !id.isolated {
 			crossEquity = health.Equity
 		}
 		if health.Equity.Negative() {
-			p.bankrupt.add(rate(id, health))
-			p.bankruptFound++
+			f.bankrupt = append(f.bankrupt, rate(id, health))
 		}
 	}
-	notional := p.crossNotional(a)
+	notional := h.crossNotional(a)
 	for i := range a.positions {
 		position := &a.positions[i]
 		if position.Size == 0 {
 			continue
 		}
-		p.work += workPerPosition
-		m := &p.markets[position.Market]
+		f.positions++
+		m := &h.markets[position.Market]
 		if wide.Product(position.Size, m.move).Positive() {
 			ranked := holder{address, score(position, &m.mark, crossEquity, notional)}
-			p.winners[position.Market].add(winner{ranked, position.Lots()})
+			f.winners = grow.Append(f.winners, winner{ranked, position.Market, position.Lots()})
 		}
 	}
 }

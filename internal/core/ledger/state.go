@@ -31,7 +31,6 @@ import (
 // an empty block leaves it as it is.
 type State struct {
 	head
-	accounts trie.Trie[*Account]  // by address
 	reports  trie.Trie[*report]   // each validator's latest
 	filled   recordTable          // what each order has filled
 	acted    trie.Trie[number]    // account actions, by actedKey, until they are too old to replay
@@ -45,7 +44,7 @@ type State struct {
 	root     unit.Hash
 	others   unit.Hash // of all but the prices; with notesHash it gives the index's Rest
 
-	directory directory // of accounts
+	directory directory // the accounts
 	watchlist watchlist
 }
 
@@ -115,19 +114,25 @@ func New(g *genesis.Genesis) *State {
 		s.markets[i] = market{spec: &g.Markets[i], stale: true, thisRange: rangeAt(start), lastRange: rangeAt(start)}
 		s.markets[i].setIndex(start)
 	}
-	accounts := s.accounts.Edit()
+	accounts := make([]addressedAccount, 0, len(g.Accounts))
 	for _, opening := range g.Accounts {
-		a := &Account{balance: wide.Of(opening.Collateral)}
+		a := &Account{plainFields: plainFields{balance: wide.Of(opening.Collateral)}}
 		for _, p := range opening.Positions {
 			m := &s.markets[p.Market]
 			a.setPosition(margin.Position{Market: p.Market, Size: p.Size, Cost: wide.Product(p.Size, m.mark.Value)})
 			m.openInterest += max(p.Size, 0)
 		}
-		accounts.Set(opening.Address[:], a)
+		accounts = append(accounts, addressedAccount{opening.Address, a})
 		s.custody += opening.Collateral
 	}
 	s.setAccounts(accounts)
 	return s.seal()
+}
+
+// setAccounts gives a new or loaded state its accounts, once it has its markets.
+func (s *State) setAccounts(accounts []addressedAccount) {
+	s.directory = directory{}.with(accounts)
+	s.watchAccounts()
 }
 
 // seal gives a finished state its root.
@@ -139,7 +144,7 @@ func (s *State) seal() *State {
 
 func (s *State) tableRoots() [][32]byte {
 	return [][32]byte{
-		s.accounts.Root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
+		s.directory.root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
 		s.deposits.Root(), s.wallets.Root(), s.retired.Root(), s.waiting.Root(), s.switches.Root(),
 		s.advances.Root(),
 	}

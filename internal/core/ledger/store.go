@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -44,7 +45,7 @@ func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 
 // Records is how many the state holds. It counts each record of an order, though Changes gives those by the page.
 func (s *State) Records() int {
-	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.count + s.acted.Len() +
+	return 1 + s.directory.len() + s.reports.Len() + s.filled.count + s.acted.Len() +
 		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len() + s.advances.Len()
 }
 
@@ -60,7 +61,13 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	}
 	put([]byte{headTable}, s.head.append(nil))
 	s.putCharters(since, put)
-	putChanges(accountsTable, s.accounts, since.accounts, put)
+	s.directory.changesSince(since.directory, func(address unit.Address, a *Account) {
+		var value []byte
+		if a != nil {
+			value = a.AppendTo(make([]byte, 0, 64+32*len(a.positions))) // about; only to spare regrowing
+		}
+		put(slices.Concat([]byte{accountsTable}, address[:]), value)
+	})
 	putChanges(reportsTable, s.reports, since.reports, put)
 	putChanges(filledTable, s.filled.pages, since.filled.pages, put)
 	putChanges(actedTable, s.acted, since.acted, put)
@@ -87,7 +94,8 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 // not be used until the caller has compared its Root with one that it trusts.
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
-	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
+	var accounts []addressedAccount
+	reports, filled, wallets := s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
 	waiting, advances := s.waiting.Edit(), s.advances.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
@@ -113,7 +121,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			continue
 		case accountsTable:
 			a := readAccount(r)
-			accounts.Set(rest, a)
+			accounts = grow.Append(accounts, addressedAccount{unit.Address(rest), a})
 			if len(a.positions) > 0 {
 				lastHeld = max(lastHeld, a.positions[len(a.positions)-1].Market)
 			}

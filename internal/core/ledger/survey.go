@@ -1,102 +1,118 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Every block must find the accounts that are due for liquidation. Nearly all are far from
-// it, and valuing them in every block took 4% of a validator's CPU. So a block
-// that does value them all notes which could be due within a range of prices, and later
-// blocks look only at those for as long as prices stay in that range.
+// Every block must find the accounts that are due for liquidation. It values those whose alarms ring in the
+// dueIndex, and those that have changed lately. A busy account changes in every block, and setting its alarms
+// takes longer than valuing it, so that waits until it has been quiet for a while.
 
-// watchedMove is how far the range reaches on each side of an index: 2%.
-const watchedMove unit.Decimal = 20_000
+const (
+	// quietBlocks is how long that is.
+	quietBlocks = 8
+	// alarmsPerBlock bounds the alarms that a block sets or removes. Other accounts are valued until their turn comes.
+	alarmsPerBlock = 8192
+)
 
-// A watchlist holds every account that is overdue, or could be due while each market's mark
-// is in its range. It may hold others too, so validators' lists can differ, and it is no part
-// of the ledger's root. The zero watchlist covers no prices.
+// A watchlist covers every account that has a position: by its alarms, or else by listing it. It lists all that are overdue.
+// It may list others too, so validators' lists can differ, and it is no part of the ledger's root.
 type watchlist struct {
-	ranges    []margin.Range // by market
-	addresses []unit.Address // in any order, and perhaps repeated or closed
+	index    dueIndex
+	accounts []watched // by address; some may have closed
 }
 
-// covers reports whether the list is complete at these markets' marks.
-func (w watchlist) covers(markets []market) bool {
-	if len(w.ranges) != len(markets) {
-		return false
+type watched struct {
+	address unit.Address
+	wait    uint8 // for how many more blocks it is listed, at least
+}
+
+// with also lists the accounts that a block has changed, which come by address.
+func (w watchlist) with(edits []addressedAccount) watchlist {
+	changed := make([]watched, len(edits))
+	for i, edit := range edits {
+		changed[i] = watched{edit.address, quietBlocks}
 	}
-	for i := range markets {
-		if !w.ranges[i].Contains(&markets[i].mark) {
-			return false
+	return watchlist{w.index, mergeWatched(w.accounts, changed)}
+}
+
+// mergeWatched joins two lists that are in order of address. It keeps each address once, with its longest wait.
+func mergeWatched(a, b []watched) []watched {
+	merged := make([]watched, 0, len(a)+len(b))
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && compareAddresses(b[0].address, a[0].address) < 0 {
+			a, b = b, a
 		}
-	}
-	return true
-}
-
-// with adds the accounts that a block has changed. The next survey will drop those that are safe.
-func (w watchlist) with(edited []*Trader) watchlist {
-	addresses := make([]unit.Address, 0, len(w.addresses)+len(edited))
-	addresses = append(addresses, w.addresses...)
-	for _, t := range edited {
-		addresses = append(addresses, t.address)
-	}
-	return watchlist{ranges: w.ranges, addresses: addresses}
-}
-
-// mayBeDue reports whether any of a's pools could be below maintenance within the ranges.
-func (w watchlist) mayBeDue(a *Account) bool {
-	cross := a.balance
-	for i := range a.positions {
-		p := &a.positions[i]
-		excess := p.LeastExcess(&w.ranges[p.Market])
-		if !p.Isolated {
-			cross = cross.Add(excess)
-		} else if excess.Negative() {
-			return true
+		if last := len(merged) - 1; last >= 0 && merged[last].address == a[0].address {
+			merged[last].wait = max(merged[last].wait, a[0].wait)
+		} else {
+			merged = append(merged, a[0])
 		}
+		a = a[1:]
 	}
-	return cross.Negative()
+	return merged
 }
 
 // A survey is what a block finds among its parent's accounts, at its own prices.
 type survey struct {
 	// suspects were due in the last block, or would be in this one if it left them alone.
 	// They are in order of address.
-	suspects  []addressedAccount
-	watchlist watchlist
+	suspects []addressedAccount
+	// valued are all the accounts that it looked at, in the same order.
+	valued []watched
 }
 
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.
 func (d *Draft) takeSurvey() survey {
-	watched := d.parent.watchlist
-	if !watched.covers(d.markets) {
-		return d.surveyOf(d.parent.directory, d.rangesAroundIndexes())
+	var ringing []watched
+	for address := range d.parent.watchlist.index.ringing(d.markets) {
+		ringing = grow.Append(ringing, watched{address: address})
 	}
-	return d.surveyOf(d.parent.directory.only(watched.addresses), watched.ranges)
+	slices.SortFunc(ringing, func(a, b watched) int { return compareAddresses(a.address, b.address) })
+	valued := mergeWatched(d.parent.watchlist.accounts, ringing)
+
+	parts := slices.Collect(slices.Chunk(valued, accountsPerPart))
+	suspects := make([][]addressedAccount, len(parts))
+	scanCrew.Each(len(parts), func(i int) {
+		var room Account
+		for _, w := range parts[i] {
+			if a := d.parent.directory.peek(w.address, &room); a != nil && (a.overdue > 0 || d.anyDue(a)) {
+				suspects[i] = grow.Append(suspects[i], addressedAccount{w.address, new(*a)})
+			}
+		}
+	})
+	return survey{slices.Concat(suspects...), valued}
 }
 
-func (d *Draft) surveyOf(candidates directory, ranges []margin.Range) survey {
-	s := survey{watchlist: watchlist{ranges: ranges}}
-	for i, a := range candidates.accounts {
-		if a.overdue == 0 && !s.watchlist.mayBeDue(a) {
-			continue
+// renewWatchlist sets the alarms of the surveyed accounts that are quiet and safe, and lists the others.
+// It reads what takeSurvey does, and so knows nothing of this block's changes.
+func (d *Draft) renewWatchlist() watchlist {
+	s := d.survey()
+	next := watchlist{index: d.parent.watchlist.index.clone(), accounts: make([]watched, 0, len(s.valued))}
+	suspects, room := s.suspects, alarmsPerBlock
+	var alarms []alarm
+	var account Account
+	for _, w := range s.valued {
+		isSuspect := len(suspects) > 0 && suspects[0].address == w.address
+		if isSuspect {
+			suspects = suspects[1:]
 		}
-		s.watchlist.addresses = grow.Append(s.watchlist.addresses, candidates.addresses[i])
-		if a.overdue > 0 || d.anyDue(a) {
-			s.suspects = grow.Append(s.suspects, addressedAccount{candidates.addresses[i], a})
+		isIndexed := !isSuspect && w.wait == 0 && room > 0
+		if isIndexed {
+			alarms = alarms[:0]
+			if a := d.parent.directory.peek(w.address, &account); a != nil {
+				alarms, isIndexed = d.appendAlarms(alarms, w.address, a)
+			}
+		}
+		if isIndexed {
+			room -= next.index.replace(w.address, alarms)
+		} else {
+			next.accounts = append(next.accounts, watched{w.address, max(w.wait, 1) - 1})
 		}
 	}
-	return s
-}
-
-func (d *Draft) rangesAroundIndexes() []margin.Range {
-	ranges := make([]margin.Range, len(d.markets))
-	for i := range d.markets {
-		m := &d.markets[i]
-		ranges[i] = margin.RangeAround(m.spec, m.index, m.shareOfIndex(watchedMove), m.mark.Funding)
-	}
-	return ranges
+	return next
 }

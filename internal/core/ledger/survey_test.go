@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A validator that has just loaded its ledger has no watchlist, and so values every account.
+// A validator that has just loaded its ledger has set every alarm anew.
 // One that has run all along must find the same accounts due, or it would refuse the block.
 func TestAWatchlistMissesNoAccountThatFallsDue(t *testing.T) {
 	for seed := range uint64(8) {

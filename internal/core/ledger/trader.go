@@ -29,7 +29,6 @@ type Trader struct {
 	standing
 
 	beganNearlyEmpty bool
-	place            int  // in the parent's directory, or nowhere if this block opened it
 	isParty          bool // see Draft.parties
 }
 
@@ -38,15 +37,15 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 	if t, ok := d.traders[shard.Of(address)][address]; ok {
 		return t
 	}
-	place, ok := d.parent.directory.place(address)
+	a, ok := d.parent.directory.find(address)
 	if !ok {
 		return nil
 	}
-	return d.newTrader(address, d.parent.directory.accounts[place], place)
+	return d.newTrader(address, a)
 }
 
-func (d *Draft) newTrader(address unit.Address, a *Account, place int) *Trader {
-	t := &Trader{draft: d, address: address, account: a, place: place, standing: d.standing(a)}
+func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
+	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
 	t.beganNearlyEmpty = t.nearlyEmpty()
 	traders := &d.traders[shard.Of(address)]
 	if *traders == nil {
@@ -89,11 +88,11 @@ func (d *Draft) NextKeyExpiry(address unit.Address) unit.Time {
 	if t, ok := d.traders[shard.Of(address)][address]; ok {
 		return t.NextKeyExpiry()
 	}
-	place, ok := d.parent.directory.place(address)
-	if !ok {
+	a := d.parent.directory.peek(address, new(Account))
+	if a == nil {
 		return 0
 	}
-	return d.parent.directory.accounts[place].nextKeyExpiry(d.time)
+	return a.nextKeyExpiry(d.time)
 }
 
 func (a *Account) nextKeyExpiry(now unit.Time) (next unit.Time) {

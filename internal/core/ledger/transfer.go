@@ -173,7 +173,7 @@ func (d *Draft) receiver(address unit.Address) *Trader {
 		ownSince := d.freeUnusedWallet(address)
 		// If the address has had an account before, the table may cover any ID that has been valid so far.
 		unrecorded := d.firstIDAfter(d.time)
-		t = d.newTrader(address, &Account{since: d.horizon(), ownSince: ownSince, unrecorded: unrecorded}, nowhere)
+		t = d.newTrader(address, &Account{plainFields: plainFields{since: d.horizon(), ownSince: ownSince, unrecorded: unrecorded}})
 	}
 	if t.nearlyEmpty() {
 		t.edit().spent = d.time

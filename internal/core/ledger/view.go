@@ -124,8 +124,8 @@ func (s *State) largestPayment(a *Account, standing standing, limit unit.Micros)
 
 // Limits is what an account's equity earns it. It costs far less than View.
 func (s *State) Limits(address unit.Address) (openOrders, messagesPerSecond int, ok bool) {
-	a, ok := s.Account(address)
-	if !ok {
+	a := s.directory.peek(address, new(Account))
+	if a == nil {
 		return 0, 0, false
 	}
 	equity := s.standing(a).equity().Micros()
@@ -134,8 +134,8 @@ func (s *State) Limits(address unit.Address) (openOrders, messagesPerSecond int,
 
 // Equity is that of View, for far less. It is 0 for an account that does not exist.
 func (s *State) Equity(address unit.Address) unit.Micros {
-	a, ok := s.Account(address)
-	if !ok {
+	a := s.directory.peek(address, new(Account))
+	if a == nil {
 		return 0
 	}
 	return s.standing(a).equity().Micros()
@@ -144,8 +144,8 @@ func (s *State) Equity(address unit.Address) unit.Micros {
 // Addresses yields every account's, in order.
 func (s *State) Addresses() iter.Seq[unit.Address] {
 	return func(yield func(unit.Address) bool) {
-		for address := range s.accounts.Range(nil) {
-			if !yield(unit.Address(address)) {
+		for address := range s.directory.scan(isPresent) {
+			if !yield(address) {
 				return
 			}
 		}
