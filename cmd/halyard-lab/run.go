@@ -184,10 +184,21 @@ func (r *run) networkConfig() (cfg network.Config, err error) {
 		Patience: r.patience, Say: r.console.say, ProfileAt: r.profileAt,
 		Settings: append(network.SettingsForClients(w), r.settings...),
 	}
-	if cfg.Node, err = exec.LookPath(cmp.Or(r.node, filepath.Join(filepath.Dir(self), "halyard"))); err != nil {
-		return cfg, fmt.Errorf("%w: `make build` puts halyard beside halyard-lab, or give --halyard", err)
+	cfg.Node, err = validatorBinary(r.node)
+	return cfg, err
+}
+
+// validatorBinary finds the program that --halyard gives, or else halyard beside this one.
+func validatorBinary(given string) (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
 	}
-	return cfg, nil
+	path, err := exec.LookPath(cmp.Or(given, filepath.Join(filepath.Dir(self), "halyard")))
+	if err != nil {
+		return "", fmt.Errorf("%w: `make build` puts halyard beside halyard-lab, or give --halyard", err)
+	}
+	return path, nil
 }
 
 func (r *run) play(ctx context.Context, net *network.Network, clients *record.Writer) error {

@@ -54,8 +54,8 @@ func coreList(cores []uint64) string {
 	return strings.Join(numbers, ",")
 }
 
-// command runs one of so many nodes: on its own cores, or else on its share of the machine's.
-func (c Cores) command(node, nodes int, words []string) *exec.Cmd {
+// Command runs one of so many nodes: on its own cores, or else on its share of the machine's.
+func (c Cores) Command(node, nodes int, words []string) *exec.Cmd {
 	procs := threads(runtime.GOMAXPROCS(0), nodes)
 	if len(c) > 0 {
 		procs = len(c[node])

@@ -11,7 +11,7 @@ func TestEachNodeRunsOnCoresOfItsOwn(t *testing.T) {
 		t.Fatalf("the clients got %v: %v", rest, err)
 	}
 	for node, want := range []string{"5,6", "9,10"} {
-		cmd := reserved.command(node, 2, []string{"halyard", "node"})
+		cmd := reserved.Command(node, 2, []string{"halyard", "node"})
 		if !slices.Equal(cmd.Args, []string{"taskset", "--cpu-list", want, "halyard", "node"}) || cmd.Env[0] != "GOMAXPROCS=2" {
 			t.Errorf("node %d runs as %v, with %s", node, cmd.Args, cmd.Env[0])
 		}

@@ -13,16 +13,22 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
-func (n *Network) writeHomes() error {
+// Founding is the upgrade file of a network whose keys are those of package keyring.
+func Founding(seed int64, g *genesis.Genesis) *upgrade.File {
 	var founders []upgrade.Seat
-	for i := range n.Genesis.Validators {
-		operator := signature.KeyOf(keyring.Operator(n.Workload.Seed, i))
-		founders = append(founders, upgrade.Founder(n.Genesis.ChainID, keyring.Validator(n.Workload.Seed, i), operator))
+	for i := range g.Validators {
+		operator := signature.KeyOf(keyring.Operator(seed, i))
+		founders = append(founders, upgrade.Founder(g.ChainID, keyring.Validator(seed, i), operator))
 	}
-	founding := upgrade.Founding(n.Genesis.ChainID, founders)
+	return upgrade.Founding(g.ChainID, founders)
+}
+
+func (n *Network) writeHomes() error {
+	founding := Founding(n.Workload.Seed, n.Genesis)
 	return n.each(func(v *validator) error { return n.writeHome(v, founding) })
 }
 
@@ -77,7 +83,7 @@ func (n *Network) validatorConfig(v *validator) config.Config {
 			Orders:    n.wiring.peer(v.index, to, ordersPort),
 		})
 	}
-	c.Prices.Settings = feed.Trusting(n.index.url)
+	c.Prices.Settings = feed.Trusting(n.index.URL)
 	n.admitObservers(&c, v.index)
 	return c
 }

@@ -15,28 +15,29 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// An index publishes the workload's prices to every validator, with no delay. It
+// An Index publishes the workload's prices to every validator, with no delay. It
 // holds the first prices through the preload, and the last after the run.
-type index struct {
-	url      string
+type Index struct {
+	URL      string
 	workload *workload.Workload
 	feed     *feed.Server
-	close    func()
+	Close    func()
 
 	mu     sync.Mutex
 	prices []unit.Ticks
 }
 
-func serveIndex(w *workload.Workload, g *genesis.Genesis) (*index, error) {
+// ServeIndex publishes the first prices on a loopback port.
+func ServeIndex(w *workload.Workload, g *genesis.Genesis) (*Index, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	x := &index{url: "ws://" + listener.Addr().String(), workload: w, feed: feed.NewServer(g)}
+	x := &Index{URL: "ws://" + listener.Addr().String(), workload: w, feed: feed.NewServer(g)}
 	x.move(w.Index[0])
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &http.Server{Handler: x.feed, BaseContext: func(net.Listener) context.Context { return ctx }}
-	x.close = func() {
+	x.Close = func() {
 		cancel()
 		_ = server.Close()
 	}
@@ -46,7 +47,7 @@ func serveIndex(w *workload.Workload, g *genesis.Genesis) (*index, error) {
 }
 
 // keepFresh repeats the prices, so that an index that stands still is not taken for a dead one.
-func (x *index) keepFresh(ctx context.Context) {
+func (x *Index) keepFresh(ctx context.Context) {
 	for watch.Sleep(ctx, feed.MaxAge/5) == nil {
 		x.mu.Lock()
 		x.feed.Set(x.prices)
@@ -54,7 +55,8 @@ func (x *index) keepFresh(ctx context.Context) {
 	}
 }
 
-func (x *index) play(ctx context.Context, zero time.Time) error {
+// Play moves the prices as the workload does, taking zero as its time 0.
+func (x *Index) Play(ctx context.Context, zero time.Time) error {
 	for _, step := range x.workload.Index {
 		if watch.Sleep(ctx, time.Until(zero.Add(step.At))) != nil {
 			return context.Cause(ctx)
@@ -64,7 +66,7 @@ func (x *index) play(ctx context.Context, zero time.Time) error {
 	return nil
 }
 
-func (x *index) move(step workload.IndexStep) {
+func (x *Index) move(step workload.IndexStep) {
 	all := step.Prices
 	if x.workload.Variety.Teams > 0 {
 		all = append(slices.Clip(all), workload.WildPrice(step.At), workload.StartPrice)
@@ -77,4 +79,11 @@ func (x *index) move(step workload.IndexStep) {
 	defer x.mu.Unlock()
 	x.prices = prices
 	x.feed.Set(prices)
+}
+
+// Prices are the present ones, by market. The caller must not change them.
+func (x *Index) Prices() []unit.Ticks {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.prices
 }

@@ -71,7 +71,7 @@ type Network struct {
 	ports      ports.Pool
 	wiring     *wiring
 	relays     *link.Fleet
-	index      *index
+	index      *Index
 	leash      *leash
 	client     *http.Client
 	validators []*validator // those on this machine, observers included
@@ -143,7 +143,7 @@ func (n *Network) build() (err error) {
 	if n.relays, err = link.Start(n.Relay, n.wiring.routes, n.Workload.Seed); err != nil {
 		return err
 	}
-	if n.index, err = serveIndex(n.Workload, n.Genesis); err != nil {
+	if n.index, err = ServeIndex(n.Workload, n.Genesis); err != nil {
 		return err
 	}
 	for i := range n.Workload.Network.Nodes() {
@@ -183,7 +183,7 @@ func (n *Network) newValidator(i int) *validator {
 			if mayLie(n.Workload, i) {
 				command = n.Liar
 			}
-			cmd := n.Cores.command(i, len(n.validators), slices.Concat(command, []string{"--home", home}))
+			cmd := n.Cores.Command(i, len(n.validators), slices.Concat(command, []string{"--home", home}))
 			return n.leash.start(cmd, log, func(err error) { n.exited(fmt.Errorf("validator %d %w", i, err)) })
 		},
 	}
@@ -227,7 +227,7 @@ func (n *Network) Endpoint(region, validator int) string {
 // height is the chain's at that time. It returns at the workload's end, with every fault lifted.
 func (n *Network) Run(ctx context.Context, zero time.Time, height unit.Height) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.index.play(ctx, zero) })
+	group.Go(func() error { return n.index.Play(ctx, zero) })
 	group.Go(func() error { return n.injectFaults(ctx, zero, FaultOrder(n.Workload, n.Genesis, height)) })
 	group.Go(func() error { return n.sampleAccounts(ctx, zero) })
 	group.Go(func() error { return n.profile(ctx, zero) })
@@ -297,7 +297,7 @@ func (n *Network) Stop(failure error) error {
 		n.leash.release()
 	}
 	if n.index != nil {
-		n.index.close()
+		n.index.Close()
 	}
 	if n.relays != nil {
 		n.log.Relays = closeRelays(n.relays)
