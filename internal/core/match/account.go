@@ -7,6 +7,15 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// An accountActor carries out a block's account actions.
+type accountActor struct {
+	*frame
+	ids *idKeeper
+
+	actionsRation  ration // of the room for them
+	walletsLeftOut bool   // more API wallets have signed for the first time than a block can note
+}
+
 // An accountAction is one in an envelope, which waits for room in the block.
 type accountAction struct {
 	*envelope.Envelope
@@ -18,7 +27,7 @@ func (a accountAction) claimant() *share { return a.share }
 
 // actOnAccounts passes the account actions to the ledger. They come first, so
 // that a deposit or a new key serves the orders of its own block.
-func (r *run) actOnAccounts(envelopes []*envelope.Envelope) {
+func (r *accountActor) actOnAccounts(envelopes []*envelope.Envelope) {
 	var queue []accountAction
 	var delegated []*envelope.Envelope
 	for _, e := range envelopes {
@@ -37,7 +46,7 @@ func (r *run) actOnAccounts(envelopes []*envelope.Envelope) {
 	}
 	if len(queue) > r.room.actions {
 		r.assignShares(queue)
-		queue = serveByShares(&r.ration, queue, func() int { return r.room.actions }, r.actWithinShare)
+		queue = serveByShares(&r.actionsRation, queue, func() int { return r.room.actions }, r.actWithinShare)
 	}
 	for _, a := range queue { // if they were crowded out, this tells them so
 		r.act(a.Envelope, a.index)
@@ -56,7 +65,7 @@ type claimant struct {
 
 // assignShares gives each action its claimant's share. An action that cannot succeed
 // has no stake, or replaying a rich account's old ones would dilute everybody's.
-func (r *run) assignShares(queue []accountAction) {
+func (r *accountActor) assignShares(queue []accountAction) {
 	shares := map[claimant]*share{}
 	none := new(share)
 	for i := range queue {
@@ -72,7 +81,7 @@ func (r *run) assignShares(queue []accountAction) {
 	}
 }
 
-func (r *run) claimantOf(e *envelope.Envelope, i int) (who claimant, stake int64) {
+func (r *accountActor) claimantOf(e *envelope.Envelope, i int) (who claimant, stake int64) {
 	x, t := e.Excerpt(i), r.sender(e)
 	switch a := x.Action.Account; {
 	case x.Action.Kind == envelope.Deposit && r.draft.Creditable(a):
@@ -89,20 +98,20 @@ func (r *run) claimantOf(e *envelope.Envelope, i int) (who claimant, stake int64
 }
 
 // actWithinShare is act, if the ration leaves room for it. Only a success uses any.
-func (r *run) actWithinShare(a accountAction) bool {
+func (r *accountActor) actWithinShare(a accountAction) bool {
 	room := r.room.actions
-	if !r.ration.allows(a.share, 1, room) {
+	if !r.actionsRation.allows(a.share, 1, room) {
 		return false
 	}
 	r.act(a.Envelope, a.index)
 	if r.room.actions < room {
-		r.ration.charge(a.share, 1, room)
+		r.actionsRation.charge(a.share, 1, room)
 	}
 	return true
 }
 
 // perform has the ledger carry out an action, if no later one has superseded it and the block has room.
-func (r *run) perform(t *trader, x *envelope.Excerpt) refusal.Code {
+func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 	if r.isSuperseded(t, x) {
 		return refusal.Replaced
 	}
@@ -133,7 +142,7 @@ func (r *run) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 // messenger returns the trader for a sender that has no account, or nil if it is not heard.
 // Anyone may bring the custodians' or the operators' word. But senders without accounts cost
 // nothing, so the block remembers only so many whose deposits and decrees it refuses.
-func (r *run) messenger(e *envelope.Envelope, a *envelope.Action) *trader {
+func (r *accountActor) messenger(e *envelope.Envelope, a *envelope.Action) *trader {
 	succeeds := a.Kind == envelope.Deposit && r.draft.Creditable(a.Account) ||
 		a.Kind == envelope.Decree && r.draft.Enactable(a.Account.Decree)
 	if r.room.actions == 0 || !succeeds {
@@ -145,7 +154,7 @@ func (r *run) messenger(e *envelope.Envelope, a *envelope.Action) *trader {
 	return r.trader(e.Account)
 }
 
-func (r *run) act(e *envelope.Envelope, i int) {
+func (r *accountActor) act(e *envelope.Envelope, i int) {
 	kind, t := e.Actions[i].Kind, r.sender(e)
 	if t == nil && kind.AnyoneMaySend() && e.Signer == e.Account {
 		t = r.messenger(e, &e.Actions[i])
@@ -157,14 +166,14 @@ func (r *run) act(e *envelope.Envelope, i int) {
 		return
 	}
 	x := e.Excerpt(i)
-	c := r.claim(t, x.ID())
+	c := r.ids.claim(t, x.ID())
 	switch {
 	case x.IsRevocation():
 		r.revoke(t, e, &x, c)
 	// A revocation beyond the rate leaves no mark if it finds no key. So no action may follow a higher ID that came beyond the rate.
 	case c == throttled, c == granted && x.ID() < t.lastExcess:
 		r.answer(t, e, x.ID(), refusal.RateLimited)
-	case c == granted && r.voided(t, e):
+	case c == granted && r.ids.voided(t, e):
 		r.answer(t, e, x.ID(), refusal.Replayed)
 	case c == granted:
 		code := r.perform(t, &x)
@@ -175,7 +184,7 @@ func (r *run) act(e *envelope.Envelope, i int) {
 // revoke removes a key. A stolen key can use up the account's rate, or the very ID of
 // its revocation, and neither may save it. So a revocation runs whatever became of its
 // claim, and the book remembers it by its envelope, to tell a replay from a first try.
-func (r *run) revoke(t *trader, e *envelope.Envelope, x *envelope.Excerpt, c claim) {
+func (r *accountActor) revoke(t *trader, e *envelope.Envelope, x *envelope.Excerpt, c claim) {
 	memory := book.Revocation(x.ID(), e.Fingerprint)
 	if r.book.Marked(t.Account, memory) != 0 {
 		return
@@ -188,7 +197,23 @@ func (r *run) revoke(t *trader, e *envelope.Envelope, x *envelope.Excerpt, c cla
 	code := r.perform(t, x)
 	// A revocation that is not remembered must not be refused, since a replay of it may act.
 	if c == granted || code == refusal.None {
-		r.mark(t, memory, x.ID())
+		r.ids.mark(t, memory, x.ID())
 		r.answer(t, e, x.ID(), code)
 	}
+}
+
+// useWallets tells the ledger of the API wallets that sign for the first time. It never
+// hears of an order that does not fill, and must not let a payment end such an order.
+func (r *accountActor) useWallets(delegated []*envelope.Envelope) {
+	for _, e := range delegated {
+		if r.draft.IsFirstUse(&e.Seal) {
+			r.draft.UseWallet(e.Signer)
+			r.walletsLeftOut = r.walletsLeftOut || r.draft.IsFirstUse(&e.Seal)
+		}
+	}
+}
+
+// isFromUnnotedWallet reports whether e's signer is an API wallet whose first use the block had no room to note.
+func (r *accountActor) isFromUnnotedWallet(e *envelope.Envelope) bool {
+	return r.walletsLeftOut && r.draft.IsFirstUse(&e.Seal)
 }

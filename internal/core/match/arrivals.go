@@ -23,7 +23,7 @@ type inboxOrder struct {
 }
 
 // arrivalsAt returns a desk's index. Few blocks need it, so it is built at the first question.
-func (r *run) arrivalsAt(d *desk) *arrivals {
+func (r *canceller) arrivalsAt(d *desk) *arrivals {
 	if d.arrivals == nil {
 		d.arrivals = &arrivals{byID: map[subject]bool{}, byName: map[naming]inboxOrder{}}
 		for _, e := range d.inbox {
@@ -52,18 +52,20 @@ func (a *arrivals) add(sender *trader, e *envelope.Envelope) {
 }
 
 // isInBlock reports whether the block has an order of t's with that ID, before or after the cancel that asks.
-func (r *run) isInBlock(t *trader, id unit.ID) bool { return r.arrivalsAt(t.desk).byID[subject{t, id}] }
+func (r *canceller) isInBlock(t *trader, id unit.ID) bool {
+	return r.arrivalsAt(t.desk).byID[subject{t, id}]
+}
 
 // endsArrivingOrder reports whether a cancel of the orders with that client ID, below limit, is what will end one of this block.
 // It is not if the order is a replay, is void or has met another cancel. A modification must not bring such an order back.
-func (r *run) endsArrivingOrder(t *trader, name unit.ClientID, limit unit.ID) bool {
+func (r *canceller) endsArrivingOrder(t *trader, name unit.ClientID, limit unit.ID) bool {
 	if r.isProtocol1() {
 		return false
 	}
 	a, found := r.arrivalsAt(t.desk).byName[naming{t, name}]
-	if !found || a.id >= limit || r.pastClaim(t, a.id) != granted {
+	if !found || a.id >= limit || r.ids.pastClaim(t, a.id) != granted {
 		return false
 	}
 	_, isCancelled := r.overtaken(t, a.id, a.order)
-	return !isCancelled && !a.in.Lapsed(r.time) && !r.voided(t, a.in)
+	return !isCancelled && !a.in.Lapsed(r.time) && !r.ids.voided(t, a.in)
 }

@@ -2,12 +2,10 @@ package match
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -21,54 +19,10 @@ import (
 //     stays only if that holds with it.
 //   - Its reduce-only orders on that side add up to no more than its position.
 
-// backs reports whether a trader has the margin to rest lots of an order beside its others.
-//
-// The book does not sum what the others lose by their prices. It is at most what they would lose
-// at costliestPrice. If that leaves doubt, they are gone through at the end of the block.
-func (r *run) backs(t *trader, o *envelope.Order, lots unit.Lots) bool {
-	total := t.Resting(o.Market, o.Side).Untied + lots
-	if r.backsAt(t, o.Market, o.Side, r.costliestPrice(t, o), total) {
-		return true
-	}
-	t.nearItsMargin = true
-	return t.funds.CouldFill(o.Market, o.Side, total, r.draft.MakerCost(o.Market, o.Side, o.Price, lots))
-}
-
-// costliestPrice is a price at which o, and each of the trader's open orders on its side, would lose
-// at least as much as at its own. The ladder says nothing of approved orders whose turn has yet to come.
-func (r *run) costliestPrice(t *trader, o *envelope.Order) unit.Ticks {
-	if t.hasApproved {
-		return r.draft.BandEdge(o.Market, o.Side)
-	}
-	best, found := r.book.BestPrice(o.Market, book.LadderOf(o.Side))
-	if !found || o.Side.Accepts(o.Price, best) {
-		return o.Price
-	}
-	return best
-}
-
-// backsAt reports whether a trader could surely fill lots that rest at that price or at worse ones.
-func (r *run) backsAt(t *trader, market unit.Market, side unit.Side, price unit.Ticks, lots unit.Lots) bool {
-	return r.funds(t).SurelyBacks(market, side, lots, r.draft.MakerCost(market, side, price, lots))
-}
-
-// backsAmply reports whether a trader could surely fill lots, at whatever prices they rest.
-func (r *run) backsAmply(t *trader, market unit.Market, side unit.Side, lots unit.Lots) bool {
-	return r.backsAt(t, market, side, r.draft.BandEdge(market, side), lots)
-}
-
-// noteLeaving is for an order that has just left the book. If it would have reduced a
-// position, the orders behind it may have rested on the margin that it would have freed.
-func (r *run) noteLeaving(t *trader, o *book.Order) {
-	if o.Ladder.Waits() || o.TiedTo != book.NoPosition || r.funds(t) == nil {
-		return
-	}
-	side := tagged(o.Tag).Side
-	others := t.Resting(o.Market, side).Untied
-	reduces := others > 0 && side.Signed(t.funds.Position(o.Market)) < 0
-	if reduces && !r.backsAmply(t, o.Market, side, others) {
-		t.nearItsMargin = true
-	}
+// A reviewer restores those rules at the end of a block.
+type reviewer struct {
+	*frame
+	sweeper *sweeper
 }
 
 // A cut takes lots off a reduce-only order, which keeps its place.
@@ -83,20 +37,13 @@ type lastChance struct {
 	id     unit.ID
 }
 
-// noteIfLastBlock is for an order that joins the book. No later block may be able to fill it.
-func (r *run) noteIfLastBlock(p *placement) {
-	if envelope.Expired(p.order.Expiry, r.height+1, r.time+r.genesis.Rules.BlockInterval) {
-		p.trader.noteLastChance(p.id)
-	}
-}
-
 func (t *trader) noteLastChance(id unit.ID) {
 	t.desk.lastChances = append(t.desk.lastChances, lastChance{t, id})
 }
 
 // expireLastChances ends the orders for which this block was the last. Left for the next block,
 // they would show in the depth when they could no longer fill.
-func (r *run) expireLastChances(d *desk) {
+func (r *reviewer) expireLastChances(d *desk) {
 	for _, e := range d.lastChances {
 		if h := e.trader.Find(e.id); h != 0 {
 			r.end(e.trader, h, block.Expired, refusal.None)
@@ -105,7 +52,7 @@ func (r *run) expireLastChances(d *desk) {
 }
 
 // tidyAccounts restores those rules, and the limits on open orders, for the accounts that this block has touched.
-func (r *run) tidyAccounts() {
+func (r *reviewer) tidyAccounts() {
 	for _, f := range r.draft.Fills() {
 		if f.Kind == block.Deleverage {
 			r.trader(f.Maker.Account).mayBePoorer = true
@@ -126,7 +73,7 @@ func (r *run) tidyAccounts() {
 }
 
 // listReviews lists the accounts whose orders must be gone through one by one, which is a review.
-func (r *run) listReviews(d *desk) {
+func (r *reviewer) listReviews(d *desk) {
 	for _, t := range d.roster {
 		r.disarmIfEmptied(t)
 		if r.needsReview(t) {
@@ -136,7 +83,7 @@ func (r *run) listReviews(d *desk) {
 }
 
 // needsReview looks only at the totals of a trader's orders.
-func (r *run) needsReview(t *trader) bool {
+func (r *reviewer) needsReview(t *trader) bool {
 	touched := t.mayBePoorer || t.positionsChanged || t.nearItsMargin
 	switch {
 	case t.OpenCount() == 0:
@@ -159,7 +106,7 @@ func (r *run) needsReview(t *trader) bool {
 // chooseReviews picks the accounts that this block reviews, and defers the others. Those that have waited longest
 // go first, and then those with the fewest orders. To wait is safe, since the ledger checks the key and the margin
 // behind every fill. An account with dead orders waits too, or they would take the place of live ones.
-func (r *run) chooseReviews() {
+func (r *reviewer) chooseReviews() {
 	var traders []*trader
 	for i := range r.desks {
 		traders = append(traders, r.desks[i].toReview...)
@@ -183,7 +130,7 @@ func (r *run) chooseReviews() {
 			t.desk.lostKeys = append(t.desk.lostKeys, t)
 		}
 		if r.isNewlyEmptied(t) {
-			r.killOpen(t, book.Emptied) // The ledger may take its keys or close it, and a later payment must not undo that.
+			r.sweeper.killOpen(t, book.Emptied) // The ledger may take its keys or close it, and a later payment must not undo that.
 		}
 	}
 	r.enlargeCrew(orders)
@@ -193,7 +140,7 @@ func (r *run) chooseReviews() {
 func (t *trader) mayHoldUnsigned() bool { return t.keysChanged || t.holdsOrdersOfLostKey }
 
 // isNewlyEmptied reports whether a trader has equity for no order, unless an earlier block found that and nothing has changed.
-func (r *run) isNewlyEmptied(t *trader) bool {
+func (r *reviewer) isNewlyEmptied(t *trader) bool {
 	if !t.mayBePoorer || r.excessOrders(t) != r.placesOf(t) {
 		return false
 	}
@@ -202,11 +149,11 @@ func (r *run) isNewlyEmptied(t *trader) bool {
 }
 
 // reviewAt drops, from the accounts that were chosen, the orders that are too many or could not fill.
-func (r *run) reviewAt(d *desk) {
+func (r *reviewer) reviewAt(d *desk) {
 	r.trim(d)
 	for _, t := range d.chosen {
 		if t.mayHoldUnsigned() {
-			for h := range r.unsigned(t) {
+			for h := range r.sweeper.unsigned(t) {
 				r.end(t, h, block.Dropped, refusal.KeyNotAllowed)
 			}
 		}
@@ -223,7 +170,7 @@ func (r *run) reviewAt(d *desk) {
 
 // watchCarriedKeys is watchKeys for the unswept accounts that this block has not touched. The ledger may have taken their
 // keys, and the last block their last orders. One whose keys are not watched can be passed over: it has gained neither.
-func (r *run) watchCarriedKeys(d *desk) {
+func (r *reviewer) watchCarriedKeys(d *desk) {
 	for _, u := range d.carried {
 		if !r.book.WatchesKeys(u.account) || d.traders[u.account] != nil {
 			continue
@@ -235,26 +182,8 @@ func (r *run) watchCarriedKeys(d *desk) {
 	}
 }
 
-// unsigned yields a trader's orders whose keys have been revoked or have expired. The caller may remove them.
-func (r *run) unsigned(t *trader) iter.Seq[book.Handle] {
-	return func(yield func(book.Handle) bool) {
-		var signers envelope.Signers
-		for h := range t.Before(unit.MaxID + 1) {
-			if !r.isSigned(t, h, &signers) && !yield(h) {
-				return
-			}
-		}
-	}
-}
-
-// isSigned reports whether the key behind one of a trader's orders may still trade.
-func (r *run) isSigned(t *trader, h book.Handle, signers *envelope.Signers) bool {
-	t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
-	return r.funds(t) != nil && t.funds.MayTrade(signers.Of(t.desk.evidence))
-}
-
 // watchKeys has the book wake an account with open orders when its next key expires.
-func (r *run) watchKeys(t *trader) {
+func (r *reviewer) watchKeys(t *trader) {
 	var next unit.Time
 	if t.OpenCount() > 0 && r.funds(t) != nil {
 		next = t.funds.NextKeyExpiry()
@@ -266,7 +195,7 @@ func (r *run) watchKeys(t *trader) {
 
 // dropUnbacked goes through the orders on each side that the account may be unable to back,
 // as a taker would meet them, and drops those that could not fill after the ones before.
-func (r *run) dropUnbacked(t *trader) {
+func (r *reviewer) dropUnbacked(t *trader) {
 	var doubtful map[ladderName][]book.Handle
 	for market := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
@@ -299,7 +228,7 @@ func (r *run) dropUnbacked(t *trader) {
 }
 
 // mayBeUnbacked reports whether a trader's orders on one side must be tried one by one.
-func (r *run) mayBeUnbacked(t *trader, market unit.Market, side unit.Side) bool {
+func (r *reviewer) mayBeUnbacked(t *trader, market unit.Market, side unit.Side) bool {
 	resting := t.Resting(market, side).Untied
 	if resting == 0 {
 		return false
@@ -314,7 +243,7 @@ type ladderName struct {
 }
 
 // sweepSide drops those of a trader's orders that would fail if one taker took them all.
-func (r *run) sweepSide(t *trader, market unit.Market, side unit.Side, orders []book.Handle) {
+func (r *reviewer) sweepSide(t *trader, market unit.Market, side unit.Side, orders []book.Handle) {
 	r.sortByPriority(orders, side)
 	sweep := t.funds.Sweep(market, side)
 	for _, h := range orders {
@@ -326,32 +255,8 @@ func (r *run) sweepSide(t *trader, market unit.Market, side unit.Side, orders []
 	}
 }
 
-// sortByPriority puts orders of one side in the order in which a taker meets them.
-// It reads each order once, since an account may have 200,000 and they are scattered in memory.
-func (r *run) sortByPriority(orders []book.Handle, side unit.Side) {
-	type place struct {
-		rank    unit.Lots // lower for a better price
-		arrival uint64
-		order   book.Handle
-	}
-	places := make([]place, len(orders))
-	for i, h := range orders {
-		o, _ := r.book.Order(h)
-		places[i] = place{rank: -side.Signed(unit.Lots(o.Price)), arrival: r.book.Arrival(h), order: h}
-	}
-	slices.SortFunc(places, func(x, y place) int {
-		if x.rank != y.rank {
-			return cmp.Compare(x.rank, y.rank)
-		}
-		return cmp.Compare(x.arrival, y.arrival)
-	})
-	for i := range places {
-		orders[i] = places[i].order
-	}
-}
-
 // fitReduceOnly cuts a trader's resting reduce-only orders down to its positions.
-func (r *run) fitReduceOnly(t *trader) {
+func (r *reviewer) fitReduceOnly(t *trader) {
 	for market := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
 			if r.exceedsPosition(t, market, side) {
@@ -362,18 +267,18 @@ func (r *run) fitReduceOnly(t *trader) {
 }
 
 // exceedsPosition reports whether a trader's resting reduce-only orders on one side add up to more than they could reduce.
-func (r *run) exceedsPosition(t *trader, market unit.Market, side unit.Side) bool {
+func (r *reviewer) exceedsPosition(t *trader, market unit.Market, side unit.Side) bool {
 	resting := t.Resting(market, side).Tied
 	return resting > 0 && resting > r.reducible(t, market, side)
 }
 
 // reducible is the size of the trader's position, if that side reduces it.
-func (r *run) reducible(t *trader, market unit.Market, side unit.Side) unit.Lots {
+func (r *reviewer) reducible(t *trader, market unit.Market, side unit.Side) unit.Lots {
 	return max(0, -side.Signed(r.funds(t).Position(market)))
 }
 
 // fitSide gives the lots that are held to the orders that would fill first.
-func (r *run) fitSide(t *trader, market unit.Market, side unit.Side, held unit.Lots) {
+func (r *reviewer) fitSide(t *trader, market unit.Market, side unit.Side, held unit.Lots) {
 	orders := t.TiedToPosition(market, book.PositionClosedBy(side))
 	r.sortByPriority(orders, side)
 	for _, h := range orders {
@@ -388,4 +293,63 @@ func (r *run) fitSide(t *trader, market unit.Market, side unit.Side, held unit.L
 		}
 		held -= min(held, o.Left)
 	}
+}
+
+// trim drops the newest orders of accounts that have paid or traded away the
+// equity behind them. Otherwise one deposit, passed from account to account,
+// could fill the book.
+func (r *reviewer) trim(d *desk) {
+	var drops []drop
+	for _, t := range d.chosen {
+		excess := r.excessOrders(t)
+		if !t.mayBePoorer || excess <= 0 {
+			continue
+		}
+		drops = append(drops, r.mostExpendable(t, excess)...)
+		if len(drops) >= dropsAhead { // most accounts have too few to read ahead in
+			r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
+			drops = drops[:0]
+		}
+	}
+	r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
+}
+
+// excessOrders is how far a trader is over its limit of open orders. An account that has been closed may have none.
+func (r *reviewer) excessOrders(t *trader) int {
+	if r.funds(t) == nil {
+		return r.placesOf(t)
+	}
+	return r.placesOf(t) - t.funds.MaxOpenOrders()
+}
+
+// disarmIfEmptied takes the dead-man switch from an account that has paid or traded all its equity away.
+// Otherwise one deposit, passed from account to account, could leave a switch in each.
+func (r *reviewer) disarmIfEmptied(t *trader) {
+	if t.mayBePoorer && r.funds(t) != nil && t.funds.Equity() == 0 {
+		r.book.SetDeadline(t.Account, book.DeadMan, 0)
+	}
+}
+
+// mostExpendable lists a trader's newest open orders, enough to free so many places, in order of ID. It takes one that waits for a
+// trigger or for its entry only when no other is left, since a stranger's fill of one lot can bring a trim about.
+func (r *reviewer) mostExpendable(t *trader, places int) []drop {
+	open := make([]drop, 0, t.OpenCount())
+	for h, o := range t.Before(unit.MaxID + 1) {
+		open = append(open, drop{t, h, o.ID})
+	}
+	var chosen []drop
+	freedBy := r.countFreedPlaces(t)
+	for _, waiting := range []bool{false, true} {
+		for _, each := range slices.Backward(open) {
+			if places <= 0 {
+				break
+			}
+			if o, _ := r.book.Order(each.order); o.Ladder.Waits() == waiting {
+				chosen = append(chosen, each)
+				places -= freedBy(each.order)
+			}
+		}
+	}
+	slices.SortFunc(chosen, func(x, y drop) int { return cmp.Compare(x.id, y.id) })
+	return chosen
 }

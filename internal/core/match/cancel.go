@@ -11,54 +11,17 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// listExpiries notes the orders whose last block has passed, and then those for which this is the last.
-func (r *run) listExpiries() {
-	room := r.room.expiries
-	list := func(first, limit unit.Height, note func(*trader, book.Handle, unit.ID)) {
-		for h := range r.book.Expiring(first, limit) {
-			if room == 0 {
-				r.expiriesLeftOver = true
-				return
-			}
-			room--
-			o, owner := r.book.Order(h)
-			note(r.trader(owner.Address()), h, o.ID)
-		}
-	}
-	expired := func(t *trader, h book.Handle, id unit.ID) { t.desk.expired = append(t.desk.expired, drop{t, h, id}) }
-	lastChance := func(t *trader, _ book.Handle, id unit.ID) { t.noteLastChance(id) }
-	now := max(unit.Height(r.time), envelope.FirstDeadline)
-	list(0, r.height, expired)
-	list(envelope.FirstDeadline, now, expired)
-	list(r.height, r.height+1, lastChance)
-	list(now, unit.Height(r.time+r.genesis.Rules.BlockInterval), lastChance)
-	r.enlargeCrew(r.room.expiries - room)
-}
-
-// prepare does all that comes before a block's first trade. It puts every cancel
-// into force, so a cancel below the cut beats every fill of the block.
-func (r *run) prepare() {
-	r.enlargeCrew(r.book.CountDue(r.time))
-	r.byShard(func(d *desk) {
-		r.endAll(d, d.expired, block.Expired, refusal.None)
-		r.cancelAt(d)
-		r.listSwitches(d)
-		r.fireDeadlines(d)
-		r.countDead(d)
-	})
-	r.recordSwitches()
-	r.chooseSweeps()
-	r.byShard(r.prepareAt)
-}
-
-// prepareAt does the last of that for one desk's accounts.
-func (r *run) prepareAt(d *desk) {
-	r.sweepChosen(d)
-	r.precheckAt(d)
+// A canceller carries out a block's cancels, with those of its replacements, and lists its placements.
+type canceller struct {
+	*frame
+	ids      *idKeeper
+	sweeper  *sweeper
+	switches *switchKeeper
+	accounts *accountActor
 }
 
 // cancelAt carries out the cancels in a desk's inbox, and lists its placements.
-func (r *run) cancelAt(d *desk) {
+func (r *canceller) cancelAt(d *desk) {
 	for postings := range slices.Chunk(d.inbox, envelopesAhead) {
 		var senders [envelopesAhead]*trader
 		d.prefetchSenders(postings)
@@ -84,8 +47,8 @@ func (r *run) cancelAt(d *desk) {
 	}
 }
 
-func (r *run) cancelFrom(t *trader, e posting) {
-	if r.isFromUnnotedWallet(e.Envelope) && !e.Lapsed(r.time) {
+func (r *canceller) cancelFrom(t *trader, e posting) {
+	if r.accounts.isFromUnnotedWallet(e.Envelope) && !e.Lapsed(r.time) {
 		r.refuseOrders(t, e)
 		return
 	}
@@ -109,12 +72,12 @@ func (r *run) cancelFrom(t *trader, e posting) {
 // cancelAction runs one cancel. A cancel is safe to repeat, so it runs even if it is too
 // old, too fast, or under an ID that another of the account's keys has used. But it has an
 // outcome of its own only if its ID is fresh, since otherwise it may have had one already.
-func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
+func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	id, a := e.ID(i), &e.Actions[i]
 	if a.Kind == envelope.Cancel && r.targetIsEarly(a.Target) {
 		return
 	}
-	c := r.claim(t, id)
+	c := r.ids.claim(t, id)
 	if c == early {
 		return
 	}
@@ -135,10 +98,10 @@ func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
 		r.cancelWide(t, book.Everything, id)
 	case envelope.CancelAfter:
 		if c.fresh() { // a replay must not turn the switch back
-			code = r.setDeadline(t, id, a.Deadline)
+			code = r.switches.setDeadline(t, id, a.Deadline)
 		}
 	case envelope.Noop:
-		code = r.noop(t, e, c)
+		code = r.ids.noop(t, e, c)
 	}
 	if c.fresh() {
 		r.answer(t, e, id, code)
@@ -149,7 +112,7 @@ func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
 // itself early, the cancel then uses no ID and has no outcome. It must not be refused, since a replay of it will act.
 //
 // The gate allows less, so only a lying validator's lane has such a cancel.
-func (r *run) targetIsEarly(target unit.ID) bool {
+func (r *canceller) targetIsEarly(target unit.ID) bool {
 	if r.isProtocol1() {
 		return target > r.newest
 	}
@@ -158,10 +121,10 @@ func (r *run) targetIsEarly(target unit.ID) bool {
 
 // cancelOrder ends one order, whether it rests, waits for this block's placements or has yet to arrive.
 // If it cannot, it says why. The target must not be early.
-func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusal.Code {
+func (r *canceller) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusal.Code {
 	if h := t.Find(target); h != 0 {
-		if r.isDead(h) {
-			r.endDead(t, h)
+		if r.sweeper.isDead(h) {
+			r.sweeper.endDead(t, h)
 			return refusal.OrderClosed
 		}
 		r.end(t, h, block.Cancelled, reason)
@@ -172,7 +135,7 @@ func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusa
 		r.conclude(&t.desk.placements[i], block.Cancelled, reason)
 		return refusal.None
 	}
-	switch c := r.claimTarget(t, target); {
+	switch c := r.ids.claimTarget(t, target); {
 	case c.fresh() && r.catchesByID(t, target): // a replacement's cancel was here first
 		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.Replaced}, Terms{})
 		return refusal.OrderClosed
@@ -190,12 +153,12 @@ func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusa
 // The cancel runs even if the new order's ID is used or stale. A later cancel or
 // replacement may have overtaken this one, and the trader wants the old order gone.
 // The exceptions are in endsGuardForNothing and overtakesForNothing.
-func (r *run) replace(p placement) {
+func (r *canceller) replace(p placement) {
 	t := p.trader
 	if r.targetIsEarly(p.order.Replaces) {
 		return
 	}
-	c := r.claim(t, p.id)
+	c := r.ids.claim(t, p.id)
 	if c == early {
 		return
 	}
@@ -215,18 +178,18 @@ func (r *run) replace(p placement) {
 // endsGuardForNothing reports whether a replacement is too late for its order to be placed, and
 // would cancel a guard. The guard must then stay. A validator chooses when to carry
 // what it is sent, and could otherwise end a stop by holding its replacement back.
-func (r *run) endsGuardForNothing(p *placement, c claim) bool {
+func (r *canceller) endsGuardForNothing(p *placement, c claim) bool {
 	return r.isTooLate(p, c) && r.replacesGuard(p.trader, p.Envelope, p.index)
 }
 
 // isTooLate reports whether a replacement's order can no longer be placed.
-func (r *run) isTooLate(p *placement, c claim) bool {
+func (r *canceller) isTooLate(p *placement, c claim) bool {
 	return c == stale || envelope.Expired(p.order.Expiry, r.height, r.time)
 }
 
 // overtakesForNothing reports whether a replacement is too late for its order to be placed, and its
 // old order may still be on its way. Nobody can tell yet whether that is a guard, so the cancel must wait for it.
-func (r *run) overtakesForNothing(p *placement, c claim) bool {
+func (r *canceller) overtakesForNothing(p *placement, c claim) bool {
 	if !r.isTooLate(p, c) || !r.mayAwait(p.trader) {
 		return false
 	}
@@ -237,23 +200,23 @@ func (r *run) overtakesForNothing(p *placement, c claim) bool {
 }
 
 // awaitOldOrder leaves the cancel of such a replacement for meetsLateCancel. By client ID, it also ends the orders that are open.
-func (r *run) awaitOldOrder(p *placement) {
+func (r *canceller) awaitOldOrder(p *placement) {
 	t, target := p.trader, p.order.Replaces
 	if name, byName := p.ReplacedName(p.index); byName {
 		r.cancelNamed(t, name, p.id, stale, refusal.Replaced) // which leaves no mark of its own
-		r.mark(t, book.AwaitedLateName(name), p.id)
+		r.ids.mark(t, book.AwaitedLateName(name), p.id)
 		return
 	}
 	r.awaitLate(t, target)
 }
 
 // awaitLate ends the order with that ID on its arrival, unless it is a guard.
-func (r *run) awaitLate(t *trader, target unit.ID) {
-	r.mark(t, book.AwaitedLate(target), target+1) // A mark reaches only lower IDs.
+func (r *canceller) awaitLate(t *trader, target unit.ID) {
+	r.ids.mark(t, book.AwaitedLate(target), target+1) // A mark reaches only lower IDs.
 }
 
 // meetsLateCancel reports whether such a cancel ends p. A guard stays, as it would have if it had been open.
-func (r *run) meetsLateCancel(p *placement) bool {
+func (r *canceller) meetsLateCancel(p *placement) bool {
 	t, o := p.trader, &p.order
 	if p.id >= t.marked || TermsOf(o).isGuard() {
 		return false
@@ -263,7 +226,7 @@ func (r *run) meetsLateCancel(p *placement) bool {
 }
 
 // expireReplacement ends a replacement that has come too late, if it can have an outcome.
-func (r *run) expireReplacement(p *placement, c claim) {
+func (r *canceller) expireReplacement(p *placement, c claim) {
 	if c.fresh() {
 		r.conclude(p, block.Expired, refusal.None)
 	}
@@ -271,7 +234,7 @@ func (r *run) expireReplacement(p *placement, c claim) {
 
 // replacesGuard reports whether action i of e would end an open guard. Of the orders with one client ID,
 // it looks at as many as a cancel ends in its turn.
-func (r *run) replacesGuard(t *trader, e *envelope.Envelope, i int) bool {
+func (r *canceller) replacesGuard(t *trader, e *envelope.Envelope, i int) bool {
 	isGuard := func(h book.Handle) bool {
 		o, _ := r.book.Order(h)
 		return tagged(o.Tag).isGuard()
@@ -283,7 +246,7 @@ func (r *run) replacesGuard(t *trader, e *envelope.Envelope, i int) bool {
 	}
 	looked := 0
 	for h := range t.AllNamed(name, e.ID(i)) {
-		if isGuard(h) && !r.isDead(h) {
+		if isGuard(h) && !r.sweeper.isDead(h) {
 			return true
 		}
 		looked++
@@ -309,7 +272,7 @@ func (t *trader) firstReplacedBy(e *envelope.Envelope, i int) book.Handle {
 }
 
 // listReplacement follows the claim of a replacement's ID, and the verdict on its cancel.
-func (r *run) listReplacement(p placement, c claim, code refusal.Code) {
+func (r *canceller) listReplacement(p placement, c claim, code refusal.Code) {
 	if code == refusal.OrderClosed && r.endedOldOrderAhead(&p) {
 		code = refusal.None // It was this replacement that ended the old order: see cancelAlone.
 	}
@@ -335,24 +298,24 @@ func (r *run) listReplacement(p placement, c claim, code refusal.Code) {
 }
 
 // cancelNamed reports whether any such order was open.
-func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim, reason refusal.Code) (found bool) {
+func (r *canceller) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim, reason refusal.Code) (found bool) {
 	ended := 0
 	for h := t.FirstNamed(name, id); h != 0; h = t.FirstNamed(name, id) {
 		if ended == r.room.namesakes {
 			t.desk.massCancels = append(t.desk.massCancels, massCancel{t, book.Named(name), id})
 			break
 		}
-		found = found || !r.isDead(h)
+		found = found || !r.sweeper.isDead(h)
 		r.end(t, h, block.Cancelled, reason)
 		ended++
 	}
 	switch c {
 	case granted:
-		r.mark(t, book.Named(name), id)
+		r.ids.mark(t, book.Named(name), id)
 	case throttled:
 		// A mark for each name would have no bound, so this one reaches every
 		// earlier order that is still to be placed.
-		r.mark(t, book.Everything, id)
+		r.ids.mark(t, book.Everything, id)
 	case repeated:
 		r.markUnderUsedID(t, name, id)
 	}
@@ -361,18 +324,18 @@ func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim, re
 
 // markUnderUsedID leaves the mark of a cancel by client ID whose own ID has been used. The message rate bounds the
 // marks, so each ID within it has room for one such name. Any further name is treated as one beyond the rate.
-func (r *run) markUnderUsedID(t *trader, name unit.ClientID, id unit.ID) {
+func (r *canceller) markUnderUsedID(t *trader, name unit.ClientID, id unit.ID) {
 	switch {
 	case r.book.Marked(t.Account, book.Named(name)) >= id: // It is a replay, or a later cancel covers it.
 	case r.book.Used(t.Account, id) && r.book.Marked(t.Account, book.Reused(id)) == 0:
-		r.mark(t, book.Reused(id), id)
-		r.mark(t, book.Named(name), id)
+		r.ids.mark(t, book.Reused(id), id)
+		r.ids.mark(t, book.Named(name), id)
 	default:
-		r.mark(t, book.Everything, id)
+		r.ids.mark(t, book.Everything, id)
 	}
 }
 
-func (r *run) cancelMarket(t *trader, market unit.Market, id unit.ID) refusal.Code {
+func (r *canceller) cancelMarket(t *trader, market unit.Market, id unit.ID) refusal.Code {
 	if int(market) >= len(r.genesis.Markets) {
 		return refusal.UnknownMarket
 	}
@@ -382,20 +345,14 @@ func (r *run) cancelMarket(t *trader, market unit.Market, id unit.ID) refusal.Co
 
 // cancelWide cancels the orders in a scope that have lower IDs, whether they are open or on their way.
 // It comes into force after the block's other cancels.
-func (r *run) cancelWide(t *trader, scope book.Scope, id unit.ID) {
+func (r *canceller) cancelWide(t *trader, scope book.Scope, id unit.ID) {
 	t.desk.massCancels = append(t.desk.massCancels, massCancel{t, scope, id})
-	r.mark(t, scope, id)
-}
-
-// mark remembers a wide cancel for the sake of the orders that it overtook.
-func (r *run) mark(t *trader, scope book.Scope, id unit.ID) {
-	r.book.Mark(t.Account, scope, id)
-	t.marked = max(t.marked, id)
+	r.ids.mark(t, scope, id)
 }
 
 // overtaken reports whether a wide cancel that came first reaches this order.
 // As in a sweep, the latest cancel of everything gives the reason.
-func (r *run) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason refusal.Code, reached bool) {
+func (r *canceller) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason refusal.Code, reached bool) {
 	if id >= t.marked {
 		return refusal.None, false
 	}
@@ -410,7 +367,7 @@ func (r *run) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason refusa
 
 // fireDeadlines trips the dead-man switches that this block did not renew, and notes
 // the accounts with a key that has expired.
-func (r *run) fireDeadlines(d *desk) {
+func (r *canceller) fireDeadlines(d *desk) {
 	for {
 		account, scope, deadline, ok := r.book.NextDeadline(d.shard)
 		if !ok || deadline > r.time {

@@ -55,7 +55,7 @@ func runResumingEverySweep(t *testing.T, m *Matcher, state *ledger.State, in Inp
 		}
 		owner := r.trader(a.Address())
 		for h, o := range a.Before(unit.MaxID + 1) {
-			_, byTheBook := r.deathIn(r.carriedSweepOver(h), h, o)
+			_, byTheBook := r.deathIn(r.sweeper.carriedSweepOver(h), h, o)
 			if _, dead := r.deathOf(owner, h, o); dead != byTheBook {
 				t.Fatalf("height %d: that order %d is dead is %v, but the book's notes say %v", in.Height, o.ID, dead, byTheBook)
 			}

@@ -15,6 +15,13 @@ import (
 // The book holds the dead-man switches and fires them. Each setting also goes into the block,
 // so that the ledger can give the switches to the empty book that follows a reset.
 
+// A switchKeeper sets the dead-man switches that a block's envelopes ask for.
+type switchKeeper struct {
+	*frame
+
+	switchesLeftOut map[unit.Address]bool // see rationSwitches
+}
+
 // armSwitches gives a book that has yet to match a block the switches that the ledger has.
 func armSwitches(b *book.Book, state *ledger.State) {
 	for s := range state.ArmedSwitches() {
@@ -23,7 +30,7 @@ func armSwitches(b *book.Book, state *ledger.State) {
 }
 
 // rationSwitches leaves out the poorest accounts, if more want to set their switches than a block can carry.
-func (r *run) rationSwitches(envelopes []*envelope.Envelope) {
+func (r *switchKeeper) rationSwitches(envelopes []*envelope.Envelope) {
 	room := min(r.room.switches, r.draft.SwitchRoom())
 	if len(envelopes) <= room {
 		return
@@ -51,7 +58,7 @@ func (r *run) rationSwitches(envelopes []*envelope.Envelope) {
 }
 
 // setDeadline sets the dead-man switch, unless a later setting overtook this one.
-func (r *run) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
+func (r *switchKeeper) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
 	rules := &r.genesis.Rules
 	switch {
 	case deadline < 0:
@@ -70,7 +77,7 @@ func (r *run) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Cod
 }
 
 // listSwitches notes how a desk's cancels have left the switches that they set, by account.
-func (r *run) listSwitches(d *desk) {
+func (r *switchKeeper) listSwitches(d *desk) {
 	for _, t := range d.roster {
 		if t.setSwitch {
 			d.switches = append(d.switches, block.Switch{Account: t.Address(), Deadline: r.book.Deadline(t.Account, book.DeadMan)})
@@ -80,7 +87,7 @@ func (r *run) listSwitches(d *desk) {
 }
 
 // recordSwitches passes them to the ledger.
-func (r *run) recordSwitches() {
+func (r *switchKeeper) recordSwitches() {
 	for i := range r.desks {
 		for _, s := range r.desks[i].switches {
 			r.draft.SetSwitch(s)

@@ -144,3 +144,15 @@ func mustDecode(evidence []byte) *envelope.Excerpt {
 	}
 	return x
 }
+
+// stage stores an order that may rest, with the proof that a fill will need.
+func (r *frame) stage(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots, s *scratch) book.Staged {
+	t, o := p.trader, &p.order
+	x := p.excerpt(s)
+	s.evidence = appendEvidence(s.evidence[:0], &x)
+	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(&x, s.evidence))
+	return r.book.Stage(t.Account, book.Order{
+		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
+		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Visibility: p.visibility,
+	}, evidence)
+}

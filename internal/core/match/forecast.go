@@ -15,6 +15,11 @@ import (
 // record in the ledger. So before the first trade, the crew forecasts which resting orders the block's
 // takers will meet, and fetches those shard by shard. A wrong forecast changes nothing but speed.
 
+// A forecaster fetches the makers that a block's takers are likely to meet.
+type forecaster struct {
+	*frame
+}
+
 // A demand is what takers want from one side of a market.
 type demand struct {
 	takers int
@@ -39,7 +44,7 @@ func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(mar
 
 // noteIfTaker adds an order to the demand if it is likely to trade. An order that its account
 // cannot afford does not count, or anybody could inflate the forecast.
-func (r *run) noteIfTaker(p *placement) {
+func (r *forecaster) noteIfTaker(p *placement) {
 	t, o := p.trader, &p.order
 	if o.TimeInForce == envelope.PostOnly || o.Trigger != envelope.NoTrigger {
 		return
@@ -66,7 +71,7 @@ type forecast struct {
 const maxOrdersPerTaker = 12
 
 // fetchMakers makes the forecasts, and fetches their orders.
-func (r *run) fetchMakers() {
+func (r *forecaster) fetchMakers() {
 	r.book.LinkPostponed() // so that the forecasts only read the ladders
 	demands := make([]demand, len(r.forecasts))
 	takers := 0
@@ -92,7 +97,7 @@ func (r *run) fetchMakers() {
 }
 
 // foresee lists up to limit orders that would meet a demand if no new order came before them.
-func (r *run) foresee(f *forecast, market unit.Market, takerSide unit.Side, wanted demand, limit int) {
+func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Side, wanted demand, limit int) {
 	for i := range f.resting {
 		f.resting[i] = f.resting[i][:0]
 	}
@@ -120,7 +125,7 @@ func (r *run) foresee(f *forecast, market unit.Market, takerSide unit.Side, want
 	r.book.ExpectTakersUpTo(market, ladder, last)
 }
 
-func (r *run) fetchMakersAt(d *desk) {
+func (r *forecaster) fetchMakersAt(d *desk) {
 	var makers []book.Handle
 	for i := range r.forecasts {
 		makers = append(makers, r.forecasts[i].resting[d.shard]...)
@@ -138,7 +143,7 @@ func (r *run) fetchMakersAt(d *desk) {
 	}
 }
 
-func (r *run) isWithinReach(o *book.Staged) bool {
+func (r *forecaster) isWithinReach(o *book.Staged) bool {
 	takerSide := unit.Side(o.Ladder).Opposite()
 	reach := r.forecasts[demandIndex(o.Market, takerSide)].reach
 	return reach != 0 && takerSide.Accepts(reach, o.Price)
@@ -153,7 +158,7 @@ func fetchNewMaker(d *desk, t *turn) {
 	d.makers[t.staged.Handle] = maker{trader: p.trader, excerpt: &x}
 }
 
-func (r *run) fetchMaker(d *desk, h book.Handle) {
+func (r *forecaster) fetchMaker(d *desk, h book.Handle) {
 	o, owner := r.book.Order(h)
 	t := r.trader(owner.Address())
 	if funds := r.funds(t); funds != nil {
@@ -172,7 +177,7 @@ type maker struct {
 }
 
 // maker fetches one, unless the forecast has.
-func (r *run) maker(h book.Handle) maker {
+func (r *forecaster) maker(h book.Handle) maker {
 	if m, fetched := r.desks[r.book.ShardOf(h)].makers[h]; fetched {
 		return m
 	}

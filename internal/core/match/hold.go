@@ -17,13 +17,13 @@ import (
 const holdTime = 5 * unit.Second
 
 // isHeld reports whether a due stop or take-profit is held in this block.
-func (r *run) isHeld(d dueTrigger) bool {
+func (r *triggerer) isHeld(d dueTrigger) bool {
 	hasJustFallenDue := !r.isProtocol1() && r.time < r.dueTimes[d.arrival]+holdTime
 	return hasJustFallenDue || r.draft.Reopening()
 }
 
 // noteDueTimes notes since when some triggers have been due. That is now, unless the last block listed them too.
-func (r *run) noteDueTimes(due []dueTrigger) {
+func (r *triggerer) noteDueTimes(due []dueTrigger) {
 	if r.isProtocol1() {
 		return
 	}
@@ -37,7 +37,7 @@ func (r *run) noteDueTimes(due []dueTrigger) {
 }
 
 // heldLimit is the limit of a trigger or a slice that is held, or 0 if its own is near enough to the index.
-func (r *run) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
+func (r *triggerer) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
 	limit := r.draft.ReopeningLimit(market, side)
 	if side.Accepts(limit, own) {
 		return 0
@@ -46,7 +46,7 @@ func (r *run) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit
 }
 
 // hasNothingToTake reports whether a held trigger can neither rest nor meet a resting one.
-func (r *run) hasNothingToTake(h book.Handle) bool {
+func (r *triggerer) hasNothingToTake(h book.Handle) bool {
 	armed, _ := r.book.Order(h)
 	t := termsAt(r.book, h, &armed, &r.evidence)
 	if limit := r.heldLimit(t.Market, t.Side, t.Price); limit != 0 {

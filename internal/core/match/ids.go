@@ -5,9 +5,13 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// An idKeeper sees to it that each ID of an account is used once, and within its message rate.
+type idKeeper struct {
+	*frame
+}
 
 // A claim is the result of trying to use an ID. Each ID of an account can be
 // used once, which is why an order has at most one life and one end.
@@ -29,7 +33,7 @@ func (c claim) fresh() bool { return c <= throttled }
 // The book remembers IDs one by one only up to the account's message rate, which
 // so bounds its memory. Beyond that they are remembered until the block's end. The highest
 // few then get a mark each, and a single mark stands for every ID up to the highest of the rest.
-func (r *run) claim(t *trader, id unit.ID) claim {
+func (r *idKeeper) claim(t *trader, id unit.ID) claim {
 	if id > r.newest {
 		return early
 	}
@@ -37,7 +41,7 @@ func (r *run) claim(t *trader, id unit.ID) claim {
 }
 
 // claimTarget is claim for the ID that a cancel names, which may be further ahead: see targetIsEarly.
-func (r *run) claimTarget(t *trader, id unit.ID) claim {
+func (r *idKeeper) claimTarget(t *trader, id unit.ID) claim {
 	if past := r.pastClaim(t, id); past != granted {
 		return past
 	}
@@ -51,7 +55,7 @@ func (r *run) claimTarget(t *trader, id unit.ID) claim {
 }
 
 // pastClaim says whether an ID is stale or repeated, without using it. It gives granted for one that is free.
-func (r *run) pastClaim(t *trader, id unit.ID) claim {
+func (r *idKeeper) pastClaim(t *trader, id unit.ID) claim {
 	switch {
 	case id < r.book.Horizon() || id <= t.throttle:
 		return stale
@@ -70,10 +74,10 @@ func (r *run) pastClaim(t *trader, id unit.ID) claim {
 
 // atRate reports whether a trader has used all the IDs that its message rate
 // allows in one nonce window.
-func (r *run) atRate(t *trader) bool { return r.book.UsedAtLeast(t.Account, r.idsInWindow(t)) }
+func (r *idKeeper) atRate(t *trader) bool { return r.book.UsedAtLeast(t.Account, r.idsInWindow(t)) }
 
 // idsInWindow is how many IDs that is.
-func (r *run) idsInWindow(t *trader) int {
+func (r *idKeeper) idsInWindow(t *trader) int {
 	rate := ledger.MinMessageRate
 	if funds := r.funds(t); funds != nil {
 		rate = funds.MessageRate()
@@ -87,27 +91,12 @@ type holding struct {
 	market unit.Market
 }
 
-// passesBeyondRate lets one order for each position through in a block, so that an account whose quotes have
-// used up its rate can still close. That order does not rest, so it takes none of the memory that the rate bounds.
-func (r *run) passesBeyondRate(p *placement) bool {
-	t, o := p.trader, &p.order
-	if r.isProtocol1() || !o.ClosesAtOnce() {
-		return false
-	}
-	position := holding{t, o.Market}
-	if t.desk.closing[position] || r.check(p) != refusal.None || r.tradable(t, o, o.Size) == 0 {
-		return false
-	}
-	t.desk.closing[position] = true
-	return true
-}
-
 // excessPart is the part of idsInWindow that the book remembers besides, of an account's highest IDs beyond its rate.
 // Without those, one such ID would hide every lower one, and so an order to close a position that it had overtaken.
 const excessPart = 8
 
 // closeThrottles marks the block's IDs beyond each account's rate.
-func (r *run) closeThrottles(d *desk) {
+func (r *idKeeper) closeThrottles(d *desk) {
 	for _, t := range d.roster {
 		switch {
 		case len(t.overflow) == 0:
@@ -119,7 +108,7 @@ func (r *run) closeThrottles(d *desk) {
 	}
 }
 
-func (r *run) markExcess(t *trader) {
+func (r *idKeeper) markExcess(t *trader) {
 	kept := r.idsInWindow(t) / excessPart
 	slices.Sort(t.overflow)
 	highest := t.overflow[max(len(t.overflow)-kept-1, 0):] // with one more, which then stands for all below it
@@ -128,4 +117,10 @@ func (r *run) markExcess(t *trader) {
 	}
 	r.book.Mark(t.Account, book.LastExcess, slices.Max(highest))
 	r.book.LimitExcess(t.Account, kept)
+}
+
+// mark remembers a wide cancel for the sake of the orders that it overtook.
+func (r *idKeeper) mark(t *trader, scope book.Scope, id unit.ID) {
+	r.book.Mark(t.Account, scope, id)
+	t.marked = max(t.marked, id)
 }

@@ -22,11 +22,19 @@ const (
 	maxImpactOrders = 1 << 14
 )
 
+// An impactMeter measures the prices from which the funding premium is sampled.
+type impactMeter struct {
+	*frame
+	sweeper *sweeper
+
+	wereCapped []unit.Market // see noteIfCapped
+}
+
 // impacts gives the prices from which this block samples the funding premium.
 //
 // A price counts only as far as the block before measured it too. So takers could see it after one block and
 // reach it in the next, even if its maker replaced the order in between. A quote that is flashed for one block moves nothing.
-func (r *run) impacts() []block.Impact {
+func (r *impactMeter) impacts() []block.Impact {
 	measured := r.measureImpacts()
 	if r.isProtocol1() {
 		return measured
@@ -55,7 +63,7 @@ func worseForTakers(x, y block.Impact) block.Impact {
 // Only orders that were open to all that block's takers count. A cancel beats every
 // fill of its block, so an order that came at the end of one block and is cancelled in
 // the next was never at risk.
-func (r *run) measureImpacts() []block.Impact {
+func (r *impactMeter) measureImpacts() []block.Impact {
 	lastSeasoned := r.book.BeginBlock()
 	impacts := make([]block.Impact, len(r.genesis.Markets))
 	var measurements []func() // each only reads the book and the ledger, so they run side by side
@@ -78,14 +86,14 @@ func (r *run) measureImpacts() []block.Impact {
 
 // beatsIndex reports whether the best price on one side is better than the index.
 // If it is not, that side has no premium to find.
-func (r *run) beatsIndex(market unit.Market, side unit.Side) bool {
+func (r *impactMeter) beatsIndex(market unit.Market, side unit.Side) bool {
 	best, ok := r.book.BestPrice(market, book.LadderOf(side))
 	return ok && !side.Accepts(r.draft.Price(market), best)
 }
 
 // impactPrice is the average price at which a taker could fill ImpactSize lots from one
 // side, rounded away from the other side. It is zero if there are too few.
-func (r *run) impactPrice(market unit.Market, side unit.Side, lastSeasoned uint64) unit.Ticks {
+func (r *impactMeter) impactPrice(market unit.Market, side unit.Side, lastSeasoned uint64) unit.Ticks {
 	trial := r.draft.Trial()
 	size := r.draft.ImpactSize(market)
 	left, cost := size, wide.Zero
@@ -101,7 +109,7 @@ func (r *run) impactPrice(market unit.Market, side unit.Side, lastSeasoned uint6
 		}
 		orders++
 		o, owner := r.book.Order(h)
-		if o.Left < size/impactParts || r.isDead(h) || r.restsWithSibling(owner, h) {
+		if o.Left < size/impactParts || r.sweeper.isDead(h) || r.restsWithSibling(owner, h) {
 			continue
 		}
 		trials++
@@ -122,7 +130,7 @@ func (r *run) impactPrice(market unit.Market, side unit.Side, lastSeasoned uint6
 
 // restsWithSibling reports whether an order is an exit whose sibling rests too. A taker that fills either ends the
 // other, however small the first may be. So neither is surely at risk.
-func (r *run) restsWithSibling(owner *book.Account, h book.Handle) bool {
+func (r *impactMeter) restsWithSibling(owner *book.Account, h book.Handle) bool {
 	o, _ := r.book.Order(h)
 	if !tagged(o.Tag).ReduceOnly {
 		return false
@@ -130,6 +138,6 @@ func (r *run) restsWithSibling(owner *book.Account, h book.Handle) bool {
 	bracket := r.book.Bracket(h)
 	return bracket != 0 && slices.ContainsFunc(owner.InBracket(bracket), func(member book.Handle) bool {
 		other, _ := r.book.Order(member)
-		return member != h && other.Ladder == o.Ladder && !r.isDead(member)
+		return member != h && other.Ladder == o.Ladder && !r.sweeper.isDead(member)
 	})
 }

@@ -11,7 +11,6 @@ package match
 import (
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -123,59 +122,6 @@ func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	r := m.begin(state, in)
 	r.play(in)
 	return r.finish()
-}
-
-// play does all that a block does, in order.
-func (r *run) play(in Input) {
-	r.lapsed, _ = expiringLots(r.book, 0, r.height)
-	r.resumeDeferredWork()
-	r.draft.Open(in.Reports, r.impacts())
-	r.draft.Fold(r.closedSpans())
-	r.settleExits() // opening a block can close bankrupt positions
-	r.actOnAccounts(r.route(in.Envelopes))
-	r.rationSwitches(in.Envelopes)
-	r.listExpiries()
-	r.prepare()
-	r.draft.Charge(r.usage(in))
-	r.dropStranded()
-	r.placeReplacedExits()
-	r.settleExits()
-	r.keepRoomFor(book.Falling, book.Rising, book.Scheduled)
-	r.fetchMakers()
-	r.place()
-	if !r.draft.CancelOnly() {
-		r.fireTriggers()
-		r.takeSlices()
-	}
-	r.book.SetDueTimes(r.dueTimes)
-	r.liquidate()
-	r.settleExits()
-	r.tidyAccounts()
-	r.settleExits() // an entry that was trimmed may have filled in part
-	r.byShard(func(d *desk) {
-		r.dropOrphans(d)
-		r.closeThrottles(d)
-		r.deferSweeps(d)
-	})
-	r.markDead()
-	r.hideSecondExits()
-}
-
-// finish sums up the block. Its parts write nothing that another reads, except for the digests.
-func (r *run) finish() *Result {
-	var result Result
-	var statements block.List
-	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
-	listOutcomes := sync.OnceFunc(func() { result.Statements, result.Terms, statements = r.statements() })
-	// This does itself whatever the crew has not begun, so a crew of one does not wait for ever.
-	digests := func() block.BookDigests {
-		listOutcomes()
-		listDepth()
-		return r.digestsOf(&result)
-	}
-	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, r.book.FileExpiries, listDepth, listOutcomes)
-	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
-	return &result
 }
 
 // Commit makes the oldest outstanding block final. One stacked on it stays outstanding.

@@ -12,7 +12,7 @@ import (
 
 // noop uses up a request's nonce. As on Hyperliquid, what the signer has signed with that
 // nonce is then void, unless it came first, in which case the noop is refused.
-func (r *run) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
+func (r *idKeeper) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
 	first, last := e.Request.IDs()
 	switch {
 	case c != granted:
@@ -40,7 +40,7 @@ const (
 )
 
 // makeRoomForNoop forgets some of a trader's noops that no longer matter, and reports whether the book can keep another.
-func (r *run) makeRoomForNoop(t *trader) bool {
+func (r *idKeeper) makeRoomForNoop(t *trader) bool {
 	needed := r.oldestNeededNoop(t)
 	forgotten := 0
 	for forgotten < noopsForgottenAtOnce && r.book.ForgetOldestNoop(t.Account, needed, r.noopMemory()) {
@@ -51,7 +51,7 @@ func (r *run) makeRoomForNoop(t *trader) bool {
 
 // oldestNeededNoop is the lowest ID of a modification that could name one of a trader's orders, whether open or still to come.
 // That may be below the order's own ID, since the two can have been signed by clocks at opposite ends of what a block allows.
-func (r *run) oldestNeededNoop(t *trader) unit.ID {
+func (r *idKeeper) oldestNeededNoop(t *trader) unit.ID {
 	oldest := r.book.Horizon()
 	for _, o := range t.Before(oldest) {
 		oldest = o.ID
@@ -63,10 +63,10 @@ func (r *run) oldestNeededNoop(t *trader) unit.ID {
 
 // noopMemory is how long the book remembers an account's noops. It outlasts the orders that
 // were open then, even those that expire by height while blocks come at half their pace.
-func (r *run) noopMemory() unit.Time { return 2 * r.genesis.Rules.MaxSpan() }
+func (r *idKeeper) noopMemory() unit.Time { return 2 * r.genesis.Rules.MaxSpan() }
 
 // voided reports whether a noop has used up e's nonce, or one that protocol 1 forgot may have.
-func (r *run) voided(t *trader, e *envelope.Envelope) bool {
+func (r *idKeeper) voided(t *trader, e *envelope.Envelope) bool {
 	if e.Request == nil {
 		return false
 	}

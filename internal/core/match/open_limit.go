@@ -21,7 +21,7 @@ func (p *placement) request() *envelope.Request {
 func (p *placement) weight() int { return 1 + int(bulkOf(p.request())) }
 
 // placesOf is how many places a trader's open orders take.
-func (r *run) placesOf(t *trader) int {
+func (r *frame) placesOf(t *trader) int {
 	if r.isProtocol1() {
 		return t.Weight()
 	}
@@ -29,7 +29,7 @@ func (r *run) placesOf(t *trader) int {
 }
 
 // placesFor is how many more they would take with p among them.
-func (r *run) placesFor(p *placement) int {
+func (r *frame) placesFor(p *placement) int {
 	bulk := bulkOf(p.request())
 	if bulk == 0 || r.isProtocol1() {
 		return p.weight()
@@ -38,7 +38,7 @@ func (r *run) placesFor(p *placement) int {
 }
 
 // countFreedPlaces is book.CountFreedPlaces by the block's protocol.
-func (r *run) countFreedPlaces(t *trader) func(book.Handle) int {
+func (r *frame) countFreedPlaces(t *trader) func(book.Handle) int {
 	if !r.isProtocol1() {
 		return r.book.CountFreedPlaces(t.Account)
 	}

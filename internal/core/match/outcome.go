@@ -19,7 +19,7 @@ type report struct {
 	after  uint32 // how many of the desk's approved orders had come to rest before it
 }
 
-func (r *run) report(t *trader, o block.Outcome, terms Terms) {
+func (r *frame) report(t *trader, o block.Outcome, terms Terms) {
 	t.countOutcome()
 	d := t.desk
 	d.reports = grow.Append(d.reports, report{Outcome: o, terms: terms, trader: t.number, after: uint32(len(d.rested))})
@@ -43,7 +43,7 @@ func (t *trader) discountOutcome() {
 }
 
 // answer reports on an action of e that is not an order.
-func (r *run) answer(t *trader, e *envelope.Envelope, id unit.ID, code refusal.Code) {
+func (r *frame) answer(t *trader, e *envelope.Envelope, id unit.ID, code refusal.Code) {
 	out := block.Outcome{ID: id, Envelope: e.Fingerprint, Status: block.Done, Reason: code}
 	if code != refusal.None {
 		out.Status = block.Refused
@@ -52,7 +52,7 @@ func (r *run) answer(t *trader, e *envelope.Envelope, id unit.ID, code refusal.C
 }
 
 // end removes a resting order and tells its owner why. An order that was dead already is told what it died of.
-func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.Code) {
+func (r *frame) end(t *trader, h book.Handle, status block.Status, reason refusal.Code) {
 	o, _ := r.book.Order(h)
 	if cause, dead := r.deathOf(t, h, book.Listing{ID: o.ID, Market: o.Market}); dead {
 		status, reason = cause.status, cause.reason
@@ -82,11 +82,81 @@ type drop struct {
 }
 
 // endAll ends a desk's orders in turn. After a gap they are many, so it reads ahead.
-func (r *run) endAll(at *desk, drops []drop, status block.Status, reason refusal.Code) {
+func (r *frame) endAll(at *desk, drops []drop, status block.Status, reason refusal.Code) {
 	for drops := range slices.Chunk(drops, dropsAhead) {
 		r.prefetchDrops(at, drops)
 		for _, d := range drops {
 			r.end(d.trader, d.order, status, reason)
 		}
 	}
+}
+
+// conclude ends an order that never met the book.
+func (r *frame) conclude(p *placement, status block.Status, reason refusal.Code) {
+	p.concluded = true
+	out := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: status, Reason: reason}
+	terms := TermsOf(&p.order)
+	_, replacesByName := p.ReplacedName(p.index)
+	isReplacement := replacesByName || p.order.Replaces != 0
+	terms.IsVoidReplacement = isReplacement && status != block.Cancelled
+	r.report(p.trader, out, terms)
+}
+
+// noteOutcome notes what an outcome of an order in a bracket means for the bracket's exits.
+func (r *frame) noteOutcome(t *trader, bracket unit.ID, link envelope.Link, out *block.Outcome) {
+	d := t.desk
+	note := bracketNote{t, bracket, link}
+	entryEnded := link == envelope.Entry && out.Status.Ends()
+	switch {
+	case out.Status == block.Filled:
+		d.filledInBrackets = append(d.filledInBrackets, note)
+	case entryEnded && out.Filled > 0 && out.Status != block.Cancelled:
+		// The owner did not choose to stop the entry short, so what it did open gets its exits.
+		d.filledInBrackets = append(d.filledInBrackets, note)
+	case entryEnded, out.Status == block.Waiting:
+		d.maybeOrphaned = append(d.maybeOrphaned, note)
+	}
+}
+
+// noteLeaving is for an order that has just left the book. If it would have reduced a
+// position, the orders behind it may have rested on the margin that it would have freed.
+func (r *frame) noteLeaving(t *trader, o *book.Order) {
+	if o.Ladder.Waits() || o.TiedTo != book.NoPosition || r.funds(t) == nil {
+		return
+	}
+	side := tagged(o.Tag).Side
+	others := t.Resting(o.Market, side).Untied
+	reduces := others > 0 && side.Signed(t.funds.Position(o.Market)) < 0
+	if reduces && !r.backsAmply(t, o.Market, side, others) {
+		t.nearItsMargin = true
+	}
+}
+
+// deathOf says whether one of a trader's orders is dead, and of what.
+func (r *frame) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead bool) {
+	return r.deathIn(t.sweep, h, o)
+}
+
+// deathIn is deathOf, given the trader's sweep, which may be nil.
+func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead bool) {
+	switch {
+	case s == nil:
+		return death{}, false
+	case o.ID < s.all:
+		return death{block.Cancelled, s.reason}, true
+	case o.ID < s.limits[book.InMarket(o.Market)]:
+		return death{status: block.Cancelled}, true
+	case s.hasNames && o.ID < s.limits[book.Named(r.book.ClientID(h))]:
+		return death{status: block.Cancelled}, true
+	case s.hasPositions && r.outlivedItsPosition(s, h):
+		return death{block.Dropped, refusal.PositionClosed}, true
+	case s.wasEmptied && unit.ID(r.book.Arrival(h)) < s.limits[book.Emptied]:
+		return death{block.Dropped, refusal.TooManyOrders}, true
+	}
+	return death{}, false
+}
+
+func (r *frame) outlivedItsPosition(s *sweep, h book.Handle) bool {
+	o, _ := r.book.Order(h)
+	return o.TiedTo != book.NoPosition && unit.ID(r.book.Arrival(h)) < s.limits[book.Closed(o.Market, o.TiedTo)]
 }

@@ -11,7 +11,7 @@ import (
 
 // cancelAlone carries out the cancels of an envelope whose origin had no room for the rest.
 // The other actions use up no ID and get no outcome, so the envelope can still be carried whole.
-func (r *run) cancelAlone(t *trader, e posting) {
+func (r *canceller) cancelAlone(t *trader, e posting) {
 	if e.Lapsed(r.time) {
 		return
 	}
@@ -23,9 +23,9 @@ func (r *run) cancelAlone(t *trader, e posting) {
 			r.cancelAction(t, e.Envelope, i)
 			continue
 		}
-		r.endDeadTargets(t, e.Envelope, i)
+		r.sweeper.endDeadTargets(t, e.Envelope, i)
 		// No trader has agreed to lose a stop with nothing in its place.
-		oldOrderStays := r.voided(t, e.Envelope) || r.replacesGuard(t, e.Envelope, i)
+		oldOrderStays := r.ids.voided(t, e.Envelope) || r.replacesGuard(t, e.Envelope, i)
 		if !oldOrderStays {
 			r.cancelReplaced(t, e.Envelope, i)
 		}
@@ -34,19 +34,19 @@ func (r *run) cancelAlone(t *trader, e posting) {
 
 // cancelReplaced carries out the cancel of a replacement. If that ends the old order, the book remembers so, and the new
 // order is placed when the envelope comes whole. Any validator can carry the cancels of an envelope that it has seen.
-func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
+func (r *canceller) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 	id, target := e.ID(i), e.Actions[i].Order.Replaces
 	var ended bool
 	switch name, byName := e.ReplacedName(i); {
 	case byName && r.mayAwait(t):
 		ended = r.cancelNamed(t, name, id, stale, refusal.Replaced) // which leaves no mark of its own
-		r.mark(t, book.AwaitedName(name), id)
+		r.ids.mark(t, book.AwaitedName(name), id)
 	case byName:
 		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
 	case r.targetIsEarly(target):
 	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
 	case r.isOnItsWay(t, target) && r.mayAwait(t):
-		r.mark(t, book.Awaited(target), id)
+		r.ids.mark(t, book.Awaited(target), id)
 		if target > id { // That mark lasts only as long as the replacement can be placed, and the order may come later.
 			r.awaitLate(t, target)
 		}
@@ -56,22 +56,24 @@ func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
 	if ended && len(t.overflow) == 0 {
-		r.mark(t, book.Parted(id, e.Fingerprint), id)
+		r.ids.mark(t, book.Parted(id, e.Fingerprint), id)
 	}
 }
 
 // mayAwait reports whether one more of a trader's cancels may wait for its order. The message rate bounds their marks.
-func (r *run) mayAwait(t *trader) bool { return r.book.CountAwaited(t.Account) < r.idsInWindow(t) }
+func (r *canceller) mayAwait(t *trader) bool {
+	return r.book.CountAwaited(t.Account) < r.ids.idsInWindow(t)
+}
 
 // isOnItsWay reports whether an order may yet be placed, in this block or a later one.
-func (r *run) isOnItsWay(t *trader, id unit.ID) bool {
+func (r *canceller) isOnItsWay(t *trader, id unit.ID) bool {
 	_, isListed := t.desk.replacing[subject{t, id}]
 	return isListed || !r.book.Used(t.Account, id)
 }
 
 // meetsAwaitingCancel reports whether the cancel of a replacement came alone ahead of p, and so ends it.
 // Nobody could tell then what p would be. If it is a guard it stays, as it would have if it had been open.
-func (r *run) meetsAwaitingCancel(p *placement) bool {
+func (r *canceller) meetsAwaitingCancel(p *placement) bool {
 	t, o := p.trader, &p.order
 	if p.id >= t.marked || TermsOf(o).isGuard() {
 		return false
@@ -80,23 +82,23 @@ func (r *run) meetsAwaitingCancel(p *placement) bool {
 }
 
 // catchesByID is catches for a cancel that names the order by its ID. Such a cancel may have the lower ID of the two.
-func (r *run) catchesByID(t *trader, order unit.ID) bool {
+func (r *canceller) catchesByID(t *trader, order unit.ID) bool {
 	return r.catches(t, book.Awaited(order), 0)
 }
 
 // catches reports whether a cancel waits in that scope for the order with that ID. If so it notes that
 // this cancel has ended the order, which the caller must then do.
-func (r *run) catches(t *trader, awaited book.Scope, order unit.ID) bool {
+func (r *canceller) catches(t *trader, awaited book.Scope, order unit.ID) bool {
 	replacement := r.book.Marked(t.Account, awaited)
 	if replacement <= order {
 		return false
 	}
-	r.mark(t, awaited.Caught(), replacement)
+	r.ids.mark(t, awaited.Caught(), replacement)
 	return true
 }
 
 // endedOldOrderAhead reports whether a replacement's cancel came alone, and was what ended its old order.
-func (r *run) endedOldOrderAhead(p *placement) bool {
+func (r *canceller) endedOldOrderAhead(p *placement) bool {
 	awaited := book.Awaited(p.order.Replaces)
 	if name, byName := p.ReplacedName(p.index); byName {
 		awaited = book.AwaitedName(name)
@@ -112,7 +114,7 @@ type ending struct {
 }
 
 // noting runs the cancels of an envelope, and notes how many open orders they ended.
-func (r *run) noting(t *trader, e posting, cancel func(*trader, posting)) {
+func (r *canceller) noting(t *trader, e posting, cancel func(*trader, posting)) {
 	before := t.OpenCount()
 	cancel(t, e)
 	if ended := before - t.OpenCount(); ended > 0 {
@@ -121,7 +123,7 @@ func (r *run) noting(t *trader, e posting, cancel func(*trader, posting)) {
 }
 
 // usage is what each lane carried, once the block's cancels have run.
-func (r *run) usage(in Input) []block.Usage {
+func (r *canceller) usage(in Input) []block.Usage {
 	usage := make([]block.Usage, len(in.Work))
 	for lane, work := range in.Work {
 		usage[lane].Work = work

@@ -38,13 +38,13 @@ func firstPassFor(o *envelope.Order) pass {
 // A queuedTurn is a turn that has yet to be taken: its desk, and its index there.
 type queuedTurn struct{ desk, index uint32 }
 
-func (r *run) turnOf(q queuedTurn) (*desk, *turn) {
+func (r *placer) turnOf(q queuedTurn) (*desk, *turn) {
 	d := &r.desks[q.desk]
 	return d, &d.turns[q.index]
 }
 
 // place lets the block's placements meet the book.
-func (r *run) place() {
+func (r *placer) place() {
 	r.queueTurns()
 	if !r.isProtocol1() {
 		r.placeMakers(postOnlyPass)
@@ -59,7 +59,7 @@ func (r *run) place() {
 }
 
 // queueTurns merges the desks' turns into the block's order.
-func (r *run) queueTurns() {
+func (r *placer) queueTurns() {
 	r.queue = grow.Reuse(r.queue)
 	for position, i := range r.routes {
 		d := &r.desks[i]
@@ -71,7 +71,7 @@ func (r *run) queueTurns() {
 }
 
 // placeMakers makes one of the passes that come before the takers, and leaves in the queue what it passes over.
-func (r *run) placeMakers(now pass) {
+func (r *placer) placeMakers(now pass) {
 	for i := range r.desks {
 		d := &r.desks[i]
 		d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
@@ -99,7 +99,7 @@ func (d *desk) followsPassedOverOrder(t *turn) bool {
 }
 
 // isMarketableLimit reports whether an order is a limit order that would trade if it were placed now.
-func (r *run) isMarketableLimit(d *desk, t *turn) bool {
+func (r *placer) isMarketableLimit(d *desk, t *turn) bool {
 	if t.firstPass != limitPass {
 		return false
 	}
@@ -137,3 +137,36 @@ func (s *marketSets) has(trader uint32, market unit.Market) bool {
 }
 
 func (s *marketSets) hasAny(trader uint32) bool { return slices.Max(s.of(trader)) != 0 }
+
+// reserveRoomForTakers shares some of that room among the accounts with a placement that is likely to trade.
+// Otherwise a few dollars of wash trades early in the block could shut them all out.
+func (r *placer) reserveRoomForTakers() {
+	var takers []*trader
+	for _, q := range r.queue {
+		if t := r.likelyTaker(r.turnOf(q)); t != nil && !t.takes {
+			t.takes = true
+			takers = append(takers, t)
+		}
+	}
+	slices.SortFunc(takers, byAddress)
+	shares := make([]*share, len(takers))
+	for i, t := range takers {
+		t.tradeShare.stake = r.stakeAt(t.Address())
+		shares[i] = &t.tradeShare
+	}
+	r.capacity.takersRation.reserve(shares, min(r.capacity.unkeptTrades(), r.capacity.unkeptRequests())/reservedPart)
+}
+
+// likelyTaker is the owner of a turn's order, if that cannot rest or crosses the book as it is now. Otherwise it is nil.
+func (r *placer) likelyTaker(d *desk, t *turn) *trader {
+	if t.approved() && !r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price) {
+		return nil // which spares reading the placement
+	}
+	p := &d.placements[t.placement]
+	o := &p.order
+	mayTake := o.TimeInForce != envelope.PostOnly && o.Trigger == envelope.NoTrigger
+	if mayTake && (!o.TimeInForce.Rests() || r.crosses(o.Market, o.Side, o.Price)) {
+		return p.trader
+	}
+	return nil
+}

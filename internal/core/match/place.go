@@ -9,6 +9,14 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// A placer lets orders meet the book, and rests what is left of them.
+type placer struct {
+	*frame
+	capacity *capacity
+	exits    *exitKeeper
+	walker   *walker
+}
+
 // A placement is an order in an envelope, waiting for the cancels to finish. It has a copy
 // of the order, which may inherit a link or take its size from a position.
 type placement struct {
@@ -46,19 +54,8 @@ func (p *placement) excerpt(s *scratch) envelope.Excerpt {
 	return envelope.Excerpt{Seal: p.Seal, Index: uint8(p.index), Action: p.Actions[p.index], Path: s.path}
 }
 
-// conclude ends an order that never met the book.
-func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
-	p.concluded = true
-	out := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: status, Reason: reason}
-	terms := TermsOf(&p.order)
-	_, replacesByName := p.ReplacedName(p.index)
-	isReplacement := replacesByName || p.order.Replaces != 0
-	terms.IsVoidReplacement = isReplacement && status != block.Cancelled
-	r.report(p.trader, out, terms)
-}
-
 // takeTurn lets one placement meet the book.
-func (r *run) takeTurn(q queuedTurn) {
+func (r *placer) takeTurn(q queuedTurn) {
 	d, t := r.turnOf(q)
 	staged := &t.staged
 	if t.approved() && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
@@ -73,20 +70,14 @@ func (r *run) takeTurn(q queuedTurn) {
 		*staged = book.Staged{}
 	}
 	r.settle(p, r.enter(p))
-	if r.unsettled {
-		r.settleExits()
+	if r.exits.unsettled {
+		r.exits.settleExits()
 	}
-}
-
-// crosses reports whether an order at that price would meet a resting one.
-func (r *run) crosses(market unit.Market, side unit.Side, price unit.Ticks) bool {
-	best, found := r.book.BestPrice(market, book.LadderOf(side.Opposite()))
-	return found && side.Accepts(price, best)
 }
 
 // enter checks an order, and lets it trade unless it must wait for its trigger.
 // The outcome is Resting, Armed or Waiting if the order is now to join a ladder.
-func (r *run) enter(p *placement) block.Outcome {
+func (r *placer) enter(p *placement) block.Outcome {
 	o := &p.order
 	out := block.Outcome{ID: p.id, Filled: p.filled, ClientID: o.ClientID, Envelope: p.source, Status: block.Dropped}
 	out.Reason = r.check(p)
@@ -109,7 +100,7 @@ func (r *run) enter(p *placement) block.Outcome {
 }
 
 // settle puts an order on the ladder that its outcome calls for, and reports it.
-func (r *run) settle(p *placement, out block.Outcome) {
+func (r *placer) settle(p *placement, out block.Outcome) {
 	o := &p.order
 	switch out.Status {
 	case block.Waiting:
@@ -125,31 +116,23 @@ func (r *run) settle(p *placement, out block.Outcome) {
 	}
 }
 
-func (r *run) check(p *placement) refusal.Code {
-	funds := r.funds(p.trader)
-	if funds == nil {
-		return refusal.UnknownAccount
-	}
-	return r.draft.CheckOrder(funds, p.id, &p.order)
-}
-
 // execute trades what it can of an order, and says whether the remainder may rest.
 // An order that stops while it still crosses never rests, so the book is never crossed.
-func (r *run) execute(p *placement) (filled unit.Lots, status block.Status, reason refusal.Code) {
+func (r *placer) execute(p *placement) (filled unit.Lots, status block.Status, reason refusal.Code) {
 	t, o := p.trader, &p.order
 	filled = p.filled
 	if r.tradable(t, o, o.Size) == 0 {
 		return filled, block.Dropped, refusal.NothingToReduce
 	}
 	if o.TimeInForce == envelope.PostOnly {
-		r.clearDeadInFront(o)
+		r.walker.clearDeadInFront(o)
 	}
 	if r.crosses(o.Market, o.Side, o.Price) {
 		if o.TimeInForce == envelope.PostOnly {
 			return filled, block.Dropped, refusal.WouldCross
 		}
-		filled, reason = r.take(p)
-		r.noteIfCapped(t, o.Market, reason)
+		filled, reason = r.walker.take(p)
+		r.walker.noteIfCapped(t, o.Market, reason)
 	}
 	switch {
 	case filled == o.Size:
@@ -165,7 +148,7 @@ func (r *run) execute(p *placement) (filled unit.Lots, status block.Status, reas
 }
 
 // rest puts an order on a ladder, if its account has room for another and can back it.
-func (r *run) rest(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) (block.Status, refusal.Code) {
+func (r *placer) rest(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) (block.Status, refusal.Code) {
 	t, o := p.trader, &p.order
 	switch {
 	case r.placesOf(t)+r.placesFor(p) > t.funds.MaxOpenOrders():
@@ -184,7 +167,7 @@ func (r *run) rest(p *placement, ladder book.Ladder, price unit.Ticks, left unit
 }
 
 // add puts an order on a ladder.
-func (r *run) add(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) block.Status {
+func (r *placer) add(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) block.Status {
 	staged := r.stage(p, ladder, price, left, &r.scratch)
 	r.book.Arrive(&staged)
 	return statusOn(ladder)
@@ -203,11 +186,37 @@ func statusOn(ladder book.Ladder) block.Status {
 
 // recall makes a placement of an order that waits in the book. The caller must remove
 // the order before it is added again.
-func (r *run) recall(h book.Handle) *placement {
+func (r *placer) recall(h book.Handle) *placement {
 	o, _ := r.book.Order(h)
 	x := r.excerpts.read(h)
 	p := &placement{trader: r.trader(x.Account), id: x.ID(), order: x.Action.Order, fired: x, filled: o.Filled(), visibility: o.Visibility}
 	p.order.Link = tagged(o.Tag).Link
 	p.bracket = r.book.Bracket(h)
 	return p
+}
+
+// backs reports whether a trader has the margin to rest lots of an order beside its others.
+//
+// The book does not sum what the others lose by their prices. It is at most what they would lose
+// at costliestPrice. If that leaves doubt, they are gone through at the end of the block.
+func (r *placer) backs(t *trader, o *envelope.Order, lots unit.Lots) bool {
+	total := t.Resting(o.Market, o.Side).Untied + lots
+	if r.backsAt(t, o.Market, o.Side, r.costliestPrice(t, o), total) {
+		return true
+	}
+	t.nearItsMargin = true
+	return t.funds.CouldFill(o.Market, o.Side, total, r.draft.MakerCost(o.Market, o.Side, o.Price, lots))
+}
+
+// costliestPrice is a price at which o, and each of the trader's open orders on its side, would lose
+// at least as much as at its own. The ladder says nothing of approved orders whose turn has yet to come.
+func (r *placer) costliestPrice(t *trader, o *envelope.Order) unit.Ticks {
+	if t.hasApproved {
+		return r.draft.BandEdge(o.Market, o.Side)
+	}
+	best, found := r.book.BestPrice(o.Market, book.LadderOf(o.Side))
+	if !found || o.Side.Accepts(o.Price, best) {
+		return o.Price
+	}
+	return best
 }

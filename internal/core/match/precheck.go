@@ -17,6 +17,14 @@ import (
 // approved. An approved order is stored and counted as open. All that is left for its turn is to see
 // that it does not cross, and to join its ladder. Any other order is tested in its turn.
 
+// A prechecker makes those checks.
+type prechecker struct {
+	*frame
+	ids        *idKeeper
+	forecaster *forecaster
+	cancels    *canceller
+}
+
 // A turn is a placement's place in the block's order. The goroutine that goes through
 // all turns reads nothing else of an approved order, so a turn is small.
 type turn struct {
@@ -31,7 +39,7 @@ type turn struct {
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
 
 // precheckAt checks a desk's placements, and lists the turns of those that are to meet the book.
-func (r *run) precheckAt(d *desk) {
+func (r *prechecker) precheckAt(d *desk) {
 	for i := range d.placements {
 		if p := &d.placements[i]; !p.concluded {
 			p.trader.placing += uint32(p.weight())
@@ -47,7 +55,7 @@ func (r *run) precheckAt(d *desk) {
 	}
 }
 
-func (r *run) precheck(p *placement, index uint32) {
+func (r *prechecker) precheck(p *placement, index uint32) {
 	if p.concluded {
 		return
 	}
@@ -67,26 +75,26 @@ func (r *run) precheck(p *placement, index uint32) {
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
 	}
-	r.noteIfTaker(p)
+	r.forecaster.noteIfTaker(p)
 	t.desk.turns = grow.Append(t.desk.turns, next)
 }
 
 // useID claims a placement's ID, and concludes it if it is to go no further.
-func (r *run) useID(p *placement) {
+func (r *prechecker) useID(p *placement) {
 	c := granted
 	if !p.claimed {
-		c = r.claim(p.trader, p.id)
+		c = r.ids.claim(p.trader, p.id)
 	}
-	switch reason, overtaken := r.overtaken(p.trader, p.id, &p.order); {
+	switch reason, overtaken := r.cancels.overtaken(p.trader, p.id, &p.order); {
 	case !c.fresh():
 		p.concluded = true
-	case p.id <= p.trader.marked && r.voided(p.trader, p.Envelope):
+	case p.id <= p.trader.marked && r.ids.voided(p.trader, p.Envelope):
 		r.conclude(p, block.Dropped, refusal.Replayed)
 	case overtaken:
 		r.conclude(p, block.Cancelled, reason)
 	case c == throttled && !r.passesBeyondRate(p):
 		r.conclude(p, block.Dropped, refusal.RateLimited)
-	case r.meetsAwaitingCancel(p), r.meetsLateCancel(p):
+	case r.cancels.meetsAwaitingCancel(p), r.cancels.meetsLateCancel(p):
 		r.conclude(p, block.Cancelled, refusal.Replaced)
 	}
 }
@@ -94,7 +102,7 @@ func (r *run) useID(p *placement) {
 // mayApprove reports whether an order is plain, and passes every test for resting with much to spare.
 // The account must have room for all its placements, so that an approved order never takes the
 // place of one that was sent before it.
-func (r *run) mayApprove(p *placement) bool {
+func (r *prechecker) mayApprove(p *placement) bool {
 	t, o := p.trader, &p.order
 	plain := o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && !o.ReduceOnly && p.bracket == 0
 	if !plain || !t.roomForAll {
@@ -106,14 +114,17 @@ func (r *run) mayApprove(p *placement) bool {
 	return r.backsAmply(t, o.Market, o.Side, t.Resting(o.Market, o.Side).Untied+o.Size)
 }
 
-// stage stores an order that may rest, with the proof that a fill will need.
-func (r *run) stage(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots, s *scratch) book.Staged {
+// passesBeyondRate lets one order for each position through in a block, so that an account whose quotes have
+// used up its rate can still close. That order does not rest, so it takes none of the memory that the rate bounds.
+func (r *prechecker) passesBeyondRate(p *placement) bool {
 	t, o := p.trader, &p.order
-	x := p.excerpt(s)
-	s.evidence = appendEvidence(s.evidence[:0], &x)
-	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(&x, s.evidence))
-	return r.book.Stage(t.Account, book.Order{
-		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
-		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Visibility: p.visibility,
-	}, evidence)
+	if r.isProtocol1() || !o.ClosesAtOnce() {
+		return false
+	}
+	position := holding{t, o.Market}
+	if t.desk.closing[position] || r.check(p) != refusal.None || r.tradable(t, o, o.Size) == 0 {
+		return false
+	}
+	t.desk.closing[position] = true
+	return true
 }

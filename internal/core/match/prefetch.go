@@ -38,7 +38,7 @@ func (d *desk) prefetchSenders(envelopes []posting) {
 }
 
 // prefetchCancels looks over envelopes whose cancels are about to run.
-func (r *run) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
+func (r *frame) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
 	d.hints = d.hints[:0]
 	for i, e := range envelopes {
 		for j := range e.Actions {
@@ -51,7 +51,7 @@ func (r *run) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
 }
 
 // prefetchDrops looks over orders that are about to be dropped.
-func (r *run) prefetchDrops(d *desk, drops []drop) {
+func (r *frame) prefetchDrops(d *desk, drops []drop) {
 	d.hints = d.hints[:0]
 	for _, o := range drops {
 		d.hints = append(d.hints, book.Hint{Account: o.trader.Account, ID: o.id})
@@ -60,7 +60,7 @@ func (r *run) prefetchDrops(d *desk, drops []drop) {
 }
 
 // prefetchPlacements looks over orders that are about to have their pre-trade checks.
-func (r *run) prefetchPlacements(d *desk, placements []placement) {
+func (r *frame) prefetchPlacements(d *desk, placements []placement) {
 	var sum uint32
 	for i := range placements {
 		p := &placements[i]

@@ -11,7 +11,7 @@ import (
 
 // takeRequest deals, among the cancels, with an EIP-712 request that asks what no
 // native envelope can. It reports false for any other, which is treated as native.
-func (r *run) takeRequest(t *trader, e posting) bool {
+func (r *canceller) takeRequest(t *trader, e posting) bool {
 	lapsed := e.Lapsed(r.time)
 	if e.Actions[0].Kind.IsAccount() || !lapsed && !e.Request.Type.Modifies() {
 		return false
@@ -27,9 +27,9 @@ func (r *run) takeRequest(t *trader, e posting) bool {
 }
 
 // lapse turns away an action that has come after its request's expiresAfter.
-func (r *run) lapse(p placement) {
+func (r *canceller) lapse(p placement) {
 	switch {
-	case !r.claim(p.trader, p.id).fresh():
+	case !r.ids.claim(p.trader, p.id).fresh():
 	case p.Actions[p.index].Kind == envelope.Place:
 		r.conclude(&p, block.Expired, refusal.None)
 	default:
@@ -39,21 +39,21 @@ func (r *run) lapse(p placement) {
 
 // modify is replace, except that the old order may go by its client ID, and that
 // the new one may be wanted even if the old has ended.
-func (r *run) modify(p placement) {
+func (r *canceller) modify(p placement) {
 	t, request := p.trader, p.Request
 	if r.targetIsEarly(p.order.Replaces) {
 		return
 	}
-	c := r.claim(t, p.id)
+	c := r.ids.claim(t, p.id)
 	if c == early {
 		return
 	}
-	r.endDeadTargets(t, p.Envelope, p.index)
+	r.sweeper.endDeadTargets(t, p.Envelope, p.index)
 	if r.endsGuardForNothing(&p, c) {
 		r.expireReplacement(&p, c)
 		return
 	}
-	if r.voided(t, p.Envelope) {
+	if r.ids.voided(t, p.Envelope) {
 		r.listReplacement(p, c, refusal.Replayed) // and the old order stays
 		return
 	}
@@ -84,7 +84,7 @@ type naming struct {
 }
 
 // replaceNamed runs the cancel of a modification by client ID. If that ends no order, it says so.
-func (r *run) replaceNamed(p *placement, name unit.ClientID, c claim) refusal.Code {
+func (r *canceller) replaceNamed(p *placement, name unit.ClientID, c claim) refusal.Code {
 	t := p.trader
 	listed, isListed := r.listedReplacement(t, name, p.id)
 	isArriving := false
@@ -108,7 +108,7 @@ func (r *run) replaceNamed(p *placement, name unit.ClientID, c claim) refusal.Co
 // listedReplacement finds the order that an earlier modification in this block has put in the place of an open one.
 // It waits for the block's placements, so a second modification would not find it in the book.
 // It must be the last to be listed with that client ID, have an ID below limit, and not have been cancelled since.
-func (r *run) listedReplacement(t *trader, name unit.ClientID, limit unit.ID) (unit.ID, bool) {
+func (r *canceller) listedReplacement(t *trader, name unit.ClientID, limit unit.ID) (unit.ID, bool) {
 	id := t.desk.lastNamed[naming{t, name}]
 	i, isListed := t.desk.replacing[subject{t, id}]
 	if !isListed || id >= limit || r.isProtocol1() {
@@ -118,26 +118,10 @@ func (r *run) listedReplacement(t *trader, name unit.ClientID, limit unit.ID) (u
 	return id, !isCancelled
 }
 
-// useWallets tells the ledger of the API wallets that sign for the first time. It never
-// hears of an order that does not fill, and must not let a payment end such an order.
-func (r *run) useWallets(delegated []*envelope.Envelope) {
-	for _, e := range delegated {
-		if r.draft.IsFirstUse(&e.Seal) {
-			r.draft.UseWallet(e.Signer)
-			r.walletsLeftOut = r.walletsLeftOut || r.draft.IsFirstUse(&e.Seal)
-		}
-	}
-}
-
-// isFromUnnotedWallet reports whether e's signer is an API wallet whose first use the block had no room to note.
-func (r *run) isFromUnnotedWallet(e *envelope.Envelope) bool {
-	return r.walletsLeftOut && r.draft.IsFirstUse(&e.Seal)
-}
-
 // refuseOrders carries out the cancels of an unnoted wallet's envelope, and drops its orders: anybody
 // could end them later, by paying the wallet. An order that one of them would replace stays. The orders
 // of such an envelope use no ID and get no outcome, since a later copy of it would cancel that order.
-func (r *run) refuseOrders(t *trader, e posting) {
+func (r *canceller) refuseOrders(t *trader, e posting) {
 	replaces := replacesAny(e.Envelope)
 	for i := range e.Actions {
 		switch kind := e.Actions[i].Kind; {
@@ -145,7 +129,7 @@ func (r *run) refuseOrders(t *trader, e posting) {
 			r.cancelAction(t, e.Envelope, i)
 		case kind == envelope.Place && !replaces:
 			p := e.placement(t, i)
-			c := r.claim(t, p.id)
+			c := r.ids.claim(t, p.id)
 			if c.fresh() {
 				r.conclude(&p, block.Dropped, refusal.BlockFull)
 			}

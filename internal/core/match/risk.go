@@ -1,7 +1,6 @@
 package match
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
@@ -14,11 +13,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// A liquidator clears what a move of the index leaves behind: orders beyond the band, and positions below their margin.
+type liquidator struct {
+	*frame
+	exits  *exitKeeper
+	walker *walker
+}
+
 // dropStranded drops the bids that a fall of the index has left above the band,
 // and the asks that a rise has left below it. They cannot trade, and stand in
 // front of those that can. The side with the fewest orders is cleared before the
 // next is begun: if they took turns, none would reopen for several blocks.
-func (r *run) dropStranded() {
+func (r *liquidator) dropStranded() {
 	type side struct {
 		market unit.Market
 		side   unit.Side
@@ -50,22 +56,16 @@ func (r *run) dropStranded() {
 	}
 }
 
-// stranded reports whether the best order on one side of a market is beyond the band.
-func (r *run) stranded(market unit.Market, side unit.Side) bool {
-	price, ok := r.book.BestPrice(market, book.LadderOf(side))
-	return ok && r.draft.BeyondBand(market, side, price)
-}
-
 // liquidate offers the book each position that the ledger says must be closed.
-func (r *run) liquidate() {
-	end := r.evicted + r.room.evictions
+func (r *liquidator) liquidate() {
+	end := r.walker.evicted + r.room.evictions
 	r.draft.Liquidate(func(l *ledger.Liquidation) {
-		if r.evicted >= end || r.stranded(l.Market, l.Side.Opposite()) {
+		if r.walker.evicted >= end || r.stranded(l.Market, l.Side.Opposite()) {
 			return
 		}
-		r.walk(liquidation{l}, l.Account, l.Market, l.Side)
-		r.applySteps()
-		r.settleExits()
+		r.walker.walk(liquidation{l}, l.Account, l.Market, l.Side)
+		r.walker.applySteps()
+		r.exits.settleExits()
 		r.trader(l.Account).mayBePoorer = true
 	})
 }
@@ -84,63 +84,4 @@ func (l liquidation) treat(book.Handle) treatment { return metAsUsual }
 
 func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
 	return l.Fill(maker, offered)
-}
-
-// trim drops the newest orders of accounts that have paid or traded away the
-// equity behind them. Otherwise one deposit, passed from account to account,
-// could fill the book.
-func (r *run) trim(d *desk) {
-	var drops []drop
-	for _, t := range d.chosen {
-		excess := r.excessOrders(t)
-		if !t.mayBePoorer || excess <= 0 {
-			continue
-		}
-		drops = append(drops, r.mostExpendable(t, excess)...)
-		if len(drops) >= dropsAhead { // most accounts have too few to read ahead in
-			r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
-			drops = drops[:0]
-		}
-	}
-	r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
-}
-
-// excessOrders is how far a trader is over its limit of open orders. An account that has been closed may have none.
-func (r *run) excessOrders(t *trader) int {
-	if r.funds(t) == nil {
-		return r.placesOf(t)
-	}
-	return r.placesOf(t) - t.funds.MaxOpenOrders()
-}
-
-// disarmIfEmptied takes the dead-man switch from an account that has paid or traded all its equity away.
-// Otherwise one deposit, passed from account to account, could leave a switch in each.
-func (r *run) disarmIfEmptied(t *trader) {
-	if t.mayBePoorer && r.funds(t) != nil && t.funds.Equity() == 0 {
-		r.book.SetDeadline(t.Account, book.DeadMan, 0)
-	}
-}
-
-// mostExpendable lists a trader's newest open orders, enough to free so many places, in order of ID. It takes one that waits for a
-// trigger or for its entry only when no other is left, since a stranger's fill of one lot can bring a trim about.
-func (r *run) mostExpendable(t *trader, places int) []drop {
-	open := make([]drop, 0, t.OpenCount())
-	for h, o := range t.Before(unit.MaxID + 1) {
-		open = append(open, drop{t, h, o.ID})
-	}
-	var chosen []drop
-	freedBy := r.countFreedPlaces(t)
-	for _, waiting := range []bool{false, true} {
-		for _, each := range slices.Backward(open) {
-			if places <= 0 {
-				break
-			}
-			if o, _ := r.book.Order(each.order); o.Ladder.Waits() == waiting {
-				chosen = append(chosen, each)
-				places -= freedBy(each.order)
-			}
-		}
-	}
-	slices.SortFunc(chosen, func(x, y drop) int { return cmp.Compare(x.id, y.id) })
-	return chosen
 }

@@ -1,179 +1,37 @@
 package match
 
 import (
+	"sync"
+
 	"github.com/halyard-exchange/halyard/internal/core/book"
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A run is one block being matched.
+// A run is one block being matched. Each of its parts has one job and keeps the state of that job, and may call
+// only the parts that are listed before it. In the methods of every part, r is that part of the run.
 type run struct {
-	genesis *genesis.Genesis
-	book    *book.Book
-	draft   *ledger.Draft
-	height  unit.Height
-	time    unit.Time
-	newest  unit.ID // the highest ID that is not too far ahead
-	evicted int     // resting orders that takers have removed without a fill
-	met     int     // resting orders that the present walk has met
-	room    limits  // what the block has left
-
-	unsettled        bool // something has happened that settleExits may have to follow up
-	settledPositions int  // how many of the ledger's closed positions it has followed up
-
-	exitedBrackets map[subject]bool // those in which the present walk has filled an exit in full
-
-	wokenExits []subject // those that their entries have armed, since fireTriggers last looked
-
-	wereCapped []unit.Market // see noteIfCapped
-	dueTimes   book.DueTimes // see noteDueTimes
+	*frame
+	ids        *idKeeper
+	capacity   *capacity
+	sweeper    *sweeper
+	switches   *switchKeeper
+	impact     *impactMeter
+	forecaster *forecaster
+	accounts   *accountActor
+	exits      *exitKeeper
+	cancels    *canceller
+	prechecks  *prechecker
+	walker     *walker
+	placer     *placer
+	triggers   *triggerer
+	liquidator *liquidator
+	reviews    *reviewer
 
 	lapsed []block.Level // where orders have lapsed in the empty blocks before this one
-
-	mayHoldDeadOrders bool // the book does, beyond the block's sweep: see isDead
-	expiriesLeftOver  bool // the block had no room for them all
-
-	walletsLeftOut  bool                  // more API wallets have signed for the first time than a block can note
-	switchesLeftOut map[unit.Address]bool // see rationSwitches
-
-	ration       ration // of the room for account actions, and later for triggers
-	takersRation ration // of the placements' room for trades
-	keptTrades   int    // room that must be left to the triggers or the slices that come later
-	keptRequests int    // likewise
-
-	crew     shard.Crew
-	crewFor  func(envelopes int) shard.Crew
-	excerpts *excerptReader
-	*buffers
 }
-
-// A subject is one action of one account.
-type subject struct {
-	trader *trader
-	id     unit.ID
-}
-
-// buffers are kept from block to block, to spare the garbage collector.
-type buffers struct {
-	desks     [shard.Count]desk
-	routes    []uint8      // the shard of each envelope
-	queue     []queuedTurn // in the block's order
-	steps     []step
-	forecasts []forecast // by demandIndex
-
-	encodedTerms [shard.Count][]byte // see digestsOf
-
-	scratch
-}
-
-// A desk is a run's part for the accounts of one shard. An account's cancels and the pre-trade checks
-// of its orders depend on no other account, so the desks do them side by side; see byShard.
-type desk struct {
-	shard       int
-	inbox       []posting
-	traders     map[unit.Address]*trader
-	roster      []*trader            // in order of first mention, which no result depends on
-	overflow    map[subject]struct{} // IDs used beyond their account's message rate
-	replacing   map[subject]int      // the placements whose ID is used already, by index
-	lastNamed   map[naming]unit.ID   // the last of those to be listed under each client ID
-	arrivals    *arrivals            // nil until arrivalsAt needs it
-	closing     map[holding]bool     // the positions for which an order has passed beyond the message rate
-	expired     []drop
-	placements  []placement
-	turns       []turn
-	turnsQueued int
-	passedOver  marketSets            // where the present pass has left an order of each trader
-	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
-	demands     []demand              // by demandIndex
-	makers      map[book.Handle]maker // see fetchMakers
-	reports     []report
-	ended       []ending
-	outcomes    int // in reports, and of approved orders
-	reported    int // traders with an outcome
-
-	replacedExits    []int         // the placements that are exits and replacements, by index
-	filledInBrackets []bracketNote // for settleExits
-	maybeOrphaned    []bracketNote // for dropOrphans
-	lastChances      []lastChance  // for expireLastChances
-	cuts             []cut         // for reviewAt
-
-	massCancels []massCancel   // for countDead
-	carried     []unswept      // the accounts whose sweeps earlier blocks have left in the book
-	sweeping    []*trader      // the traders with a sweep
-	toSweep     []unit.Address // the accounts that this block sweeps
-	chosen      []*trader      // the traders that it reviews
-	toReview    []*trader      // for chooseReviews
-	switches    []block.Switch // for recordSwitches
-	lostKeys    []*trader      // those that have lost a key in this block, and whose review must wait
-	dying       []book.Handle  // for markDead
-	examined    int            // orders that have been tested for being dead
-
-	scratch
-	_ shard.Padding
-}
-
-// scratch is room for one goroutine, whose contents mean nothing between uses.
-type scratch struct {
-	evidence   []byte
-	path       []unit.Hash
-	hints      []book.Hint
-	prefetched uint32 // see prefetch.go
-}
-
-func newBuffers(markets int) *buffers {
-	b := &buffers{forecasts: make([]forecast, 2*markets)}
-	for i := range b.desks {
-		b.desks[i].shard = i
-		b.desks[i].traders = map[unit.Address]*trader{}
-		b.desks[i].makers = map[book.Handle]maker{}
-		b.desks[i].demands = make([]demand, 2*markets)
-		b.desks[i].empty()
-	}
-	return b
-}
-
-// empty readies a desk for the next block.
-func (d *desk) empty() {
-	clear(d.inbox)
-	clear(d.traders)
-	clear(d.roster)
-	clear(d.placements)
-	clear(d.demands)
-	clear(d.makers)
-	*d = desk{
-		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
-		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
-		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{},
-		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
-		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
-		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
-		demands: d.demands, makers: d.makers, scratch: d.scratch,
-	}
-}
-
-// byShard does work at every desk, side by side. It may change that desk and its
-// traders, and use the book as book.ByShard allows and the ledger as ledger.Draft
-// does. It may only read the rest of the run.
-func (r *run) byShard(work func(*desk)) {
-	r.book.ByShard(func(i int) { work(&r.desks[i]) })
-}
-
-// enlargeCrew makes the crew large enough to end so many orders, which a block with no envelopes may have to.
-func (r *run) enlargeCrew(orders int) {
-	const ordersPerEnvelope = 4 // which take about as long
-	r.crew = max(r.crew, r.crewFor(orders/ordersPerEnvelope))
-	r.book.Crew = r.crew
-}
-
-// isProtocol1 reports whether the block is one of the first release's, which is being replayed by its own rules.
-func (r *run) isProtocol1() bool { return r.draft.Protocol() < genesis.Protocol2 }
-
-func (r *run) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
 
 func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	rules := &m.genesis.Rules
@@ -183,83 +41,164 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 		armSwitches(m.book, state)
 	}
 	m.book.Forget(max(unit.ID(max(in.Time-rules.NonceBehind, 0)), state.Floor()+1))
-	return &run{
+	return newRun(&frame{
 		genesis: m.genesis, book: m.book, draft: state.Begin(in.Height, in.Time, in.Cut),
 		height: in.Height, time: in.Time, newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
 		crew: m.book.Crew, crewFor: m.crew, excerpts: newExcerptReader(m.book), buffers: m.spare,
+	})
+}
+
+func newRun(f *frame) *run {
+	r := &run{frame: f}
+	r.ids = &idKeeper{frame: f}
+	r.capacity = &capacity{frame: f}
+	r.sweeper = &sweeper{frame: f}
+	r.switches = &switchKeeper{frame: f}
+	r.impact = &impactMeter{frame: f, sweeper: r.sweeper}
+	r.forecaster = &forecaster{frame: f}
+	r.accounts = &accountActor{frame: f, ids: r.ids}
+	r.exits = &exitKeeper{frame: f, sweeper: r.sweeper}
+	r.cancels = &canceller{frame: f, ids: r.ids, sweeper: r.sweeper, switches: r.switches, accounts: r.accounts}
+	r.prechecks = &prechecker{frame: f, ids: r.ids, forecaster: r.forecaster, cancels: r.cancels}
+	r.walker = &walker{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits}
+	r.placer = &placer{frame: f, capacity: r.capacity, exits: r.exits, walker: r.walker}
+	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
+	r.liquidator = &liquidator{frame: f, exits: r.exits, walker: r.walker}
+	r.reviews = &reviewer{frame: f, sweeper: r.sweeper}
+	return r
+}
+
+// play does all that a block does, in order.
+func (r *run) play(in Input) {
+	r.openBlock(in)
+	r.applyAccountActions(in)
+	r.expireAndCancel(in)
+	r.placeOrders()
+	r.runConditionalOrders()
+	r.liquidateAccounts()
+	r.closeBlock()
+}
+
+// openBlock sets the prices, pays funding, and takes over the work that earlier blocks have left.
+func (r *run) openBlock(in Input) {
+	r.lapsed, _ = expiringLots(r.book, 0, r.height)
+	r.resumeDeferredWork()
+	r.draft.Open(in.Reports, r.impact.impacts())
+	r.draft.Fold(r.closedSpans())
+	r.exits.settleExits() // opening a block can close bankrupt positions
+}
+
+// applyAccountActions deals the envelopes to the desks, and carries out those that move money or change keys and settings.
+func (r *run) applyAccountActions(in Input) {
+	r.accounts.actOnAccounts(r.route(in.Envelopes))
+}
+
+// expireAndCancel ends all orders that must not trade in this block. So a cancel below the cut beats every fill of its block.
+func (r *run) expireAndCancel(in Input) {
+	r.switches.rationSwitches(in.Envelopes)
+	r.sweeper.listExpiries()
+	r.prepare()
+	r.draft.Charge(r.cancels.usage(in))
+	r.liquidator.dropStranded()
+}
+
+// placeOrders lets the block's new orders rest or trade.
+func (r *run) placeOrders() {
+	r.placer.placeReplacedExits()
+	r.exits.settleExits()
+	r.triggers.keepRoomFor(book.Falling, book.Rising, book.Scheduled)
+	r.forecaster.fetchMakers()
+	r.placer.place()
+}
+
+// runConditionalOrders fires the stops, take-profits and slices of TWAPs that are due.
+func (r *run) runConditionalOrders() {
+	if !r.draft.CancelOnly() {
+		r.triggers.fireTriggers()
+		r.triggers.takeSlices()
 	}
+	r.book.SetDueTimes(r.triggers.dueTimes)
 }
 
-// A trader is an account for the length of one run.
-type trader struct {
-	*book.Account
-	desk       *desk
-	funds      *ledger.Trader // nil until asked for, or if the ledger has no such account
-	number     uint32         // in the desk's roster
-	outcomes   uint32
-	marked     unit.ID   // its highest mark: no ID above it needs to look at the others
-	throttle   unit.ID   // IDs up to it count as used
-	lastExcess unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
-	overflow   []unit.ID // the IDs used beyond its rate in this block
-	sweep      *sweep    // nil unless some of its orders may be dead
-
-	placing     uint32 // the weight of its placements, until the first is checked
-	roomForAll  bool   // its limit of open orders would allow them all
-	hasApproved bool   // one of them has been approved
-	setSwitch   bool   // it has set its dead-man switch
-	mayBePoorer bool   // it has had a fill of any kind, or has sent money
-
-	takes      bool  // one of its placements is likely to trade
-	tradeShare share // of the placements' room for trades
-	crumbs     int   // how many its orders have treated as such: see shield.go
-
-	// Other reasons to review its orders.
-	positionsChanged bool // in their leverage or margin
-	nearItsMargin    bool // see backs and noteLeaving
-	keysChanged      bool // in this block
-	restedReduceOnly bool
-
-	reviewDueSince       unit.Time // or 0, unless an earlier block had no room for the review
-	holdsOrdersOfLostKey bool      // or may, for that reason
+// liquidateAccounts closes the positions that are below their margin.
+func (r *run) liquidateAccounts() {
+	r.liquidator.liquidate()
+	r.exits.settleExits()
 }
 
-func (r *run) trader(address unit.Address) *trader {
-	d := r.desk(address)
-	t := d.traders[address]
-	if t == nil {
-		t = &trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
-		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
-			t.throttle = r.book.Marked(t.Account, book.Throttle)
-			t.lastExcess = r.book.Marked(t.Account, book.LastExcess)
+// closeBlock takes out of the book, or out of its depth, what could no longer fill.
+func (r *run) closeBlock() {
+	r.reviews.tidyAccounts()
+	r.exits.settleExits() // an entry that was trimmed may have filled in part
+	r.byShard(func(d *desk) {
+		r.exits.dropOrphans(d)
+		r.ids.closeThrottles(d)
+		r.sweeper.deferSweeps(d)
+	})
+	r.sweeper.markDead()
+	r.exits.hideSecondExits()
+}
+
+// finish sums up the block. Its parts write nothing that another reads, except for the digests.
+func (r *run) finish() *Result {
+	var result Result
+	var statements block.List
+	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
+	listOutcomes := sync.OnceFunc(func() { result.Statements, result.Terms, statements = r.statements() })
+	// This does itself whatever the crew has not begun, so a crew of one does not wait for ever.
+	digests := func() block.BookDigests {
+		listOutcomes()
+		listDepth()
+		return r.digestsOf(&result)
+	}
+	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, r.book.FileExpiries, listDepth, listOutcomes)
+	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
+	return &result
+}
+
+// prepare is the part of expireAndCancel that the desks do side by side. It ends with the pre-trade checks.
+func (r *run) prepare() {
+	r.enlargeCrew(r.book.CountDue(r.time))
+	r.byShard(func(d *desk) {
+		r.endAll(d, d.expired, block.Expired, refusal.None)
+		r.cancels.cancelAt(d)
+		r.switches.listSwitches(d)
+		r.cancels.fireDeadlines(d)
+		r.sweeper.countDead(d)
+	})
+	r.switches.recordSwitches()
+	r.sweeper.chooseSweeps()
+	r.byShard(r.prepareAt)
+}
+
+// prepareAt does the last of that for one desk's accounts.
+func (r *run) prepareAt(d *desk) {
+	r.sweeper.sweepChosen(d)
+	r.prechecks.precheckAt(d)
+}
+
+// resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.
+func (r *run) resumeDeferredWork() {
+	r.book.CarrySweeps(func(work book.Deferred) {
+		if work.Scope == book.Unswept {
+			d := r.desk(work.Account)
+			d.carried = append(d.carried, unswept{work.Account, int(work.Number - 1)})
+		} else {
+			r.sweeper.mayHoldDeadOrders = true
 		}
-		d.traders[address], d.roster = t, append(d.roster, t)
-		r.resumeSweep(t)
-	}
-	return t
-}
-
-// funds returns the ledger's side of a trader, or nil if it has none.
-func (r *run) funds(t *trader) *ledger.Trader {
-	if t.funds == nil {
-		t.funds = r.draft.Trader(t.Address())
-	}
-	return t.funds
-}
-
-// sender returns the trader for whom an envelope speaks, or nil if its signer
-// may not. Such an envelope leaves no trace, or a stranger could use up IDs.
-func (r *run) sender(e *envelope.Envelope) *trader {
-	t := r.desk(e.Account).traders[e.Account]
-	if t == nil {
-		funds := r.draft.Trader(e.Account)
-		if funds == nil {
-			return nil
+	})
+	for _, work := range r.book.TakeDeferred() {
+		if market, isCapped := work.Scope.CappedMarket(); isCapped {
+			r.impact.wereCapped = append(r.impact.wereCapped, market)
+			continue
 		}
-		t = r.trader(e.Account)
-		t.funds = funds
+		t := r.trader(work.Account)
+		switch work.Scope {
+		case book.Review:
+			t.reviewDueSince = work.Number.Time()
+			t.mayBePoorer = true
+		case book.LostKey:
+			t.holdsOrdersOfLostKey = true
+		}
 	}
-	if funds := r.funds(t); funds == nil || !funds.Heeds(&e.Seal) {
-		return nil
-	}
-	return t
 }

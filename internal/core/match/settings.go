@@ -35,7 +35,7 @@ func settingsOf(x *envelope.Excerpt) []book.Scope {
 }
 
 // isSuperseded reports whether an action with a higher ID has set something that x would.
-func (r *run) isSuperseded(t *trader, x *envelope.Excerpt) bool {
+func (r *accountActor) isSuperseded(t *trader, x *envelope.Excerpt) bool {
 	return slices.ContainsFunc(settingsOf(x), func(s book.Scope) bool { return x.ID() < r.book.Marked(t.Account, s) })
 }
 
@@ -43,13 +43,13 @@ func (r *run) isSuperseded(t *trader, x *envelope.Excerpt) bool {
 //
 // An owner's revocation stands even if it found no key, since it may have overtaken the grant. A trading key's
 // attempt gets the same refusal, and must leave no mark: a stolen key could otherwise supersede its own revocation.
-func (r *run) noteSetting(t *trader, x *envelope.Excerpt, verdict refusal.Code) {
+func (r *accountActor) noteSetting(t *trader, x *envelope.Excerpt, verdict refusal.Code) {
 	foundNoKey := verdict == refusal.KeyNotAllowed && x.IsRevocation() && t.funds.IsOwnedBy(x.Signer)
 	stands := verdict == refusal.None || foundNoKey
 	if !stands || r.isProtocol1() {
 		return
 	}
 	for _, s := range settingsOf(x) {
-		r.mark(t, s, x.ID())
+		r.ids.mark(t, s, x.ID())
 	}
 }

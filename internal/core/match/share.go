@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -26,14 +25,6 @@ type share struct {
 // stakeOf rounds money down to dollars, so that no sum of stakes can overflow.
 func stakeOf(money unit.Micros) int64 { return int64(max(money, 0) / unit.USD) }
 
-// stakeAt is the stake of an account's equity.
-func (r *run) stakeAt(account unit.Address) int64 {
-	if funds := r.draft.Trader(account); funds != nil {
-		return stakeOf(funds.Equity())
-	}
-	return 0
-}
-
 // A ration holds the reserves of one kind of room.
 type ration struct {
 	reserved int // the sum of all reserves
@@ -53,41 +44,18 @@ func (q *ration) charge(s *share, cost, room int) {
 	}
 }
 
+// A capacity shares the block's room for trades among placements, triggers and slices.
+type capacity struct {
+	*frame
+
+	ration       ration // of the room for triggers
+	takersRation ration // of the placements' room for trades
+	keptTrades   int    // room that must be left to the triggers or the slices that come later
+	keptRequests int    // likewise
+}
+
 // reservedPart is the part of the placements' room for trades that is reserved for the takers among them.
 const reservedPart = 12
-
-// reserveRoomForTakers shares some of that room among the accounts with a placement that is likely to trade.
-// Otherwise a few dollars of wash trades early in the block could shut them all out.
-func (r *run) reserveRoomForTakers() {
-	var takers []*trader
-	for _, q := range r.queue {
-		if t := r.likelyTaker(r.turnOf(q)); t != nil && !t.takes {
-			t.takes = true
-			takers = append(takers, t)
-		}
-	}
-	slices.SortFunc(takers, byAddress)
-	shares := make([]*share, len(takers))
-	for i, t := range takers {
-		t.tradeShare.stake = r.stakeAt(t.Address())
-		shares[i] = &t.tradeShare
-	}
-	r.takersRation.reserve(shares, min(r.unkeptTrades(), r.unkeptRequests())/reservedPart)
-}
-
-// likelyTaker is the owner of a turn's order, if that cannot rest or crosses the book as it is now. Otherwise it is nil.
-func (r *run) likelyTaker(d *desk, t *turn) *trader {
-	if t.approved() && !r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price) {
-		return nil // which spares reading the placement
-	}
-	p := &d.placements[t.placement]
-	o := &p.order
-	mayTake := o.TimeInForce != envelope.PostOnly && o.Trigger == envelope.NoTrigger
-	if mayTake && (!o.TimeInForce.Rests() || r.crosses(o.Market, o.Side, o.Price)) {
-		return p.trader
-	}
-	return nil
-}
 
 // A waiter is something in a queue for scarce room.
 type waiter interface{ claimant() *share }
@@ -159,4 +127,31 @@ func (q *ration) release(shares []*share) {
 		s.reserve = 0
 	}
 	q.reserved = 0
+}
+
+// tradeRoom is how many more trades the block is sure to have room for.
+func (r *capacity) tradeRoom() int { return min(r.room.trades, r.draft.TradeRoom()) }
+
+// unkeptTrades is the room for trades that need not be left to what comes later in the block.
+func (r *capacity) unkeptTrades() int { return max(r.tradeRoom()-r.keptTrades, 0) }
+
+// unkeptRequests is the same for requests.
+func (r *capacity) unkeptRequests() int { return max(r.draft.RequestRoom()-r.keptRequests, 0) }
+
+// triggerRoom is how many more steps the triggers may take, if each is a trade.
+func (r *capacity) triggerRoom() int { return min(r.room.triggerSteps, r.unkeptTrades()) }
+
+// roomToFire is the room that is shared among due triggers.
+func (r *capacity) roomToFire() int { return min(r.triggerRoom(), r.unkeptRequests()) }
+
+// chargeTriggerStep uses room that the ration allows, for firing a trigger or for one
+// resting order that a trigger meets.
+func (r *capacity) chargeTriggerStep(s *share) {
+	r.ration.charge(s, 1, r.triggerRoom())
+	r.room.triggerSteps--
+}
+
+// unreservedForPlacements is the room for trades and requests that any placement may use.
+func (r *capacity) unreservedForPlacements() int {
+	return max(min(r.unkeptTrades(), r.unkeptRequests())-r.takersRation.reserved, 0)
 }

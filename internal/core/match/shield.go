@@ -35,16 +35,11 @@ const (
 
 // room is how many more steps the taker is sure of, when it has met so many orders.
 func (k *arrival) room(met int) int {
-	r := k.run
+	r := k.walker
 	if k.share != nil {
-		return max(r.roomToFire()-r.ration.reserved, 0) + k.share.reserve
+		return max(r.capacity.roomToFire()-r.capacity.ration.reserved, 0) + k.share.reserve
 	}
-	return min(r.unreservedForPlacements()+k.trader.tradeShare.reserve, r.room.steps-met)
-}
-
-// unreservedForPlacements is the room for trades and requests that any placement may use.
-func (r *run) unreservedForPlacements() int {
-	return max(min(r.unkeptTrades(), r.unkeptRequests())-r.takersRation.reserved, 0)
+	return min(r.capacity.unreservedForPlacements()+k.trader.tradeShare.reserve, r.room.steps-met)
 }
 
 // A treatment is how a taker deals with one resting order.
@@ -59,7 +54,7 @@ const (
 // treat charges for the order if it is a crumb. In a block a taker may treat as many so as its account may
 // have open orders, so that it takes as much money to use up the block's room for them as to place them.
 func (k *arrival) treat(h book.Handle) treatment {
-	r, t := k.run, k.trader
+	r, t := k.walker, k.trader
 	if !k.isPressed() || r.funds(t) == nil {
 		return metAsUsual
 	}
@@ -78,13 +73,13 @@ func (k *arrival) treat(h book.Handle) treatment {
 // hasRoomToSpare reports whether the taker is a placement that has used under half of the unreserved room.
 // A trigger has none to spare, since its share already lets it use all the steps that the block has for it.
 func (k *arrival) hasRoomToSpare() bool {
-	return k.share == nil && k.run.unreservedForPlacements() > k.firstUnreserved/2
+	return k.share == nil && k.walker.capacity.unreservedForPlacements() > k.firstUnreserved/2
 }
 
 // isPressed reports whether the taker has used half its room. One that had little to begin with never is,
 // or it would take real quotes for crumbs. Only more money than it has can leave it so little.
 func (k *arrival) isPressed() bool {
-	r := k.run
+	r := k.walker
 	least := r.room.roomToClear
 	if k.excerpt.Action.Order.IsTWAP() {
 		least /= 2 // Slices are sure of less room.
@@ -94,13 +89,13 @@ func (k *arrival) isPressed() bool {
 
 // isWorthClearingTo reports whether a taker on that side drops crumbs to reach a price. It must be
 // near the index, or a stranger's far order would get the taker whenever honest small ones had used half its room.
-func (r *run) isWorthClearingTo(market unit.Market, side unit.Side, price unit.Ticks) bool {
+func (r *walker) isWorthClearingTo(market unit.Market, side unit.Side, price unit.Ticks) bool {
 	return side.Accepts(r.draft.ReopeningLimit(market, side), price)
 }
 
 // isCrumb reports whether a resting order is both thinly backed and small.
 func (k *arrival) isCrumb(h book.Handle) bool {
-	r := k.run
+	r := k.walker
 	o, account := r.book.Order(h)
 	owner := r.trader(account.Address())
 	if r.funds(owner) == nil {
@@ -125,11 +120,11 @@ func (k *arrival) isCrumb(h book.Handle) bool {
 // realSize is what a resting order offers, or 0 if it would fail when the taker met it.
 // A shield could otherwise be of large orders that never fill.
 func (k *arrival) realSize(owner *trader, h book.Handle) unit.Lots {
-	r := k.run
+	r := k.walker
 	o, _ := r.book.Order(h)
 	terms := tagged(o.Tag)
 	size := r.tradable(owner, &envelope.Order{Market: o.Market, Side: terms.Side, ReduceOnly: terms.ReduceOnly}, o.Left)
-	if _, isOver := r.endOf(owner, h); isOver || size == 0 {
+	if _, isOver := r.sweeper.endOf(owner, h); isOver || size == 0 {
 		return 0
 	}
 	if !owner.funds.CouldMake(o.Market, terms.Side, o.Price, min(size, k.left)) {
@@ -139,11 +134,11 @@ func (k *arrival) realSize(owner *trader, h book.Handle) unit.Lots {
 }
 
 // dropCrumbs adds a step for each to the present walk.
-func (r *run) dropCrumbs(crumbs []book.Handle) {
+func (r *walker) dropCrumbs(crumbs []book.Handle) {
 	for _, h := range crumbs {
 		_, owner := r.book.Order(h)
 		s := step{maker: h, owner: r.trader(owner.Address()), status: block.Dropped, reason: refusal.BlockFull}
-		if cause, isOver := r.endOf(s.owner, h); isOver {
+		if cause, isOver := r.sweeper.endOf(s.owner, h); isOver {
 			s.status, s.reason = cause.status, cause.reason
 		}
 		r.steps = append(r.steps, s)

@@ -23,6 +23,14 @@ import (
 //
 // A sweep that has to wait stays in the book. A block resumes it only if it has to do with that account.
 
+// A sweeper tells which orders are dead, and removes as many as the block has room for.
+type sweeper struct {
+	*frame
+
+	mayHoldDeadOrders bool // the book does, beyond the block's sweep: see isDead
+	expiriesLeftOver  bool // the block had no room for them all
+}
+
 // A sweep says which of an account's orders are dead. However many causes there are, the orders are gone through once.
 type sweep struct {
 	// limits has, for each cause, the ID below which it reaches orders. For a closed position or an
@@ -92,7 +100,7 @@ func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 }
 
 // killOpen makes dead the trader's orders in a scope that are in the book now.
-func (r *run) killOpen(t *trader, scope book.Scope) {
+func (r *sweeper) killOpen(t *trader, scope book.Scope) {
 	t.kill(scope, unit.ID(r.book.Arrivals()+1))
 	r.mayHoldDeadOrders = true
 }
@@ -103,37 +111,8 @@ type death struct {
 	reason refusal.Code
 }
 
-// deathOf says whether one of a trader's orders is dead, and of what.
-func (r *run) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead bool) {
-	return r.deathIn(t.sweep, h, o)
-}
-
-// deathIn is deathOf, given the trader's sweep, which may be nil.
-func (r *run) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead bool) {
-	switch {
-	case s == nil:
-		return death{}, false
-	case o.ID < s.all:
-		return death{block.Cancelled, s.reason}, true
-	case o.ID < s.limits[book.InMarket(o.Market)]:
-		return death{status: block.Cancelled}, true
-	case s.hasNames && o.ID < s.limits[book.Named(r.book.ClientID(h))]:
-		return death{status: block.Cancelled}, true
-	case s.hasPositions && r.outlivedItsPosition(s, h):
-		return death{block.Dropped, refusal.PositionClosed}, true
-	case s.wasEmptied && unit.ID(r.book.Arrival(h)) < s.limits[book.Emptied]:
-		return death{block.Dropped, refusal.TooManyOrders}, true
-	}
-	return death{}, false
-}
-
-func (r *run) outlivedItsPosition(s *sweep, h book.Handle) bool {
-	o, _ := r.book.Order(h)
-	return o.TiedTo != book.NoPosition && unit.ID(r.book.Arrival(h)) < s.limits[book.Closed(o.Market, o.TiedTo)]
-}
-
 // isDead reports whether an order is in the book only because it has yet to be swept. It changes nothing.
-func (r *run) isDead(h book.Handle) bool {
+func (r *sweeper) isDead(h book.Handle) bool {
 	if !r.mayHoldDeadOrders {
 		return false
 	}
@@ -149,7 +128,7 @@ func (r *run) isDead(h book.Handle) bool {
 }
 
 // carriedSweepOver reads from the book as much of an account's sweep as could reach one of its orders. It may return nil.
-func (r *run) carriedSweepOver(h book.Handle) *sweep {
+func (r *sweeper) carriedSweepOver(h book.Handle) *sweep {
 	o, owner := r.book.Order(h)
 	if r.book.SweepNote(owner, book.Unswept) == 0 {
 		return nil
@@ -166,11 +145,11 @@ func (r *run) carriedSweepOver(h book.Handle) *sweep {
 }
 
 // endDead removes a dead order, for which end finds the outcome.
-func (r *run) endDead(t *trader, h book.Handle) { r.end(t, h, block.Cancelled, refusal.None) }
+func (r *sweeper) endDead(t *trader, h book.Handle) { r.end(t, h, block.Cancelled, refusal.None) }
 
 // endDeadTargets removes the dead orders that the replacement in action i of e would come upon first.
 // It would otherwise take its part in a bracket from one of them, or miss that a live namesake is a guard.
-func (r *run) endDeadTargets(t *trader, e *envelope.Envelope, i int) {
+func (r *sweeper) endDeadTargets(t *trader, e *envelope.Envelope, i int) {
 	if !r.mayHoldDeadOrders {
 		return
 	}
@@ -183,31 +162,8 @@ func (r *run) endDeadTargets(t *trader, e *envelope.Envelope, i int) {
 	}
 }
 
-// clearDeadInFront removes the dead orders that a post-only order would cross, up to the first live one.
-func (r *run) clearDeadInFront(o *envelope.Order) {
-	if !r.crosses(o.Market, o.Side, o.Price) {
-		return
-	}
-	r.steps = r.steps[:0]
-	for h := range r.book.Orders(o.Market, book.LadderOf(o.Side.Opposite())) {
-		resting, owner := r.book.Order(h)
-		if len(r.steps) == r.room.steps || !o.Side.Accepts(o.Price, resting.Price) {
-			break
-		}
-		t := r.trader(owner.Address())
-		cause, isOver := r.endOf(t, h)
-		if !isOver {
-			break
-		}
-		r.steps = append(r.steps, step{maker: h, owner: t, status: cause.status, reason: cause.reason})
-	}
-	if len(r.steps) > 0 {
-		r.applySteps()
-	}
-}
-
 // endOf says whether one of a trader's orders can never fill, for any of the causes that leave it in the book, and why.
-func (r *run) endOf(t *trader, h book.Handle) (_ death, isOver bool) {
+func (r *sweeper) endOf(t *trader, h book.Handle) (_ death, isOver bool) {
 	o, _ := r.book.Order(h)
 	if cause, dead := r.deathOf(t, h, book.Listing{ID: o.ID, Market: o.Market}); dead {
 		return cause, true
@@ -221,45 +177,8 @@ func (r *run) endOf(t *trader, h book.Handle) (_ death, isOver bool) {
 	return death{}, false
 }
 
-// resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.
-func (r *run) resumeDeferredWork() {
-	r.book.CarrySweeps(func(work book.Deferred) {
-		if work.Scope == book.Unswept {
-			d := r.desk(work.Account)
-			d.carried = append(d.carried, unswept{work.Account, int(work.Number - 1)})
-		} else {
-			r.mayHoldDeadOrders = true
-		}
-	})
-	for _, work := range r.book.TakeDeferred() {
-		if market, isCapped := work.Scope.CappedMarket(); isCapped {
-			r.wereCapped = append(r.wereCapped, market)
-			continue
-		}
-		t := r.trader(work.Account)
-		switch work.Scope {
-		case book.Review:
-			t.reviewDueSince = work.Number.Time()
-			t.mayBePoorer = true
-		case book.LostKey:
-			t.holdsOrdersOfLostKey = true
-		}
-	}
-}
-
-// resumeSweep gives a trader that this block has just come upon the sweep that it has in the book, if any.
-func (r *run) resumeSweep(t *trader) {
-	for _, work := range r.book.ResumeSweep(t.Account) {
-		if work.Scope == book.Unswept {
-			t.openSweep().orders = int(work.Number - 1)
-		} else {
-			t.openSweep().raise(work.Scope, work.Number)
-		}
-	}
-}
-
 // deferSweeps leaves to the next block the sweeps that this one has begun or resumed and not ended, and lists the orders to mark.
-func (r *run) deferSweeps(d *desk) {
+func (r *sweeper) deferSweeps(d *desk) {
 	for _, t := range d.sweeping {
 		s := t.sweep
 		if s.hasNewCause {
@@ -278,7 +197,7 @@ func (r *run) deferSweeps(d *desk) {
 }
 
 // markDead takes out of the depth and the lists of open orders all that this block has ended and had no room to remove.
-func (r *run) markDead() {
+func (r *sweeper) markDead() {
 	for i := range r.desks {
 		for _, h := range r.desks[i].dying {
 			r.book.MarkDead(h)
@@ -290,7 +209,7 @@ func (r *run) markDead() {
 }
 
 // deadOrders yields those of a trader that has a sweep. The caller may remove them.
-func (r *run) deadOrders(t *trader) iter.Seq[book.Handle] {
+func (r *sweeper) deadOrders(t *trader) iter.Seq[book.Handle] {
 	return func(yield func(book.Handle) bool) {
 		for h, o := range t.Before(t.sweep.highest) {
 			t.desk.examined++
@@ -302,7 +221,7 @@ func (r *run) deadOrders(t *trader) iter.Seq[book.Handle] {
 }
 
 // countDead puts the block's wide cancels into force, and counts the dead orders of the accounts that sent them.
-func (r *run) countDead(d *desk) {
+func (r *sweeper) countDead(d *desk) {
 	for _, c := range d.massCancels {
 		c.trader.kill(c.scope, c.id)
 	}
@@ -318,7 +237,7 @@ func (r *run) countDead(d *desk) {
 }
 
 // chooseSweeps picks the accounts that this block sweeps: those with the fewest dead orders, until the room is used up.
-func (r *run) chooseSweeps() {
+func (r *sweeper) chooseSweeps() {
 	var accounts []unswept
 	for i := range r.desks {
 		accounts = r.desks[i].appendUnswept(accounts)
@@ -362,7 +281,7 @@ func byAddress(x, y *trader) int {
 }
 
 // sweepChosen removes the dead orders of the accounts that were chosen.
-func (r *run) sweepChosen(d *desk) {
+func (r *sweeper) sweepChosen(d *desk) {
 	for _, account := range d.toSweep {
 		r.sweepAccount(r.trader(account))
 	}
@@ -370,7 +289,7 @@ func (r *run) sweepChosen(d *desk) {
 }
 
 // sweepAccount ends a trader's sweep, unless it has more dead orders than one block removes.
-func (r *run) sweepAccount(t *trader) {
+func (r *sweeper) sweepAccount(t *trader) {
 	swept := 0
 	for h := range r.deadOrders(t) {
 		if swept == r.room.sweepsEach {
@@ -382,4 +301,40 @@ func (r *run) sweepAccount(t *trader) {
 	}
 	t.sweep = nil
 	r.book.EndSweep(t.Account)
+}
+
+// listExpiries notes the orders whose last block has passed, and then those for which this is the last.
+func (r *sweeper) listExpiries() {
+	room := r.room.expiries
+	list := func(first, limit unit.Height, note func(*trader, book.Handle, unit.ID)) {
+		for h := range r.book.Expiring(first, limit) {
+			if room == 0 {
+				r.expiriesLeftOver = true
+				return
+			}
+			room--
+			o, owner := r.book.Order(h)
+			note(r.trader(owner.Address()), h, o.ID)
+		}
+	}
+	expired := func(t *trader, h book.Handle, id unit.ID) { t.desk.expired = append(t.desk.expired, drop{t, h, id}) }
+	lastChance := func(t *trader, _ book.Handle, id unit.ID) { t.noteLastChance(id) }
+	now := max(unit.Height(r.time), envelope.FirstDeadline)
+	list(0, r.height, expired)
+	list(envelope.FirstDeadline, now, expired)
+	list(r.height, r.height+1, lastChance)
+	list(now, unit.Height(r.time+r.genesis.Rules.BlockInterval), lastChance)
+	r.enlargeCrew(r.room.expiries - room)
+}
+
+// unsigned yields a trader's orders whose keys have been revoked or have expired. The caller may remove them.
+func (r *sweeper) unsigned(t *trader) iter.Seq[book.Handle] {
+	return func(yield func(book.Handle) bool) {
+		var signers envelope.Signers
+		for h := range t.Before(unit.MaxID + 1) {
+			if !r.isSigned(t, h, &signers) && !yield(h) {
+				return
+			}
+		}
+	}
 }

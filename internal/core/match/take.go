@@ -11,6 +11,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// A walker takes one taker at a time through the resting orders that it crosses.
+type walker struct {
+	*frame
+	capacity   *capacity
+	sweeper    *sweeper
+	forecaster *forecaster
+	exits      *exitKeeper
+
+	evicted int // resting orders that takers have removed without a fill
+	met     int // resting orders that the present walk has met
+}
+
 // A taker trades against resting orders: it is an order or a liquidation.
 type taker interface {
 	// wants reports whether it would go on to meet an order at this price.
@@ -38,10 +50,10 @@ type step struct {
 
 // walk has a taker meet resting orders in price-time priority, and leaves what
 // became of them in r.steps. It reports false if it stopped at the limit on steps.
-func (r *run) walk(k taker, account unit.Address, market unit.Market, side unit.Side) bool {
+func (r *walker) walk(k taker, account unit.Address, market unit.Market, side unit.Side) bool {
 	r.steps = r.steps[:0]
 	r.met = 0
-	r.exitedBrackets = nil
+	r.exits.exitedBrackets = nil
 	var crumbs []book.Handle // those that it drops, if it wants an order behind them
 	for h := range r.book.Orders(market, book.LadderOf(side.Opposite())) {
 		o, _ := r.book.Order(h)
@@ -76,7 +88,7 @@ func (r *run) walk(k taker, account unit.Address, market unit.Market, side unit.
 }
 
 // meetCrumbs treats them as any other orders, since they stand in the way of nothing.
-func (r *run) meetCrumbs(k taker, account unit.Address, crumbs []book.Handle) progress {
+func (r *walker) meetCrumbs(k taker, account unit.Address, crumbs []book.Handle) progress {
 	for _, h := range crumbs {
 		if o, _ := r.book.Order(h); !k.wants(o.Price) {
 			return stops
@@ -98,7 +110,7 @@ const (
 )
 
 // advance takes a walk one resting order further.
-func (r *run) advance(k taker, account unit.Address, h book.Handle) progress {
+func (r *walker) advance(k taker, account unit.Address, h book.Handle) progress {
 	if r.met == r.room.steps && !k.paysForSteps() {
 		return atItsLimit
 	}
@@ -111,7 +123,7 @@ func (r *run) advance(k taker, account unit.Address, h book.Handle) progress {
 }
 
 // meetAndNote meets one resting order, and adds what became of it to the present walk.
-func (r *run) meetAndNote(k taker, account unit.Address, h book.Handle) progress {
+func (r *walker) meetAndNote(k taker, account unit.Address, h book.Handle) progress {
 	s := r.meet(k, account, h)
 	if s.size > 0 || s.status.Ends() {
 		r.steps = append(r.steps, s)
@@ -123,21 +135,21 @@ func (r *run) meetAndNote(k taker, account unit.Address, h book.Handle) progress
 }
 
 // meet fills a taker against one resting order, or evicts that order.
-func (r *run) meet(k taker, account unit.Address, h book.Handle) step {
+func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 	o, owner := r.book.Order(h)
 	switch {
 	case envelope.Expired(o.Expiry, r.height, r.time):
 		return step{maker: h, owner: r.trader(owner.Address()), status: block.Expired}
-	case r.isDead(h):
+	case r.sweeper.isDead(h):
 		return step{maker: h, owner: r.trader(owner.Address()), status: block.Cancelled}
 	case owner.Address() == account:
 		return step{maker: h, owner: r.trader(account), status: block.Dropped, reason: refusal.SelfTrade}
 	}
-	m := r.maker(h)
+	m := r.forecaster.maker(h)
 	s := step{maker: h, owner: m.trader, status: block.Dropped}
 	signed := &m.excerpt.Action.Order
 	offered := r.tradable(m.trader, signed, o.Left)
-	if offered > 0 && r.endsWithSibling(m.trader, h, signed) {
+	if offered > 0 && r.exits.endsWithSibling(m.trader, h, signed) {
 		s.reason = refusal.SiblingFilled
 	} else if offered > 0 {
 		s.size, s.reason = k.fill(m.excerpt, offered)
@@ -147,7 +159,7 @@ func (r *run) meet(k taker, account unit.Address, h book.Handle) step {
 		s.size = 0
 	case s.size == o.Left:
 		s.status = block.Filled
-		r.noteFilledExit(m.trader, h, signed)
+		r.exits.noteFilledExit(m.trader, h, signed)
 	case s.size == offered:
 		s.reason = refusal.NothingToReduce
 	default:
@@ -156,21 +168,9 @@ func (r *run) meet(k taker, account unit.Address, h book.Handle) step {
 	return s
 }
 
-// tradable is how much of what is left of an order may trade now. That is all of
-// it, unless the order is reduce-only.
-func (r *run) tradable(t *trader, o *envelope.Order, left unit.Lots) unit.Lots {
-	if !o.ReduceOnly {
-		return left
-	}
-	if funds := r.funds(t); funds != nil {
-		return min(left, max(0, -o.Side.Signed(funds.Position(o.Market))))
-	}
-	return 0
-}
-
 // applySteps changes the book as the last walk found.
-func (r *run) applySteps() {
-	r.unsettled = true
+func (r *walker) applySteps() {
+	r.exits.unsettled = true
 	for _, s := range r.steps {
 		t := s.owner
 		if s.size > 0 {
@@ -189,7 +189,7 @@ func (r *run) applySteps() {
 
 // An arrival is an order that takes.
 type arrival struct {
-	run     *run
+	walker  *walker
 	trader  *trader
 	excerpt envelope.Excerpt
 	share   *share     // nil unless its trigger has fired
@@ -212,30 +212,27 @@ func (k *arrival) paysForSteps() bool { return k.share != nil }
 
 // step costs a placement nothing: a smaller cut would lessen its work, but not a trigger's.
 func (k *arrival) step() bool {
-	r := k.run
+	r := k.walker
 	if k.share == nil {
 		return true
 	}
-	if !r.ration.allows(k.share, 1, r.triggerRoom()) {
+	if !r.capacity.ration.allows(k.share, 1, r.capacity.triggerRoom()) {
 		k.stopped = refusal.BlockFull
 		return false
 	}
-	r.chargeTriggerStep(k.share)
+	r.capacity.chargeTriggerStep(k.share)
 	return true
 }
-
-// tradeRoom is how many more trades the block is sure to have room for.
-func (r *run) tradeRoom() int { return min(r.room.trades, r.draft.TradeRoom()) }
 
 // payForTrade reports whether the block has room for a trade with this maker, and for the requests behind the
 // two orders. A trigger's step has paid for the trade itself. A placement pays from its reserve only once it has
 // traded, or makers that cannot fill could use that up, so this returns what it will then owe.
 func (k *arrival) payForTrade(maker *envelope.Excerpt) (owed int, paid bool) {
-	r := k.run
+	r := k.walker
 	cost := ledger.RequestCost(maker.Request) + ledger.RequestCost(k.excerpt.Request)
 	if k.share == nil {
-		reserved := r.takersRation.reserved
-		fitsUnreserved := r.unkeptTrades() > reserved && (cost == 0 || r.unkeptRequests()-cost >= reserved)
+		reserved := r.capacity.takersRation.reserved
+		fitsUnreserved := r.capacity.unkeptTrades() > reserved && (cost == 0 || r.capacity.unkeptRequests()-cost >= reserved)
 		if fitsUnreserved {
 			return 0, true
 		}
@@ -245,15 +242,15 @@ func (k *arrival) payForTrade(maker *envelope.Excerpt) (owed int, paid bool) {
 	if cost == 0 {
 		return 0, true
 	}
-	if !r.ration.allows(k.share, cost, r.unkeptRequests()) {
+	if !r.capacity.ration.allows(k.share, cost, r.capacity.unkeptRequests()) {
 		return 0, false
 	}
-	r.ration.charge(k.share, cost, r.unkeptRequests())
+	r.capacity.ration.charge(k.share, cost, r.capacity.unkeptRequests())
 	return 0, true
 }
 
 func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
-	r, o := k.run, &k.excerpt.Action.Order
+	r, o := k.walker, &k.excerpt.Action.Order
 	owed, paid := k.payForTrade(maker)
 	if !paid {
 		k.stopped = refusal.BlockFull
@@ -271,7 +268,7 @@ func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, r
 	}
 	r.room.trades--
 	k.trader.tradeShare.reserve -= owed
-	r.takersRation.reserved -= owed
+	r.capacity.takersRation.reserved -= owed
 	if k.left -= size; k.left > 0 && r.tradable(k.trader, o, k.left) == 0 {
 		k.stopped = refusal.NothingToReduce
 	}
@@ -280,16 +277,16 @@ func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, r
 
 // take trades an order that crosses, and returns all that it has filled in its life.
 // If it stops for any cause but a lack of liquidity within its limit, it says why.
-func (r *run) take(p *placement) (filled unit.Lots, reason refusal.Code) {
+func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	t, o := p.trader, &p.order
 	allOrNothing := o.TimeInForce == envelope.FOK
 	mayWaste := p.fired != nil || r.room.wasted > 0 // a trigger pays for its own steps
 	if (allOrNothing && !mayWaste) || r.stranded(o.Market, o.Side.Opposite()) {
 		return p.filled, refusal.BlockFull
 	}
-	k := &arrival{run: r, trader: t, excerpt: p.excerpt(&r.scratch), share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled}
+	k := &arrival{walker: r, trader: t, excerpt: p.excerpt(&r.scratch), share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled}
 	k.firstRoom = k.room(0)
-	k.firstUnreserved = r.unreservedForPlacements()
+	k.firstUnreserved = r.capacity.unreservedForPlacements()
 	trades := r.room.trades
 	var mark ledger.Mark
 	if allOrNothing {
@@ -311,4 +308,27 @@ func (r *run) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	filled = o.Size - k.left
 	t.mayBePoorer = t.mayBePoorer || filled > p.filled
 	return filled, k.stopped
+}
+
+// clearDeadInFront removes the dead orders that a post-only order would cross, up to the first live one.
+func (r *walker) clearDeadInFront(o *envelope.Order) {
+	if !r.crosses(o.Market, o.Side, o.Price) {
+		return
+	}
+	r.steps = r.steps[:0]
+	for h := range r.book.Orders(o.Market, book.LadderOf(o.Side.Opposite())) {
+		resting, owner := r.book.Order(h)
+		if len(r.steps) == r.room.steps || !o.Side.Accepts(o.Price, resting.Price) {
+			break
+		}
+		t := r.trader(owner.Address())
+		cause, isOver := r.sweeper.endOf(t, h)
+		if !isOver {
+			break
+		}
+		r.steps = append(r.steps, step{maker: h, owner: t, status: cause.status, reason: cause.reason})
+	}
+	if len(r.steps) > 0 {
+		r.applySteps()
+	}
 }

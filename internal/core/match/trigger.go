@@ -10,6 +10,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// A triggerer fires the stops, take-profits and slices of TWAPs that are due.
+type triggerer struct {
+	*frame
+	capacity *capacity
+	sweeper  *sweeper
+	exits    *exitKeeper
+	walker   *walker
+	placer   *placer
+
+	dueTimes book.DueTimes // see noteDueTimes
+}
+
 func triggerLadder(o *envelope.Order) book.Ladder {
 	switch {
 	case o.IsTWAP():
@@ -40,44 +52,35 @@ func (d dueTrigger) claimant() *share { return d.share }
 
 // keepRoomFor holds back a quarter of the room that is left for trades, if anything is due on those kinds of
 // ladder. Otherwise a few dollars of trades that come earlier in the block could use it all.
-func (r *run) keepRoomFor(kinds ...book.Ladder) {
-	r.keptTrades, r.keptRequests = 0, 0
+func (r *triggerer) keepRoomFor(kinds ...book.Ladder) {
+	r.capacity.keptTrades, r.capacity.keptRequests = 0, 0
 	if len(r.dueLadders(kinds...)) > 0 {
-		r.keptTrades = r.tradeRoom() / 4
-		r.keptRequests = r.draft.RequestRoom() / 4
+		r.capacity.keptTrades = r.capacity.tradeRoom() / 4
+		r.capacity.keptRequests = r.draft.RequestRoom() / 4
 	}
 }
 
-// unkeptTrades is the room for trades that need not be left to what comes later in the block.
-func (r *run) unkeptTrades() int { return max(r.tradeRoom()-r.keptTrades, 0) }
-
-// unkeptRequests is the same for requests.
-func (r *run) unkeptRequests() int { return max(r.draft.RequestRoom()-r.keptRequests, 0) }
-
 // fireTriggers releases the armed orders whose price the index has reached. They come
 // after the placements, and so meet the refreshed quotes. One that finds no room stays armed.
-func (r *run) fireTriggers() {
+func (r *triggerer) fireTriggers() {
 	r.keepRoomFor(book.Scheduled)
 	r.fireInPasses(r.listDue(r.room.dueTriggers, book.Falling, book.Rising))
 }
 
 // fireInPasses fires what is due. A trigger may fill an entry, and so arm exits that are due at once. They get a
 // further pass. Each pass needs a trigger that fired in the one before, so the block's room bounds their number.
-func (r *run) fireInPasses(due []dueTrigger) {
+func (r *triggerer) fireInPasses(due []dueTrigger) {
 	for ; len(due) > 0; due = r.dueWokenExits() {
-		r.wokenExits = nil
+		r.exits.wokenExits = nil
 		r.noteDueTimes(due)
-		serveByShares(&r.ration, due, r.roomToFire, r.fire)
+		serveByShares(&r.capacity.ration, due, r.capacity.roomToFire, r.fire)
 	}
 }
 
-// roomToFire is the room that is shared among due triggers.
-func (r *run) roomToFire() int { return min(r.triggerRoom(), r.unkeptRequests()) }
-
 // dueWokenExits lists the due exits among those that the last pass armed, in the order in which it did.
-func (r *run) dueWokenExits() (due []dueTrigger) {
+func (r *triggerer) dueWokenExits() (due []dueTrigger) {
 	shares := map[*trader]*share{}
-	for _, exit := range r.wokenExits {
+	for _, exit := range r.exits.wokenExits {
 		h := exit.trader.Find(exit.id)
 		if h == 0 {
 			continue // its position has been closed since
@@ -90,19 +93,16 @@ func (r *run) dueWokenExits() (due []dueTrigger) {
 }
 
 // shareIn finds a trader's share among those of one pass, and adds it if it is not there yet.
-func (r *run) shareIn(shares map[*trader]*share, t *trader) *share {
+func (r *triggerer) shareIn(shares map[*trader]*share, t *trader) *share {
 	if shares[t] == nil {
 		shares[t] = &share{stake: r.stakeAt(t.Address())}
 	}
 	return shares[t]
 }
 
-// triggerRoom is how many more steps the triggers may take, if each is a trade.
-func (r *run) triggerRoom() int { return min(r.room.triggerSteps, r.unkeptTrades()) }
-
 // listDue lists at most so many triggers on those kinds of ladder, in the order in which they fire.
 // The ladders take turns.
-func (r *run) listDue(most int, kinds ...book.Ladder) (due []dueTrigger) {
+func (r *triggerer) listDue(most int, kinds ...book.Ladder) (due []dueTrigger) {
 	var turns []func() (book.Handle, bool)
 	for _, ladder := range r.dueLadders(kinds...) {
 		next, stop := iter.Pull(ladder)
@@ -126,7 +126,7 @@ func (r *run) listDue(most int, kinds ...book.Ladder) (due []dueTrigger) {
 }
 
 // dueLadders gives the due triggers of each ladder that has any.
-func (r *run) dueLadders(kinds ...book.Ladder) (ladders []iter.Seq[book.Handle]) {
+func (r *triggerer) dueLadders(kinds ...book.Ladder) (ladders []iter.Seq[book.Handle]) {
 	for market := range unit.Market(len(r.genesis.Markets)) {
 		for _, ladder := range kinds {
 			if price, ok := r.book.BestPrice(market, ladder); ok && r.reached(market, ladder, price) {
@@ -137,7 +137,7 @@ func (r *run) dueLadders(kinds ...book.Ladder) (ladders []iter.Seq[book.Handle])
 	return ladders
 }
 
-func (r *run) dueOn(market unit.Market, ladder book.Ladder) iter.Seq[book.Handle] {
+func (r *triggerer) dueOn(market unit.Market, ladder book.Ladder) iter.Seq[book.Handle] {
 	return func(yield func(book.Handle) bool) {
 		for h := range r.book.Orders(market, ladder) {
 			if o, _ := r.book.Order(h); !r.reached(market, ladder, o.Price) || !yield(h) {
@@ -148,7 +148,7 @@ func (r *run) dueOn(market unit.Market, ladder book.Ladder) iter.Seq[book.Handle
 }
 
 // reached reports whether the index, or the clock, has reached a price on a ladder of triggers.
-func (r *run) reached(market unit.Market, ladder book.Ladder, price unit.Ticks) bool {
+func (r *triggerer) reached(market unit.Market, ladder book.Ladder, price unit.Ticks) bool {
 	switch ladder {
 	case book.Scheduled:
 		return r.time >= unit.Time(price)
@@ -162,15 +162,15 @@ func (r *run) reached(market unit.Market, ladder book.Ladder, price unit.Ticks) 
 //
 // The order stays on its ladder meanwhile. So if the block cuts it short, or it must wait
 // for quotes, it keeps its place, and what is left of it fires again.
-func (r *run) fire(d dueTrigger) bool {
-	if !r.ration.allows(d.share, 1, r.triggerRoom()) {
+func (r *triggerer) fire(d dueTrigger) bool {
+	if !r.capacity.ration.allows(d.share, 1, r.capacity.triggerRoom()) {
 		return false
 	}
 	h := d.trader.Find(d.id)
 	if h == 0 {
 		return true // it has ended since it was listed
 	}
-	if r.isDead(h) {
+	if r.sweeper.isDead(h) {
 		return true // it waits to be swept
 	}
 	armed, _ := r.book.Order(h)
@@ -181,9 +181,9 @@ func (r *run) fire(d dueTrigger) bool {
 	if mayWait && r.hasNothingToTake(h) {
 		return true // it pays no step, or those that wait would use up the room of those that can fill
 	}
-	r.chargeTriggerStep(d.share)
+	r.capacity.chargeTriggerStep(d.share)
 
-	p := r.recall(h)
+	p := r.placer.recall(h)
 	p.share = d.share
 	if p.order.IsTWAP() {
 		return r.takeSlice(h, p)
@@ -192,26 +192,19 @@ func (r *run) fire(d dueTrigger) bool {
 	if mayWait {
 		p.heldTo = r.heldLimit(terms.Market, terms.Side, terms.Price)
 	}
-	out := r.enter(p)
+	out := r.placer.enter(p)
 	wouldGoUnguarded := terms.Link == envelope.Entry && out.Filled > 0                 // its exits wait until it ends
 	waitsForIndex := out.Reason == refusal.StalePrices && !r.draft.Stale(terms.Market) // of another market
 	waitsForQuotes := mayWait && lacksQuotes(out.Reason)
 	staysArmed := out.Reason == refusal.BlockFull || (waitsForIndex || waitsForQuotes) && !wouldGoUnguarded
 	if !staysArmed {
 		r.book.Remove(h)
-		r.settle(p, out)
+		r.placer.settle(p, out)
 	} else if traded := out.Filled - armed.Filled(); traded > 0 {
 		r.book.Reduce(h, traded)
 		stillArmed := block.Outcome{ID: d.id, Filled: out.Filled, ClientID: out.ClientID, Status: block.Armed}
 		r.report(d.trader, stillArmed, terms)
 	}
-	r.settleExits()
+	r.exits.settleExits()
 	return out.Reason != refusal.BlockFull
-}
-
-// chargeTriggerStep uses room that the ration allows, for firing a trigger or for one
-// resting order that a trigger meets.
-func (r *run) chargeTriggerStep(s *share) {
-	r.ration.charge(s, 1, r.triggerRoom())
-	r.room.triggerSteps--
 }

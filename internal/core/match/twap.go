@@ -18,13 +18,13 @@ const maxCatchUp = 3
 
 // takeSlices lets the TWAPs that are due meet the book. They have steps of their own,
 // and the room for trades that the stops were made to leave.
-func (r *run) takeSlices() {
+func (r *triggerer) takeSlices() {
 	due := r.listDue(r.room.dueSlices, book.Scheduled)
 	stepsOfStops := r.room.triggerSteps
 	r.room.triggerSteps = r.room.sliceSteps
-	r.keptTrades, r.keptRequests = 0, 0
-	r.wokenExits = nil
-	serveByShares(&r.ration, due, r.roomToFire, r.fire)
+	r.capacity.keptTrades, r.capacity.keptRequests = 0, 0
+	r.exits.wokenExits = nil
+	serveByShares(&r.capacity.ration, due, r.capacity.roomToFire, r.fire)
 
 	// A slice may fill an entry, and so arm exits that are due at once.
 	r.room.triggerSteps = stepsOfStops
@@ -35,7 +35,7 @@ func (r *run) takeSlices() {
 // does not end it, since another trader could otherwise end it by emptying the book for a block.
 // One that the block cuts short goes on in the next, or a few small orders could stand in for all of it.
 // So does the last slice while the book reopens, since makers may not be back.
-func (r *run) takeSlice(h book.Handle, p *placement) (served bool) {
+func (r *triggerer) takeSlice(h book.Handle, p *placement) (served bool) {
 	o := &p.order
 	schedule := o.Schedule()
 	if schedule.Over(p.id, r.time) || envelope.Expired(o.Expiry, r.height, r.time) {
@@ -64,17 +64,17 @@ func (r *run) takeSlice(h book.Handle, p *placement) (served bool) {
 	default:
 		r.book.Remove(h)
 		next := p.id.Time() + unit.Time(due)*schedule.Interval()
-		r.add(p, book.Scheduled, unit.Ticks(next), o.Size-filled)
+		r.placer.add(p, book.Scheduled, unit.Ticks(next), o.Size-filled)
 	}
 	if traded > 0 || out.Status.Ends() {
 		r.report(p.trader, out, TermsOf(o))
 	}
-	r.settleExits() // which also ends a reduce-only TWAP that has closed its position
+	r.exits.settleExits() // which also ends a reduce-only TWAP that has closed its position
 	return true
 }
 
 // tradeSlice returns all that a TWAP has filled after its slice, and why that is not more.
-func (r *run) tradeSlice(p *placement) (filled unit.Lots, reason refusal.Code) {
+func (r *triggerer) tradeSlice(p *placement) (filled unit.Lots, reason refusal.Code) {
 	o := &p.order
 	size := sliceSize(o, p.id, p.filled, r.time)
 	limit := o.SliceLimit(r.draft.Price(o.Market))
@@ -90,7 +90,7 @@ func (r *run) tradeSlice(p *placement) (filled unit.Lots, reason refusal.Code) {
 	slice := *p
 	slice.order.Size = p.filled + size
 	slice.order.Price = limit
-	filled, reason = r.take(&slice)
+	filled, reason = r.walker.take(&slice)
 	if reason == refusal.None {
 		reason = refusal.NoLiquidity
 	}

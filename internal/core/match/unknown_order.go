@@ -14,12 +14,12 @@ import (
 
 // cancelUnknown reports whether e is a request whose target neither this block nor an earlier one has had.
 // It then uses that ID up, in case the order is on its way after all. The outcome's reason says that no order was found.
-func (r *run) cancelUnknown(t *trader, e *envelope.Envelope, target unit.ID) bool {
+func (r *canceller) cancelUnknown(t *trader, e *envelope.Envelope, target unit.ID) bool {
 	if e.Request == nil || r.isProtocol1() {
 		return false
 	}
 	isKnown := t.Find(target) != 0 || r.book.Used(t.Account, target) || r.isInBlock(t, target)
-	if isKnown || !r.claimTarget(t, target).fresh() {
+	if isKnown || !r.ids.claimTarget(t, target).fresh() {
 		return false
 	}
 	r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.OrderClosed}, Terms{})

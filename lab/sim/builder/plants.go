@@ -3,15 +3,15 @@ package main
 // plants are bugs that the simulator must catch; see "make sim-plants".
 var plants = map[string][]edit{
 	// The book.
-	"cancel-forgets-a-late-order":     {{"internal/core/match/cancel.go", "\tswitch c := r.claimTarget(t, target); {", "\tswitch c := granted; {"}},
+	"cancel-forgets-a-late-order":     {{"internal/core/match/cancel.go", "\tswitch c := r.ids.claimTarget(t, target); {", "\tswitch c := granted; {"}},
 	"mass-cancel-forgets-late-orders": {{"internal/core/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
 	"replay-is-a-new-order":           {{"internal/core/match/precheck.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
 	"stop-outlives-its-position":      {{"internal/core/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
-	"shards-depend-on-their-order": {{"internal/core/match/cancel.go", "\tr.precheckAt(d)\n", `
-	r.precheckAt(d)
-	r.evicted++
+	"shards-depend-on-their-order": {{"internal/core/match/run.go", "\tr.prechecks.precheckAt(d)\n", `
+	r.prechecks.precheckAt(d)
+	r.walker.evicted++
 	for _, t := range d.roster {
-		r.book.SetDeadline(t.Account, book.KeyExpiry, r.time+unit.Time(r.evicted)*unit.Second)
+		r.book.SetDeadline(t.Account, book.KeyExpiry, r.time+unit.Time(r.walker.evicted)*unit.Second)
 	}
 `}},
 	"undo-leaves-sizes":    {{"internal/core/book/undo.go", "\t\t\tb.setLeft(d, c.order, rec.Left+c.by)\n", ""}},

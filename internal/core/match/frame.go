@@ -1,0 +1,197 @@
+package match
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A frame is what all parts of a run share: the book, the ledger's draft, and the block's traders and outcomes.
+type frame struct {
+	genesis *genesis.Genesis
+	book    *book.Book
+	draft   *ledger.Draft
+	height  unit.Height
+	time    unit.Time
+	newest  unit.ID // the highest ID that is not too far ahead
+	room    limits  // what the block has left
+
+	crew     shard.Crew
+	crewFor  func(envelopes int) shard.Crew
+	excerpts *excerptReader
+	*buffers
+}
+
+// A subject is one action of one account.
+type subject struct {
+	trader *trader
+	id     unit.ID
+}
+
+// buffers are kept from block to block, to spare the garbage collector.
+type buffers struct {
+	desks     [shard.Count]desk
+	routes    []uint8      // the shard of each envelope
+	queue     []queuedTurn // in the block's order
+	steps     []step
+	forecasts []forecast // by demandIndex
+
+	encodedTerms [shard.Count][]byte // see digestsOf
+
+	scratch
+}
+
+// A desk is a run's part for the accounts of one shard. An account's cancels and the pre-trade checks
+// of its orders depend on no other account, so the desks do them side by side; see byShard.
+type desk struct {
+	shard       int
+	inbox       []posting
+	traders     map[unit.Address]*trader
+	roster      []*trader            // in order of first mention, which no result depends on
+	overflow    map[subject]struct{} // IDs used beyond their account's message rate
+	replacing   map[subject]int      // the placements whose ID is used already, by index
+	lastNamed   map[naming]unit.ID   // the last of those to be listed under each client ID
+	arrivals    *arrivals            // nil until arrivalsAt needs it
+	closing     map[holding]bool     // the positions for which an order has passed beyond the message rate
+	expired     []drop
+	placements  []placement
+	turns       []turn
+	turnsQueued int
+	passedOver  marketSets            // where the present pass has left an order of each trader
+	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
+	demands     []demand              // by demandIndex
+	makers      map[book.Handle]maker // see fetchMakers
+	reports     []report
+	ended       []ending
+	outcomes    int // in reports, and of approved orders
+	reported    int // traders with an outcome
+
+	replacedExits    []int         // the placements that are exits and replacements, by index
+	filledInBrackets []bracketNote // for settleExits
+	maybeOrphaned    []bracketNote // for dropOrphans
+	lastChances      []lastChance  // for expireLastChances
+	cuts             []cut         // for reviewAt
+
+	massCancels []massCancel   // for countDead
+	carried     []unswept      // the accounts whose sweeps earlier blocks have left in the book
+	sweeping    []*trader      // the traders with a sweep
+	toSweep     []unit.Address // the accounts that this block sweeps
+	chosen      []*trader      // the traders that it reviews
+	toReview    []*trader      // for chooseReviews
+	switches    []block.Switch // for recordSwitches
+	lostKeys    []*trader      // those that have lost a key in this block, and whose review must wait
+	dying       []book.Handle  // for markDead
+	examined    int            // orders that have been tested for being dead
+
+	scratch
+	_ shard.Padding
+}
+
+// scratch is room for one goroutine, whose contents mean nothing between uses.
+type scratch struct {
+	evidence   []byte
+	path       []unit.Hash
+	hints      []book.Hint
+	prefetched uint32 // see prefetch.go
+}
+
+func newBuffers(markets int) *buffers {
+	b := &buffers{forecasts: make([]forecast, 2*markets)}
+	for i := range b.desks {
+		b.desks[i].shard = i
+		b.desks[i].traders = map[unit.Address]*trader{}
+		b.desks[i].makers = map[book.Handle]maker{}
+		b.desks[i].demands = make([]demand, 2*markets)
+		b.desks[i].empty()
+	}
+	return b
+}
+
+// empty readies a desk for the next block.
+func (d *desk) empty() {
+	clear(d.inbox)
+	clear(d.traders)
+	clear(d.roster)
+	clear(d.placements)
+	clear(d.demands)
+	clear(d.makers)
+	*d = desk{
+		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
+		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
+		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{},
+		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
+		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
+		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
+		demands: d.demands, makers: d.makers, scratch: d.scratch,
+	}
+}
+
+// byShard does work at every desk, side by side. It may change that desk and its
+// traders, and use the book as book.ByShard allows and the ledger as ledger.Draft
+// does. It may only read the rest of the run.
+func (r *frame) byShard(work func(*desk)) {
+	r.book.ByShard(func(i int) { work(&r.desks[i]) })
+}
+
+// enlargeCrew makes the crew large enough to end so many orders, which a block with no envelopes may have to.
+func (r *frame) enlargeCrew(orders int) {
+	const ordersPerEnvelope = 4 // which take about as long
+	r.crew = max(r.crew, r.crewFor(orders/ordersPerEnvelope))
+	r.book.Crew = r.crew
+}
+
+// isProtocol1 reports whether the block is one of the first release's, which is being replayed by its own rules.
+func (r *frame) isProtocol1() bool { return r.draft.Protocol() < genesis.Protocol2 }
+
+func (r *frame) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
+
+// crosses reports whether an order at that price would meet a resting one.
+func (r *frame) crosses(market unit.Market, side unit.Side, price unit.Ticks) bool {
+	best, found := r.book.BestPrice(market, book.LadderOf(side.Opposite()))
+	return found && side.Accepts(price, best)
+}
+
+// stranded reports whether the best order on one side of a market is beyond the band.
+func (r *frame) stranded(market unit.Market, side unit.Side) bool {
+	price, ok := r.book.BestPrice(market, book.LadderOf(side))
+	return ok && r.draft.BeyondBand(market, side, price)
+}
+
+// sortByPriority puts orders of one side in the order in which a taker meets them.
+// It reads each order once, since an account may have 200,000 and they are scattered in memory.
+func (r *frame) sortByPriority(orders []book.Handle, side unit.Side) {
+	type place struct {
+		rank    unit.Lots // lower for a better price
+		arrival uint64
+		order   book.Handle
+	}
+	places := make([]place, len(orders))
+	for i, h := range orders {
+		o, _ := r.book.Order(h)
+		places[i] = place{rank: -side.Signed(unit.Lots(o.Price)), arrival: r.book.Arrival(h), order: h}
+	}
+	slices.SortFunc(places, func(x, y place) int {
+		if x.rank != y.rank {
+			return cmp.Compare(x.rank, y.rank)
+		}
+		return cmp.Compare(x.arrival, y.arrival)
+	})
+	for i := range places {
+		orders[i] = places[i].order
+	}
+}
+
+// noteIfLastBlock is for an order that joins the book. No later block may be able to fill it.
+func (r *frame) noteIfLastBlock(p *placement) {
+	if envelope.Expired(p.order.Expiry, r.height+1, r.time+r.genesis.Rules.BlockInterval) {
+		p.trader.noteLastChance(p.id)
+	}
+}

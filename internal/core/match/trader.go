@@ -1,0 +1,138 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A trader is an account for the length of one run.
+type trader struct {
+	*book.Account
+	desk       *desk
+	funds      *ledger.Trader // nil until asked for, or if the ledger has no such account
+	number     uint32         // in the desk's roster
+	outcomes   uint32
+	marked     unit.ID   // its highest mark: no ID above it needs to look at the others
+	throttle   unit.ID   // IDs up to it count as used
+	lastExcess unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
+	overflow   []unit.ID // the IDs used beyond its rate in this block
+	sweep      *sweep    // nil unless some of its orders may be dead
+
+	placing     uint32 // the weight of its placements, until the first is checked
+	roomForAll  bool   // its limit of open orders would allow them all
+	hasApproved bool   // one of them has been approved
+	setSwitch   bool   // it has set its dead-man switch
+	mayBePoorer bool   // it has had a fill of any kind, or has sent money
+
+	takes      bool  // one of its placements is likely to trade
+	tradeShare share // of the placements' room for trades
+	crumbs     int   // how many its orders have treated as such: see shield.go
+
+	// Other reasons to review its orders.
+	positionsChanged bool // in their leverage or margin
+	nearItsMargin    bool // see backs and noteLeaving
+	keysChanged      bool // in this block
+	restedReduceOnly bool
+
+	reviewDueSince       unit.Time // or 0, unless an earlier block had no room for the review
+	holdsOrdersOfLostKey bool      // or may, for that reason
+}
+
+func (r *frame) trader(address unit.Address) *trader {
+	d := r.desk(address)
+	t := d.traders[address]
+	if t == nil {
+		t = &trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
+		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
+			t.throttle = r.book.Marked(t.Account, book.Throttle)
+			t.lastExcess = r.book.Marked(t.Account, book.LastExcess)
+		}
+		d.traders[address], d.roster = t, append(d.roster, t)
+		r.resumeSweep(t)
+	}
+	return t
+}
+
+// funds returns the ledger's side of a trader, or nil if it has none.
+func (r *frame) funds(t *trader) *ledger.Trader {
+	if t.funds == nil {
+		t.funds = r.draft.Trader(t.Address())
+	}
+	return t.funds
+}
+
+// sender returns the trader for whom an envelope speaks, or nil if its signer
+// may not. Such an envelope leaves no trace, or a stranger could use up IDs.
+func (r *frame) sender(e *envelope.Envelope) *trader {
+	t := r.desk(e.Account).traders[e.Account]
+	if t == nil {
+		funds := r.draft.Trader(e.Account)
+		if funds == nil {
+			return nil
+		}
+		t = r.trader(e.Account)
+		t.funds = funds
+	}
+	if funds := r.funds(t); funds == nil || !funds.Heeds(&e.Seal) {
+		return nil
+	}
+	return t
+}
+
+// resumeSweep gives a trader that this block has just come upon the sweep that it has in the book, if any.
+func (r *frame) resumeSweep(t *trader) {
+	for _, work := range r.book.ResumeSweep(t.Account) {
+		if work.Scope == book.Unswept {
+			t.openSweep().orders = int(work.Number - 1)
+		} else {
+			t.openSweep().raise(work.Scope, work.Number)
+		}
+	}
+}
+
+// stakeAt is the stake of an account's equity.
+func (r *frame) stakeAt(account unit.Address) int64 {
+	if funds := r.draft.Trader(account); funds != nil {
+		return stakeOf(funds.Equity())
+	}
+	return 0
+}
+
+// tradable is how much of what is left of an order may trade now. That is all of
+// it, unless the order is reduce-only.
+func (r *frame) tradable(t *trader, o *envelope.Order, left unit.Lots) unit.Lots {
+	if !o.ReduceOnly {
+		return left
+	}
+	if funds := r.funds(t); funds != nil {
+		return min(left, max(0, -o.Side.Signed(funds.Position(o.Market))))
+	}
+	return 0
+}
+
+func (r *frame) check(p *placement) refusal.Code {
+	funds := r.funds(p.trader)
+	if funds == nil {
+		return refusal.UnknownAccount
+	}
+	return r.draft.CheckOrder(funds, p.id, &p.order)
+}
+
+// backsAt reports whether a trader could surely fill lots that rest at that price or at worse ones.
+func (r *frame) backsAt(t *trader, market unit.Market, side unit.Side, price unit.Ticks, lots unit.Lots) bool {
+	return r.funds(t).SurelyBacks(market, side, lots, r.draft.MakerCost(market, side, price, lots))
+}
+
+// backsAmply reports whether a trader could surely fill lots, at whatever prices they rest.
+func (r *frame) backsAmply(t *trader, market unit.Market, side unit.Side, lots unit.Lots) bool {
+	return r.backsAt(t, market, side, r.draft.BandEdge(market, side), lots)
+}
+
+// isSigned reports whether the key behind one of a trader's orders may still trade.
+func (r *frame) isSigned(t *trader, h book.Handle, signers *envelope.Signers) bool {
+	t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
+	return r.funds(t) != nil && t.funds.MayTrade(signers.Of(t.desk.evidence))
+}
