@@ -42,8 +42,9 @@ func nodeCommand() *cobra.Command {
 					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error also means that it is gone
 				}()
 			}
-			go collector.Pace(ctx)
-			return runNode(ctx, home, home.Config.Logger(cmd.ErrOrStderr()))
+			logger := home.Config.Logger(cmd.ErrOrStderr())
+			go collector.Pace(ctx, collector.Given(uint64(home.Config.MemoryMiB)<<20), logger)
+			return runNode(ctx, home, logger)
 		},
 	}
 	homeFlag(cmd, &dir)

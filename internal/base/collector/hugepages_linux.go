@@ -18,14 +18,13 @@ const mostHuge = 8 << 30
 //
 // Go has no setting for it. But it never unmaps its heap, so advice on a large
 // object, which is never touched, outlasts the object.
-func preferHugePages() {
+func preferHugePages(given uint64) {
 	policy, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	overcommit, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
-	var machine syscall.Sysinfo_t
-	if !bytes.Contains(policy, []byte("[madvise]")) || bytes.HasPrefix(overcommit, []byte("2")) || syscall.Sysinfo(&machine) != nil {
+	if !bytes.Contains(policy, []byte("[madvise]")) || bytes.HasPrefix(overcommit, []byte("2")) || given == 0 {
 		return
 	}
-	size := min(uint64(machine.Totalram)*uint64(machine.Unit)/2, mostHuge)
+	size := min(given/2, mostHuge)
 	_ = syscall.Madvise(untouched(int(size)), syscall.MADV_HUGEPAGE) // refused, it leaves small pages
 	debug.FreeOSMemory()
 }

@@ -2,4 +2,4 @@
 
 package collector
 
-func preferHugePages() {}
+func preferHugePages(uint64) {}

@@ -50,6 +50,7 @@ type Config struct {
 	// cannot hold the whole chain. See journal/bug-47-disk-fills.md and journal/bug-111-history-outlasts-blocks.md.
 	KeepBlocks     uint64  `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
 	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
+	MemoryMiB      int     `toml:"memory_mib" comment:"The memory that this node may use. 0 means what its cgroup allows, or else all of the machine's.\nThe design peak needs 4096."`
 	Listen         Listen  `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	API            API     `toml:"api"`
 	Signer         Signer  `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
@@ -242,6 +243,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
 		c.checkKeepBlocks(g),
 		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
+		within("memory_mib", c.MemoryMiB, 0, 1<<24),
 		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
 		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),
 		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, 0, time.Second),
