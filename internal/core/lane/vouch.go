@@ -61,7 +61,7 @@ func (s *Store) AddVouched(b *Batch, route Route, now unit.Time) (next block.Tip
 // reached b's place in its lane, or if one that vouches for the place still lacks a later batch.
 func (s *Store) MayBeVouched(b *Batch) bool {
 	l, place := s.lanes[b.Origin], b.Tip()
-	if l.committed.Before(place) {
+	if s.IsUncommitted(b) {
 		return true
 	}
 	willReach := func(t *trail) bool { return t.vouched && t.from.Before(place) && place.Before(t.next) }

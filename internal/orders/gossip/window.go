@@ -9,11 +9,22 @@ import (
 )
 
 // totalBacklog is the work of all lanes that has come here and has not committed, whether or not it has been verified.
+// The batches that a trailing book is fetching have committed, so they take no room from this validator's traders.
+//
 // A lane counts for no more than its credit, since a liar can send any amount that no block will read.
+// Until a batch is verified, it counts for its sender's lane.
 func (g *Gossip) totalBacklog() (total lane.Work) {
 	for origin, credit := range g.credits {
+		work := g.store.UncommittedWork(unit.Validator(origin))
 		waiting := &g.inbox.queues[origin]
-		total += min(g.store.LooseWorkOf(unit.Validator(origin))+waiting.work+waiting.parkedWork, credit)
+		for _, deliveries := range [][]*delivery{waiting.deliveries, waiting.parked} {
+			for _, d := range deliveries {
+				if d.served == nil && g.store.IsUncommitted(d.checked.Batch) {
+					work += d.work()
+				}
+			}
+		}
+		total += min(work, credit)
 	}
 	return total
 }

@@ -33,3 +33,29 @@ func TestWorkBeyondALanesCreditTakesNoRoomInTheWindow(t *testing.T) {
 		t.Errorf("%d of the liar's work counted, and its credit is %d", counted, credit)
 	}
 }
+
+// A validator that has just come back pulls a block's batches in any order, and can link none until it has the last.
+func TestCommittedBatchesTakeNoRoomInTheWindow(t *testing.T) {
+	net := newNetwork(t, 4, nil)
+	returned := net.nodes[0]
+	origin := net.liar(3)
+	var batches []*lane.Batch
+	for range 4 {
+		batches = append(batches, origin.Next(1, lanetest.Cancels(1, 128)))
+	}
+	cut := slices.Clone(net.cut())
+	cut[3] = batches[2].Tip()
+	returned.Committed(1, net.ledger.at(cut), nil, 0)
+
+	for _, i := range []int{0, 1, 3} {
+		returned.onBatch(1, lane.Relayed, batches[i].Raw)
+	}
+	meshtest.Eventually(t, "all are verified", func() bool { return returned.Stats().Kept == 3 })
+	returned.tickQueue()
+
+	returned.writerMu.Lock()
+	defer returned.writerMu.Unlock()
+	if counted, want := returned.terms.TotalBacklog, batches[3].Work(); counted != want {
+		t.Errorf("%d of work counted, and %d has not committed", counted, want)
+	}
+}
