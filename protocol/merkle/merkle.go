@@ -2,12 +2,28 @@
 // the others. The tree is that of RFC 6962, over SHA-256.
 package merkle
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"crypto/sha256"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // Leaf hashes one item.
 func Leaf(item []byte) unit.Hash {
 	var stack [256]byte // keeps small items off the heap
-	return unit.Sum(append(stack[:1], item...))
+	if len(item) < len(stack) {
+		return unit.Sum(append(stack[:1], item...))
+	}
+	return largeLeaf(item)
+}
+
+// largeLeaf copies nothing, since an item may be a whole chunk of a checkpoint.
+func largeLeaf(item []byte) (leaf unit.Hash) {
+	h := sha256.New()
+	h.Write([]byte{0})
+	h.Write(item)
+	h.Sum(leaf[:0])
+	return leaf
 }
 
 func parent(left, right *unit.Hash) unit.Hash {

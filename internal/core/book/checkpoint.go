@@ -31,6 +31,8 @@ type Checkpoint struct {
 	evidence arena
 	released *atomic.Bool
 
+	prefetched uint64 // see prefetch.go
+
 	mu    sync.Mutex    // guards sizes, and Size, Left and Visibility in every record
 	sizes map[ref]sizes // of the orders reduced or marked since
 }
@@ -176,7 +178,7 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 
 func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 	previous, named := unit.ID(0), false
-	for e := range a.ids.all() {
+	for e := range c.readingAhead(&a.ids) {
 		if e.order == 0 && e.id < c.head.horizon {
 			continue // another validator may have forgotten it already
 		}
@@ -191,6 +193,44 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 		}
 		previous = e.id
 	}
+}
+
+// readingAhead yields a list's entries. It first fetches the orders of each run, so that their cache misses overlap.
+func (c *Checkpoint) readingAhead(l *idList) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for i := 0; i <= len(l.older); i++ {
+			run := l.tail
+			if i < len(l.older) {
+				run = l.older[i].entries
+			}
+			c.prefetch(run)
+			for _, e := range run {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Checkpoint) prefetch(run []entry) {
+	var sum uint64
+	for _, e := range run {
+		if e.order != 0 {
+			sum += c.orders.at(e.order).touch()
+		}
+	}
+	for _, e := range run {
+		if e.order == 0 {
+			continue
+		}
+		evidence := &c.orders.at(e.order).evidence
+		sum += touchBytes(evidence.own.in(&c.evidence))
+		if evidence.common.length > 0 {
+			sum += touchBytes(evidence.common.in(&c.evidence)[1:]) // The book may be writing the first byte.
+		}
+	}
+	c.prefetched += sum
 }
 
 func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {

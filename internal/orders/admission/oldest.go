@@ -30,6 +30,12 @@ func (h *idHeap) Pop() any {
 	return id
 }
 
+// add is heap.Push, which would allocate for every order.
+func (h *idHeap) add(id unit.ID) {
+	*h = append(*h, id)
+	heap.Fix(h, len(*h)-1)
+}
+
 // marketOrders is the orders of one account in one market.
 type marketOrders struct {
 	market unit.Market
@@ -88,7 +94,7 @@ func (o *openOrders) noteMarket(account key, id unit.ID, market unit.Market) {
 		markets = append(markets, marketOrders{market: market})
 		o.byMarket[account] = markets
 	}
-	heap.Push(&markets[i].ids, id)
+	markets[i].ids.add(id)
 }
 
 // pruneMarkets forgets an account's orders that have ended, if those are most of what is kept of it.
@@ -124,7 +130,7 @@ func (o *openOrders) openName(account, name key, id unit.ID) {
 		ids = &idHeap{first}
 		o.namesakes[name] = ids
 	}
-	heap.Push(ids, id)
+	ids.add(id)
 }
 
 // endName notes that an order under a client ID has just ended.
