@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -176,7 +177,7 @@ func (f *AnchorFolder) tidy() {
 
 func (f *AnchorFolder) writeLedger(height unit.Height, state *ledger.State) error {
 	return f.writeFile(height, ledgerSuffix, func(file io.Writer) error {
-		buffered := bufio.NewWriter(file)
+		buffered := bufio.NewWriter(background.Writer(file))
 		return errors.Join(WriteLedger(buffered, state), buffered.Flush())
 	})
 }

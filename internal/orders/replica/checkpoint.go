@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -40,7 +41,7 @@ func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.
 		return refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
 	}
 	defer checkpoint.Release()
-	_, err := checkpoint.WriteTo(r.yielding(w))
+	_, err := checkpoint.WriteTo(background.Writer(w))
 	return err
 }
 

@@ -227,10 +227,10 @@ func (r *Replica) commitDraft(draft *savedbook.Draft) error {
 // saveCheckpoint writes and releases what has been captured.
 func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *captured) error {
 	defer c.Release()
-	draft, err := r.cfg.Disk.Store.Begin(ctx, height, c.state)
+	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state)
 	if err == nil {
 		defer draft.Close()
-		_, err = c.WriteTo(r.yielding(draft))
+		_, err = c.WriteTo(draft)
 	}
 	if err == nil {
 		err = r.commitDraft(draft)

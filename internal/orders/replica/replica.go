@@ -72,12 +72,11 @@ func (p Position) At(height unit.Height) bool { return p.HasBook && p.Height == 
 type Replica struct {
 	Position *watch.Value[Position]
 
-	cfg        Config
-	backlog    *backlog
-	adopting   *watch.Value[bool]
-	isMatching *watch.Value[bool] // during Try; see giveway.go
-	adoptedAt  atomic.Uint64      // see AdoptedAt
-	saving     saving
+	cfg       Config
+	backlog   *backlog
+	adopting  *watch.Value[bool]
+	adoptedAt atomic.Uint64 // see AdoptedAt
+	saving    saving
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book
@@ -89,7 +88,7 @@ type Replica struct {
 // New starts from the ledger at that height. There is a book at once only if the
 // ledger shows that it is empty. One that is on the disk is read by Follow.
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
-	r := &Replica{isMatching: watch.New(false), Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
+	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
 	r.findSavedBook(height, state)
 	if StartsEmpty(state) {
 		r.startEmpty(height, state)
@@ -113,8 +112,6 @@ var ErrMoved = errors.New("the book is elsewhere")
 func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.isMatching.Store(true)
-	defer r.isMatching.Store(false)
 	switch at := r.Position.Load(); {
 	case at.At(in.Height-1) && r.state.Root() == parent:
 		if r.isTrying(0, in) {

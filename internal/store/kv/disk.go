@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 )
 
@@ -87,8 +88,23 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 			return nil, err
 		}
 	}
-	return d.begin(path, func() (vfs.File, error) { return d.FS.Create(path, category) })
+	f, err := d.begin(path, func() (vfs.File, error) { return d.FS.Create(path, category) })
+	if err != nil || category != compaction {
+		return f, err
+	}
+	return compactedFile{f, background.Writer(f)}, nil
 }
+
+// compaction is Pebble's name for the writes of a compaction.
+const compaction vfs.DiskWriteCategory = "pebble-compaction"
+
+// A compactedFile is a table that a compaction writes. No write waits for that, unless compactions fall far behind.
+type compactedFile struct {
+	vfs.File
+	paced io.Writer
+}
+
+func (f compactedFile) Write(b []byte) (int, error) { return f.paced.Write(b) }
 
 func (d *disk) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return d.begin(path, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, path, category) })

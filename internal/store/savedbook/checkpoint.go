@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -81,6 +82,7 @@ type draftFile struct {
 	file     vfs.File
 	checksum hash.Hash32
 	unsynced int
+	copied   []byte // A vfs.File may change what it is given.
 }
 
 func (f *draftFile) Write(b []byte) (int, error) {
@@ -88,7 +90,8 @@ func (f *draftFile) Write(b []byte) (int, error) {
 		return 0, err
 	}
 	f.checksum.Write(b)
-	n, err := f.file.Write(bytes.Clone(b)) // A vfs.File may change what it is given.
+	f.copied = append(f.copied[:0], b...)
+	n, err := f.file.Write(f.copied)
 	f.unsynced += n
 	if err == nil && f.unsynced >= syncEvery {
 		f.unsynced = 0
@@ -99,6 +102,15 @@ func (f *draftFile) Write(b []byte) (int, error) {
 
 // Begin starts the checkpoint of a height, at which the ledger is state. Writes to it fail once ctx has ended.
 func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State) (*Draft, error) {
+	return s.begin(ctx, height, state, func(w io.Writer) io.Writer { return w })
+}
+
+// BeginInBackground is Begin for a checkpoint that nobody waits for. Its writing gives way to all other work.
+func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State) (*Draft, error) {
+	return s.begin(ctx, height, state, background.Writer)
+}
+
+func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, paced func(io.Writer) io.Writer) (*Draft, error) {
 	s.mu.Lock()
 	s.lastDraft++
 	name := s.path(draftPrefix + strconv.Itoa(s.lastDraft))
@@ -109,7 +121,7 @@ func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.Sta
 	}
 	out := &draftFile{ctx: ctx, file: file, checksum: newChecksum()}
 	label := &Label{Height: height, Ledger: state.Root(), Time: state.Time(), Cut: state.Cut()}
-	d := &Draft{Writer: bufio.NewWriterSize(out, bufferBytes), store: s, label: label, name: name, out: out}
+	d := &Draft{Writer: bufio.NewWriterSize(paced(out), bufferBytes), store: s, label: label, name: name, out: out}
 
 	labelHash := unit.Sum(label.encode())
 	d.frame(label.encode())
