@@ -111,8 +111,8 @@ func TestAResetDoesNotRefuseAWideCancelThatActedBeyondTheRate(t *testing.T) {
 	c.Commit(testkit.Sign(ana, now, Place(envelope.Order{Price: 99_000, Size: 100, Expiry: 100})))
 	cancel := testkit.Sign(ana, now+1, CancelAll())
 	var flood []*envelope.Envelope
-	const beyond = 1000 // more throttled IDs than the book remembers one by one
-	for i := range genesis.MinMessageRate*unit.ID(g.Rules.NonceBehind/unit.Second) + beyond {
+	withinRate := genesis.MinMessageRate * unit.ID(g.Rules.NonceBehind/unit.Second)
+	for i := range withinRate + withinRate/4 { // The book remembers an eighth more, one by one.
 		flood = append(flood, testkit.Sign(ana, now+2+i, CancelByClientID(unit.ClientID{1})))
 	}
 	c.Commit(flood...)

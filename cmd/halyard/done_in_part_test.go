@@ -57,7 +57,8 @@ func TestAnOrderThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 	}
 }
 
-// The index is 65,000, so a stop that sells at 66,000 fires in the block that arms it.
+// The index is 65,000, so a stop that sells at 66,000 fires in the block that arms it. With no bid it is held for 5 s, and is
+// armed meanwhile. With no long position to reduce, that block ends it.
 func TestAStopIsNotCalledArmedIfItsBlockHasEndedIt(t *testing.T) {
 	u, _ := newTraders(t)
 	u.awaitFreshPrices()
@@ -70,24 +71,28 @@ func TestAStopIsNotCalledArmedIfItsBlockHasEndedIt(t *testing.T) {
 		}
 	}
 	u.run("order sell 1 BTC --price 65100 --key bob")
-	exits(1, "order sell 0.01 BTC --stop 66000", "was dropped")
-	exits(4, "order buy 0.02 BTC --price 65100 --with-stop 66000", `the stop-loss, order \d+, was dropped`)
-	exits(0, "order buy 0.01 BTC --price 65100 --with-stop 60000", `is its stop-loss, at 60000`)
+	exits(1, "order sell 0.01 BTC --stop 66000 --wait", `(?s)is armed.*no_liquidity.*was dropped`)
+	exits(1, "order sell all BTC --stop 66000", "was dropped")
+	u.run("order buy 0.02 BTC --price 65000 --key bob")
+	u.run("order sell 0.02 BTC --price 65000")
+	exits(4, "order buy 0.02 BTC --price 65100 --with-stop 66000", `the stop-loss, order \d+, was dropped`) // It only closes the short.
+	exits(0, "order buy 0.02 BTC --price 65100 --with-stop 60000", `is its stop-loss, at 60000`)
 
-	u.run("order buy 0.01 BTC --price 65000 --key bob")
-	exits(4, "order sell all BTC --stop 66000", `(?s)Sold 0.01 BTC at 65000.*the stop-loss, order \d+, was dropped`)
-	u.run("order buy 1 BTC --price 65000 --key bob")
+	u.run("order buy 0.02 BTC --price 65000 --key bob")
 	exits(0, "order sell all BTC --stop 66000 --take-profit 70000", `Sold 0.02 BTC at 65000.*\nOrder \d+ is filled.*\nOrder \d+ is dropped`)
+	u.run("order buy 0.02 BTC --price 65100")
+	u.run("order buy 0.01 BTC --price 65000 --key bob")
+	exits(0, "order sell all BTC --stop 66000", `(?s)Sold 0.01 BTC at 65000.*Order \d+ is armed`)
 }
 
-// The stop fires in the block that arms it, and meets only the trader's own bid.
-func TestAnExitThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
+// The stop fires in the block that arms it, meets only the trader's own bid, and is dropped once its hold is over.
+func TestAStopThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 	u, _ := newTraders(t)
 	u.awaitFreshPrices()
 	u.run("order sell 0.01 BTC --price 65100 --key bob")
 	u.run("order buy 0.01 BTC --price 65100")
 	quote := u.says("order buy 0.01 BTC --price 65000 --json", `"id": "(\d+)"`)
-	cmd := u.command("order sell all BTC --stop 66000")
+	cmd := u.command("order sell 0.01 BTC --stop 66000 --slippage 10% --reduce-only --wait")
 	out, _ := cmd.CombinedOutput()
 	if status := cmd.ProcessState.ExitCode(); status != 4 || !strings.Contains(string(out), "your order "+quote+" was removed") {
 		t.Errorf("the command exited with %d, want 4 and the ID of the bid: %s", status, out)
@@ -167,7 +172,7 @@ func TestAStopIsReportedAsTheEndOfItsEntryLeftIt(t *testing.T) {
 	}
 	exits(0, "60000", `Order \d+ is dropped .*entry_unfilled`, cancel)
 	exits(4, "60000", `the stop-loss, order \d+, was dropped`, fillHalfAndCancel)
-	exits(4, "66000", `the stop-loss, order \d+, was dropped`, fill) // It fires at once, and finds no bid.
 	exits(0, "60000", `is its stop-loss, at 60000`, fill)
 	exits(4, "60000", `error: the stop-loss, order \d+, was cancelled at height \d+\n`, cancelStopAndFill)
+	exits(0, "66000", `is its stop-loss, at 66000`, fill) // It fires at once, finds no bid, and is held.
 }

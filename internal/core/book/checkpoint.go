@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -168,7 +167,7 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	for _, impact := range c.head.impacts {
 		out.end(impact.Append(out.begin(impactFrame)))
 	}
-	for _, arrival := range slices.Sorted(maps.Keys(c.head.dueTimes)) {
+	for _, arrival := range c.head.dueTimes.arrivals() {
 		out.end(wire.AppendInt(wire.AppendUint(out.begin(dueFrame), arrival), c.head.dueTimes[arrival]))
 	}
 	out.end(out.begin(endFrame))
