@@ -47,6 +47,19 @@ func fill(file *os.File, data []byte, mode fs.FileMode) error {
 	return file.Sync()
 }
 
+// Overwrite writes over bytes that a file already has. That changes no metadata which matters, so it does not wait for
+// the file system's journal. A power cut before it returns may tear those bytes.
+func Overwrite(path string, data []byte, offset int64) error {
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, offset); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}
+
 // Rename moves a file or a folder, and syncs the folders that it left and entered.
 func Rename(from, to string) error { return RenameOn(vfs.Default, from, to) }
 

@@ -225,6 +225,17 @@ func (b *batch) Close() error {
 	return writes.Close()
 }
 
+// unsynced is a view of a database that makes no sync of its own. What it writes is durable with the next synced write.
+type unsynced struct{ dbm.DB }
+
+func (db unsynced) SetSync(key, value []byte) error { return db.Set(key, value) }
+func (db unsynced) DeleteSync(key []byte) error     { return db.Delete(key) }
+func (db unsynced) NewBatch() dbm.Batch             { return unsyncedBatch{db.DB.NewBatch()} }
+
+type unsyncedBatch struct{ dbm.Batch }
+
+func (b unsyncedBatch) WriteSync() error { return b.Write() }
+
 // A cursor walks a range of keys in one direction. Its key and value last until the next step.
 type cursor struct {
 	*pebble.Iterator

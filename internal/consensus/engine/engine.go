@@ -99,6 +99,7 @@ type Engine struct {
 	votes      *intake.Votes
 	laterVotes *intake.LaterVotes
 	log        *wal.Log
+	logWriter  *wal.Writer // see replay.go
 	fetcher    *fetcher
 	running    atomic.Bool // consensus has replayed its log
 	schedule   *schedule
@@ -233,7 +234,12 @@ func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
 	if state, err = e.restore(first, state, app); err != nil {
 		return state, err
 	}
-	applied, _ := app.Last()
+	applied, root := app.Last()
+	if block := e.stores.lacksResultOf(state, int64(applied)); block != nil {
+		if err := e.stores.saveResult(block, root[:]); err != nil {
+			return state, err
+		}
+	}
 	return state, e.stores.agree(state, int64(applied))
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
@@ -62,6 +63,9 @@ func (e *Engine) begin(state sm.State) bool {
 		e.cfg.Logger.Warn("counting the replays of the write-ahead log", "err", err)
 	}
 	err := catch(func() error {
+		if err := e.openLog(); err != nil {
+			return err
+		}
 		e.reactor.SwitchToConsensus(state, false)
 		return nil
 	})
@@ -76,6 +80,32 @@ func (e *Engine) begin(state sm.State) bool {
 	e.running.Store(true)
 	e.schedule.reach(e.schedule.position()) // This releases the messages that came during the replay.
 	return true
+}
+
+// openLog gives CometBFT a log that is synced only where a restart needs it to be.
+//
+// The record of signatures keeps the validator safe, and the log only lets the chain go on. For that it must hold the
+// block and the prevotes behind a lock, so it is synced before a precommit. After a failed round it is synced whenever
+// CometBFT asks, since the record has only the last votes, and a round may need the earlier ones.
+func (e *Engine) openLog() error {
+	files, err := e.state.OpenWAL(e.log.Path)
+	if err != nil {
+		return err
+	}
+	roundHasFailed := func() bool { return comet.RoundState(e.state).Round > 0 }
+	e.logWriter = wal.NewWriter(files.(*consensus.BaseWAL), roundHasFailed, e.fail)
+	comet.UseLog(e.state, e.logWriter)
+	return nil
+}
+
+// syncLogFor is called from the consensus goroutine before a vote is signed. A prevote does not wait for the disk,
+// but its block goes there while the votes travel.
+func (e *Engine) syncLogFor(vote *cmtproto.Vote) error {
+	if vote.Type == cmtproto.PrecommitType {
+		return e.logWriter.Sync()
+	}
+	e.logWriter.SyncSoon()
+	return nil
 }
 
 // afterFailedReplay sets the log aside if it may be the cause, and returns the error to report.

@@ -42,7 +42,7 @@ type signerNeeds struct {
 	admitVote  func(*cmtproto.Vote) bool
 	mayPropose func(position) bool
 	// beforeVote is called whenever CometBFT asks for a vote, and afterVote if that vote was signed.
-	beforeVote func()
+	beforeVote func(*cmtproto.Vote) error
 	afterVote  func(*cmtproto.Vote)
 	// withheld is called in place of afterVote if the guard did not admit the vote.
 	withheld func(*cmtproto.Vote)
@@ -87,7 +87,9 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 // SignVote also sends the vote. The lock that it implies is on record by then.
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.voted.Store(&position{vote.Height, vote.Round})
-	s.beforeVote()
+	if err := s.beforeVote(vote); err != nil {
+		return err
+	}
 	admitted := s.admitVote(vote)
 	if !admitted {
 		s.withheld(vote)

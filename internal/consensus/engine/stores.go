@@ -7,8 +7,12 @@ import (
 	"log/slog"
 
 	dbm "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 )
 
 // ErrDamaged is wrapped by an error that shows the stored bytes to be wrong, as
@@ -31,7 +35,7 @@ func openStores(dir string, logger *slog.Logger, onDamage func(error)) (*stores,
 	if err != nil {
 		return nil, err
 	}
-	s := &stores{db: db, blockDB: dbm.NewPrefixDB(db, []byte("b/")), stateDB: dbm.NewPrefixDB(db, []byte("s/"))}
+	s := &stores{db: db, blockDB: dbm.NewPrefixDB(db, []byte("b/")), stateDB: dbm.NewPrefixDB(unsynced{db}, []byte("s/"))}
 	s.state = sm.NewStore(s.stateDB, sm.StoreOptions{DiscardABCIResponses: true})
 	if err := catch(func() error { s.blocks = store.NewBlockStore(s.blockDB); return nil }); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -49,8 +53,23 @@ func HoldsNoBlock(dir string) bool {
 	return s.blocks.Height() == 0
 }
 
-// agree checks the stores against one another, and against the height of the app. Each is synced
-// before the next is written, so only a disk that lost synced writes fails.
+// lacksResultOf returns the newest block if the app has it and the state does not. The state store is not synced, so
+// a crash may then have taken the block's result too, without which CometBFT cannot bring the state up to the app.
+func (s *stores) lacksResultOf(state sm.State, app int64) *types.BlockMeta {
+	if app != s.blocks.Height() || state.LastBlockHeight != app-1 {
+		return nil
+	}
+	return s.blocks.LoadBlockMeta(app)
+}
+
+// saveResult stores what FinalizeBlock answers for a block.
+func (s *stores) saveResult(block *types.BlockMeta, appHash []byte) error {
+	result := &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(block.NumTxs), AppHash: appHash}
+	return s.state.SaveFinalizeBlockResponse(block.Header.Height, result)
+}
+
+// agree checks the stores against one another, and against the height of the app. A block is synced, with all that was
+// stored before it, before the app is given it. So only a disk that lost synced writes fails.
 func (s *stores) agree(state sm.State, app int64) error {
 	base, top := s.blocks.Base(), s.blocks.Height()
 	if app > top || app < base-1 || state.LastBlockHeight > top || state.LastBlockHeight < top-1 {

@@ -18,7 +18,10 @@ func (e *Engine) signerNeeds() signerNeeds {
 	return signerNeeds{
 		admitVote:  func(vote *cmtproto.Vote) bool { return e.poll.admitVote(vote) },
 		mayPropose: func(at position) bool { return e.poll.mayPropose(at) },
-		beforeVote: e.sendOwnBlock,
+		beforeVote: func(vote *cmtproto.Vote) error {
+			e.sendOwnBlock()
+			return e.syncLogFor(vote)
+		},
 		afterVote: func(vote *cmtproto.Vote) {
 			e.direct.sendVote(*vote)
 			e.voted(vote)

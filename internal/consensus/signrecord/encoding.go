@@ -12,11 +12,12 @@ import (
 // ErrOtherVersion says that a record was written by a later release. It is not lost, and must not be replaced.
 var ErrOtherVersion = errors.New("other_format")
 
+// fileVersion is that of the layout in pages.go. A file of version 1 states none, and is a single record.
+// A later release must state a higher one if this one would misread its records.
+const fileVersion = 2
+
 // stored is a Record as JSON. The last step is spelt out for whoever reads the file.
 type stored struct {
-	// Version is left out while it is 1. A later release must set it if this one would misread its records.
-	Version int `json:"version,omitempty"`
-
 	Height   int64 `json:"height,string"`
 	Round    int32 `json:"round"`
 	Step     int   `json:"step"`
@@ -41,6 +42,8 @@ type origin struct {
 	Key string `json:"key,omitempty"`
 	// Marked says that the writer kept a mark in memory (mark.go). The first release did not.
 	Marked bool `json:"marked,omitempty"`
+	// Write counts the records that were written to the file before this one.
+	Write int64 `json:"write,omitempty"`
 }
 
 func (s stored) checksum() string {
@@ -87,12 +90,11 @@ func encode(r Record, from origin) ([]byte, error) {
 }
 
 func decode(text []byte) (Record, origin, error) {
-	var s stored
-	err := json.Unmarshal(text, &s)
-	if s.Version > 1 {
-		return Record{}, origin{}, fmt.Errorf("%w: the record of signatures has version %d, and this release reads version 1", ErrOtherVersion, s.Version)
+	if err := checkVersion(text); err != nil {
+		return Record{}, origin{}, err
 	}
-	if err != nil {
+	var s stored
+	if err := json.Unmarshal(text, &s); err != nil {
 		return Record{}, origin{}, err
 	}
 	if s.Checksum != s.checksum() {

@@ -35,6 +35,10 @@ type File struct {
 	madeFor string // the key that the file names, if any
 	marked  string // the digest of the version on disk, if it is known to be the newest
 
+	// made is the identity of the file, if this process has made it, and writes is how often it has been written over.
+	made   string
+	writes int64
+
 	// Loss says why Open could not believe the file to be the newest, or is nil.
 	Loss error
 	// Unmarkable says why Open found no place for marks, or is nil. Every start then counts as a reboot.
@@ -67,9 +71,9 @@ func Open(path, chainID string) (*File, error) {
 	if err := checkWritable(path); err != nil {
 		return nil, fmt.Errorf("the record of signatures must be in a folder that can be written: %w", err)
 	}
-	// A process that was killed may have renamed the record and not synced that. Its last signature may be sent again
+	// A process that was killed may have written the record and not synced it. Its last signature may be sent again
 	// from here, and a power cut must not then take the record back.
-	if err := durable.SyncDir(filepath.Dir(path)); err != nil {
+	if err := errors.Join(syncIfPresent(path), durable.SyncDir(filepath.Dir(path))); err != nil {
 		return nil, err
 	}
 	f, err := Read(path, chainID)
@@ -85,6 +89,16 @@ func Open(path, chainID string) (*File, error) {
 		return f, nil
 	}
 	return f, m.set(f.marked) // That process may also have left a mark that names the version before.
+}
+
+func syncIfPresent(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // checkWritable finds at the start what the first signature would, which may come much later.
@@ -248,8 +262,35 @@ func (f *File) save(next Record) error {
 	return nil
 }
 
-// write is durable.WriteFile for contents that depend on the file which holds them. Each version is a new file.
+// write goes over a page of the file that this process has made. The first write of a process makes a new file, so
+// that a copy from an earlier run is known for one even if it is put back in place.
 func (f *File) write(record Record) error {
+	if identity, err := identify(f.path); err != nil || identity != f.made {
+		return f.replace(record)
+	}
+	write := f.writes + 1
+	text, err := f.encode(record, f.made, write)
+	if err != nil {
+		return err
+	}
+	index := int(write % 2)
+	contents, err := page(index, text)
+	if err != nil {
+		return err
+	}
+	if err := f.install(digest(text), func() error { return durable.Overwrite(f.path, contents, int64(index)*pageBytes) }); err != nil {
+		return err
+	}
+	f.writes = write
+	return nil
+}
+
+func (f *File) encode(record Record, identity string, write int64) ([]byte, error) {
+	return encode(record, origin{ChainID: f.chainID, File: identity, Key: f.madeFor, Marked: true, Write: write})
+}
+
+// replace is durable.WriteFile for contents that depend on the file which holds them.
+func (f *File) replace(record Record) error {
 	draftPath := f.path + ".draft"
 	if err := os.Remove(draftPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -258,16 +299,20 @@ func (f *File) write(record Record) error {
 	if err != nil {
 		return err
 	}
-	version, err := f.fill(draft, record)
+	identity, version, err := f.fill(draft, record)
 	if err := errors.Join(err, draft.Close()); err != nil {
 		return err
 	}
-	return f.install(draftPath, version)
+	if err := f.install(version, func() error { return durable.Rename(draftPath, f.path) }); err != nil {
+		return err
+	}
+	f.made, f.writes = identity, 0
+	return nil
 }
 
-// install puts a draft in the record's place. The mark names both versions meanwhile, so that a kill is never taken
+// install has put make a version durable. The mark names both versions meanwhile, so that a kill is never taken
 // for a rollback. It names only the new one before that one's signature can leave.
-func (f *File) install(draftPath, version string) error {
+func (f *File) install(version string, put func() error) error {
 	m, err := markOf(f.path)
 	if err != nil {
 		return err
@@ -277,36 +322,43 @@ func (f *File) install(draftPath, version string) error {
 			return err
 		}
 	}
-	if err := durable.Rename(draftPath, f.path); err != nil {
+	if err := put(); err != nil {
 		return err
 	}
 	f.marked = version
 	return m.set(version)
 }
 
-// fill writes and syncs a draft, and returns its digest.
-func (f *File) fill(draft *os.File, record Record) (version string, err error) {
-	identity, err := identify(draft.Name())
+// fill writes a record to both pages of a draft, and syncs it. It returns the draft's identity and the record's digest.
+func (f *File) fill(draft *os.File, record Record) (identity, version string, err error) {
+	identity, err = identify(draft.Name())
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
-	text, err := encode(record, origin{ChainID: f.chainID, File: identity, Key: f.madeFor, Marked: true})
+	text, err := f.encode(record, identity, 0)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
-	if _, err := draft.Write(text); err != nil {
-		return "", err
+	for index := range pageFrames {
+		contents, err := page(index, text)
+		if err != nil {
+			return "", "", err
+		}
+		if _, err := draft.Write(contents); err != nil {
+			return "", "", err
+		}
 	}
-	return digest(text), draft.Sync()
+	return identity, digest(text), draft.Sync()
 }
 
+// read returns the newest record in a file, still encoded.
 func read(path string) (text []byte, identity string, err error) {
-	text, err = os.ReadFile(path)
+	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, "", err
 	}
 	identity, err = identify(path)
-	return text, identity, err
+	return newestIn(file), identity, err
 }
 
 // identify returns what tells a file from every copy of it: its number, its birth, and the birth of its

@@ -183,7 +183,7 @@ func TestAFolderThatCannotBeWrittenIsFoundAtTheStart(t *testing.T) {
 
 func TestTheRecordOfALaterReleaseIsNotTakenForALostOne(t *testing.T) {
 	path := filepath.Join(t.TempDir(), FileName)
-	check(t, os.WriteFile(path, []byte(`{"height": [7], "version": 2}`), 0o600))
+	check(t, os.WriteFile(path, []byte(`{"height": [7], "version": 3}`), 0o600))
 	if _, err := Open(path, "any"); !errors.Is(err, ErrOtherVersion) {
 		t.Errorf("it opened with %v", err)
 	}

@@ -46,7 +46,7 @@ var (
 // for any other record, nor once this release has signed from that folder since the machine started. Nor does it for a
 // record from before that start: this release may have signed since, and a snapshot may have brought the record back.
 func Vouch(path string) error {
-	text, err := os.ReadFile(path)
+	text, _, err := read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

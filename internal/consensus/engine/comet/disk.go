@@ -77,11 +77,16 @@ func CountSecondVotes(state *consensus.State, like *types.Vote) {
 // private. Left open, the log would go on writing to a folder that may have moved.
 func Abandon(state *consensus.State) {
 	_ = state.Stop() // It reports an error if the start was never begun.
-	field := reflect.ValueOf(state).Elem().FieldByName("wal")
-	log := *(*consensus.WAL)(unsafe.Pointer(field.UnsafeAddr()))
-	if log.Stop() == nil {
+	if log := *logOf(state); log.Stop() == nil {
 		log.Wait()
 	}
+}
+
+// UseLog gives a consensus that has not started a log that has. CometBFT then opens none of its own, and stops this one.
+func UseLog(state *consensus.State, log consensus.WAL) { *logOf(state) = log }
+
+func logOf(state *consensus.State) *consensus.WAL {
+	return (*consensus.WAL)(unsafe.Pointer(reflect.ValueOf(state).Elem().FieldByName("wal").UnsafeAddr()))
 }
 
 // RestartStores makes a block the first of the block store, and state the state after it. It returns the block store

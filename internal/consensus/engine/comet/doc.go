@@ -30,6 +30,7 @@
 //	             A lock that is set before the start is kept              A height may never be decided
 //	             So is a claim of a quorum, for any round                 A height may never be decided
 //	             A failed replay leaves the private log open              A panic, or a log left open
+//	             A log that is set before the start is used               A lock's block is lost in a power cut
 //
 // The package has no policy. When to skip a round or help a peer is decided in package engine, and what CometBFT
 // fails to check in a block or a vote is checked in package intake.
