@@ -15,11 +15,15 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// globalRoundTrip is that of validators on three continents.
+const globalRoundTrip = 150 * time.Millisecond
+
 // genesisFlags describe a new network but for its validators, to both `halyard init` and `halyard genesis`.
 type genesisFlags struct {
 	dir, chainID      string
 	custodians, funds []string
 	threshold         int
+	roundTrip         time.Duration
 	stockDomains      bool
 	mainnetReplay     bool
 }
@@ -29,6 +33,8 @@ func (f *genesisFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
+	flags.DurationVar(&f.roundTrip, "round-trip", globalRoundTrip,
+		"the ping within which a typical validator reaches two thirds of the others, such as 2ms in one city; it sets the block interval for good")
 	// This lets Hyperliquid's bots trade here with their testnet setting; there is no gain to measure. It is off
 	// because such a signature is also good on Hyperliquid's testnet, and on any other network that accepts it. Turn
 	// it on if such bots must run here, with keys that they use nowhere else. See
@@ -50,6 +56,9 @@ func (f *genesisFlags) warn(out io.Writer, g *genesis.Genesis) {
 }
 
 func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
+	if f.roundTrip < 0 {
+		return nil, fmt.Errorf("%w: --round-trip cannot be negative", usage.Err)
+	}
 	accounts, err := parseFunds(f.funds)
 	if err != nil {
 		return nil, err
@@ -58,7 +67,7 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 		ChainID:    f.chainID,
 		Time:       time.Now().UTC().Truncate(time.Millisecond),
 		Draw:       rand.Text(),
-		Rules:      genesis.DefaultRules(),
+		Rules:      genesis.RulesFor(f.roundTrip),
 		Markets:    config.DefaultMarkets(),
 		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold, Founding: rand.Text()},
 		Accounts:   accounts,

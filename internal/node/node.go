@@ -202,7 +202,7 @@ var errJump = errors.New("jumping to a later ledger")
 
 // seekJump returns errJump when the validator is far behind and can skip ahead.
 func (n *node) seekJump(ctx context.Context, consensus *engine.Engine) error {
-	snapshot, err := n.ledgers.Seek(ctx, consensus, n.Settings.StateSyncAfter)
+	snapshot, err := n.ledgers.Seek(ctx, consensus, n.Settings.JumpAfter(n.Genesis))
 	n.jump = &snapshot
 	return cmp.Or(err, errJump)
 }

@@ -135,14 +135,14 @@ func (o *observer) assemble() error {
 		return err
 	}
 	o.census = census.New(census.Config{
-		Validators: len(o.Genesis.Validators), Control: o.peers, Blocks: o.archive,
+		Validators: len(o.Genesis.Validators), Control: o.peers, Blocks: o.archive, Pace: o.Genesis.Rules.Pace(),
 		Judge: func(unit.Validator) (lied, passedOver bool) { return false, false }, // it sees none of their messages
 	})
 	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Disk: disk, Dir: o.Dir, Logger: o.Logger}
 	o.replica = replica.New(book, height, state)
 	o.follower = follow.NewFollower(follow.FollowerConfig{
 		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Head: o.voter.Head, Replica: o.replica,
-		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.StateSyncAfter, Previews: o.previews, Logger: o.Logger,
+		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.JumpAfter(o.Genesis), Previews: o.previews, Logger: o.Logger,
 	})
 
 	nobody := unit.Validator(len(addresses)) // a number that no upstream has
@@ -153,7 +153,7 @@ func (o *observer) assemble() error {
 	o.seeker = recovery.NewObserverSeeker(recovering, len(addresses))
 	o.backfill = recovery.NewBackfill(recovering, o.archive, o.Txs, len(addresses))
 	o.outcomes = outcomes.New(outcomes.Config{
-		Self: nobody, Validators: len(addresses), Control: o.peers, Annex: o.peers, Archive: o.archive,
+		Self: nobody, Validators: len(addresses), Control: o.peers, Annex: o.peers, Archive: o.archive, Pace: o.Genesis.Rules.Pace(),
 		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },
 		Logger: o.Logger,
 	})
@@ -275,7 +275,7 @@ func (o *observer) describe() *health.Observer {
 
 // readiness is node.readiness for an observer.
 func (o *observer) readiness() health.Report {
-	r := health.Report{Name: "observer", ChainID: o.Genesis.ChainID, Version: o.Version, Observer: new(health.Observer)}
+	r := health.Report{Name: "observer", ChainID: o.Genesis.ChainID, Version: o.Version, Pace: o.Genesis.Rules.Pace(), Observer: new(health.Observer)}
 	r.NodeKey = signature.KeyOf(o.Key)
 	if o.running.Load() == nil {
 		return r

@@ -17,7 +17,7 @@ func (n *node) readiness() health.Report {
 	if n.observer != nil {
 		return n.observer.readiness()
 	}
-	r := health.Report{Name: n.Genesis.Validators[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version}
+	r := health.Report{Name: n.Genesis.Validators[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version, Pace: n.Genesis.Rules.Pace()}
 	r.NodeKey = signature.KeyOf(n.Key)
 	s := n.running.Load()
 	if s == nil {

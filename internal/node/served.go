@@ -130,7 +130,7 @@ func (s shared) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 
 // checkBook refuses to show a book that the census would call lagging.
 func (s shared) checkBook(height unit.Height) error {
-	if head := s.voter.Head.Load().Height; census.Trails(height, head) {
+	if head := s.voter.Head.Load().Height; census.Trails(height, head, s.Genesis.Rules.Pace()) {
 		return refusal.Errorf(refusal.CatchingUp, "this validator's book is %d blocks behind; ask another", head-height)
 	}
 	return nil
@@ -164,7 +164,7 @@ func (s served) Status() api.Status {
 	status.Gossip = &halyardv1.GossipTotals{
 		Batches: heard.Received, Bytes: s.orders.Stats().BytesReceived, DistinctBatches: heard.Kept, DistinctBytes: heard.KeptBytes,
 	}
-	status.Witnessing = census.Witnessing(status.Voting, book.HasBook, book.Height, head.Height)
+	status.Witnessing = census.Witnessing(status.Voting, book.HasBook, book.Height, head.Height, s.Genesis.Rules.Pace())
 	for v := range s.Genesis.Validators {
 		if s.control.Connected(v) {
 			status.Peers++

@@ -25,6 +25,22 @@ type Network struct {
 // F is the number of faulty validators that the network tolerates.
 func (n Network) F() int { return (n.Validators - 1) / 3 }
 
+// QuorumRoundTrip is the round trip within which the median validator reaches over two thirds of all.
+func (n Network) QuorumRoundTrip() time.Duration {
+	regions := n.RegionOf[:n.Validators]
+	reaches := make([]time.Duration, len(regions))
+	for v, from := range regions {
+		trips := make([]time.Duration, len(regions))
+		for peer, to := range regions {
+			trips[peer] = n.RTT[from][to]
+		}
+		slices.Sort(trips)
+		reaches[v] = trips[2*len(trips)/3]
+	}
+	slices.Sort(reaches)
+	return reaches[len(reaches)/2]
+}
+
 // OrdersFaultsLate reports whether the fault order depends on the chain's height at time 0.
 func (n Network) OrdersFaultsLate() bool {
 	return n.FaultOrder == "proposer" || n.FaultOrder == "address"

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Notice is how many blocks after the one that commits a decree its charter begins.
+	// Notice is how many blocks after the one that commits a decree its charter begins, at the usual interval.
 	Notice unit.Height = 256
 	// MaxSignatures is as many as fit in an envelope.
 	MaxSignatures = 240
@@ -132,12 +132,12 @@ func (h History) admitChanges(changes Changes) error {
 }
 
 // Enact is the History after the block at a height has committed d, which Admit and CheckSignatures have passed.
-func (h History) Enact(d *Decree, height unit.Height) History {
+func (h History) Enact(d *Decree, height unit.Height, rules *genesis.Rules) History {
 	terms := h.Newest().Amendable()
 	if err := d.Changes.amend(terms); err != nil {
 		panic(fmt.Sprint("charter: a decree is enacted that was not admitted: ", err))
 	}
-	return append(slices.Clip(h), Charter{Height: height + Notice, Decree: d.Hash(), Changes: d.Changes, terms: terms})
+	return append(slices.Clip(h), Charter{Height: height + rules.Blocks(Notice), Decree: d.Hash(), Changes: d.Changes, terms: terms})
 }
 
 func (d *Decree) appendContent(b []byte) []byte {

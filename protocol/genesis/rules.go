@@ -59,7 +59,7 @@ type Rules struct {
 // DefaultRules suit a public network.
 func DefaultRules() Rules {
 	return Rules{
-		BlockInterval: 250 * unit.Millisecond,
+		BlockInterval: UsualInterval,
 		NonceBehind:   30 * unit.Second,
 		NonceAhead:    5 * unit.Second,
 		MaxLifetime:   30 * 24 * 3600 * 4,

@@ -57,7 +57,7 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 		}
 		waiting := f.review(head)
 		for _, h := range waiting {
-			live := h+liveHeights > head && !syncing()
+			live := h+f.blocks(liveHeights) > head && !syncing()
 			if (!due && h > f.Archive.BookHeight()) || (!live && time.Since(lastOld) < tick) {
 				continue
 			}
@@ -95,7 +95,7 @@ func (f *fetcher) awaitChange(ctx context.Context, head unit.Height, workLeft bo
 // review takes in the blocks up to head, drops the heights that are no longer
 // sought, and returns in order those for which nobody has been asked.
 func (f *fetcher) review(head unit.Height) (waiting []unit.Height) {
-	oldest := max(head, maxSought) - maxSought + 1
+	oldest := head - min(head, f.blocks(maxSought)) + 1
 	var added []unit.Height
 	for h := max(f.seen+1, oldest); h <= head; h++ { // only this goroutine changes seen
 		if !f.Archive.HasOutcomes(h) {

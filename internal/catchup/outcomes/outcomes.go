@@ -28,6 +28,7 @@ import (
 type Config struct {
 	Self           unit.Validator
 	Validators     int
+	Pace           int // see genesis.Rules.Pace; 0 means 1
 	Control, Annex mesh.Network
 	Archive        *archive.Archive
 	// BookLag is how long a committed block has been waiting for this validator's book.
@@ -38,6 +39,9 @@ type Config struct {
 	Fetched func(unit.Time, []block.Statement)
 	Logger  *slog.Logger
 }
+
+// blocks is how many blocks stand for so many of the usual interval.
+func (c *Config) blocks(usual unit.Height) unit.Height { return usual * unit.Height(max(c.Pace, 1)) }
 
 // Service is both sides: it fetches statements, and serves those who do.
 type Service struct {

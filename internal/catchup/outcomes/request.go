@@ -79,7 +79,7 @@ func (f *fetcher) askNext(r *request, tried map[int]bool) (peer int, patience ti
 	reachable, current := make([]bool, f.Validators), make([]bool, f.Validators)
 	for p := range f.Validators {
 		reachable[p] = p != int(f.Self) && !tried[p] && f.Control.Connected(p)
-		current[p] = reachable[p] && f.PeerBook(unit.Validator(p))+advertLag >= r.Height
+		current[p] = reachable[p] && f.PeerBook(unit.Validator(p))+f.blocks(advertLag) >= r.Height
 	}
 	now := time.Now()
 	f.mu.Lock()

@@ -209,7 +209,7 @@ func (a *anchorer) run(ctx context.Context) error {
 		if _, err := a.Replica.Position.Await(ctx, func(p replica.Position) bool { return p.HasBook }); err != nil {
 			return err
 		}
-		period := anchorPeriods * periodOf(a.Replica.Position.Load().Book.Orders)
+		period := anchorPeriods * periodOf(a.Replica.Position.Load().Book.Orders, a.Genesis.Rules.Pace())
 		height := (a.Head.Load().Height/period + 1) * period
 		// The last anchor has until shortly before this one to be signed.
 		head, err := a.Head.Await(ctx, func(h voter.Head) bool { return h.Height+minPeriod >= height })

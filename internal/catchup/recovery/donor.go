@@ -20,7 +20,7 @@ type donor struct {
 }
 
 func newDonor(cfg Config) *donor {
-	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(2 * len(cfg.Genesis.Validators))}
+	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(2*len(cfg.Genesis.Validators), cfg.Genesis.Rules.Pace())}
 }
 
 func (d *donor) onWant(from unit.Validator, w *want) {

@@ -21,7 +21,7 @@ func TestOnlyAProvedCharterShowsThatAnUpgradeIsNeeded(t *testing.T) {
 	g := testkit.WithOperators(testkit.Genesis(4, 1))
 	state := ledger.New(g)
 	proof := state.ProveCharters()
-	proof.Charters = proof.Charters.Enact(testkit.Decree(g), 1)
+	proof.Charters = proof.Charters.Enact(testkit.Decree(g), 1, &g.Rules)
 	later := append(wire.AppendBytes([]byte{0}, proof.Append(nil)), "records in a layout to come"...)
 
 	if _, err := ReadLedgerWithRoot(bytes.NewReader(later), g, charter.Notice, proof.Root()); !errors.Is(err, genesis.ErrUpgradeNeeded) {

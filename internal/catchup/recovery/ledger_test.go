@@ -62,7 +62,7 @@ func TestADonorChargesForTheLedgerAndMakesADebtorWait(t *testing.T) {
 // the design peak, and there are three blocks a second.
 func TestLiarsGetFewLedgers(t *testing.T) {
 	const liars, ledgerBytes, blocksPerHour = 19, 12 << 20, 3 * 3600
-	r := newRation(60)
+	r := newRation(60, 1)
 	now := time.Unix(0, 0)
 	var written [3]int // by hour
 	for height := unit.Height(ledgerPeriod); height < 3*blocksPerHour; height += ledgerPeriod {

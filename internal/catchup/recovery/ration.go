@@ -11,7 +11,7 @@ import (
 // donors that see slightly different sizes or debts still meet, at the larger.
 const (
 	// The period is at least minPeriod blocks, and more for a large book, so
-	// that it comes to at most ordersPerBlock written out for each block.
+	// that it comes to at most ordersPerBlock written out for each block of the usual interval.
 	minPeriod      = 8
 	ordersPerBlock = 100_000
 	// An asker that cannot use the last checkpoint need not wait for the period.
@@ -47,6 +47,7 @@ const askLife = 2 * askEvery
 // is written share the debt, so an outage of many costs each of them little, and
 // what liars can have written in all is bounded by their number.
 type ration struct {
+	pace   int
 	askers []asker               // by validator
 	recent [maxBurst]unit.Height // of the last checkpoints, newest first; 0 for none
 	// stalled says that trading has stopped, perhaps for want of the very book that is asked for. No debt then counts.
@@ -82,7 +83,9 @@ func (a *asker) doublings(now time.Time) uint64 {
 	return min(1+(debt-credit)/doublingDebt, longestWait)
 }
 
-func newRation(validators int) *ration { return &ration{askers: make([]asker, validators)} }
+func newRation(validators, pace int) *ration {
+	return &ration{askers: make([]asker, validators), pace: pace}
+}
 
 // ask notes a want, which came when the ledger was at head.
 func (r *ration) ask(v unit.Validator, w want, head unit.Height, now time.Time) {
@@ -98,7 +101,7 @@ func (r *ration) ask(v unit.Validator, w want, head unit.Height, now time.Time) 
 func (r *ration) grant(height unit.Height, orders uint64, now time.Time) (due []unit.Validator) {
 	for v := range r.askers {
 		a := &r.askers[v]
-		if a.asking(now) && height > max(a.since, r.recent[0]) && height%r.step(a, height, periodOf(orders), now) == 0 {
+		if a.asking(now) && height > max(a.since, r.recent[0]) && height%r.step(a, height, periodOf(orders, r.pace), now) == 0 {
 			due = append(due, unit.Validator(v))
 		}
 	}
@@ -148,9 +151,9 @@ func (r *ration) step(a *asker, height, period unit.Height, now time.Time) unit.
 	return period / busySteps
 }
 
-func periodOf(orders uint64) unit.Height {
+func periodOf(orders uint64, pace int) unit.Height {
 	period := unit.Height(minPeriod)
-	for uint64(period)*ordersPerBlock < orders {
+	for uint64(period)*ordersPerBlock < orders*uint64(pace) {
 		period *= 2
 	}
 	return period

@@ -26,7 +26,7 @@ type chain struct {
 const blocksPerHour = 3 * 3600
 
 func chainAt(height unit.Height, orders uint64) *chain {
-	return &chain{ration: newRation(60), orders: orders, height: height, now: time.Unix(1e9, 0)}
+	return &chain{ration: newRation(60, 1), orders: orders, height: height, now: time.Unix(1e9, 0)}
 }
 
 // block has the askers ask, and returns those for whom the next block is written out.
@@ -192,11 +192,11 @@ func TestLiarsCannotPushACheckpointOffTheShelfWhileItIsFetched(t *testing.T) {
 // The asker is forgiven every debt, as if liars took turns, so only the period and the limit on bursts hold it.
 func TestAskingAfterAnyPauseGainsNothing(t *testing.T) {
 	for _, orders := range []uint64{10, peakOrders} {
-		period := periodOf(orders)
+		period := periodOf(orders, 1)
 		for pause := range 4 * period {
 			for burst := 1; burst <= maxBurst; burst++ {
 				c := chainAt(0, orders)
-				for c.ration = newRation(1); c.height < 100*period; {
+				for c.ration = newRation(1, 1); c.height < 100*period; {
 					for range burst {
 						for c.askers[0].clearAt = c.now; c.block(want{math.MaxUint64}, 0) == nil; {
 						}

@@ -125,7 +125,8 @@ func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(
 // checkAge refuses an anchor that is followed by over maxCopyBlocks. That must be done before any batches are kept, or
 // each liar could leave on disk those of another stretch of the chain. Each block is counted once for all donors.
 func (s *spool) checkAge(anchor, head unit.Height) error {
-	if head-anchor <= maxCopyBlocks {
+	most := maxCopyBlocks * s.cfg.Genesis.Rules.Pace()
+	if head-anchor <= unit.Height(most) {
 		return nil
 	}
 	s.countMu.Lock()
@@ -134,7 +135,7 @@ func (s *spool) checkAge(anchor, head unit.Height) error {
 		s.count = &blockCount{after: head} // A later head has the same ledger, so it adds only empty blocks.
 	}
 	count := s.count
-	for count.after > anchor && count.blocks <= maxCopyBlocks {
+	for count.after > anchor && count.blocks <= most {
 		step, err := s.cfg.stepAt(count.after)
 		if err != nil {
 			return err
@@ -144,7 +145,7 @@ func (s *spool) checkAge(anchor, head unit.Height) error {
 		}
 		count.after--
 	}
-	if count.blocks > maxCopyBlocks && anchor <= count.after {
+	if count.blocks > most && anchor <= count.after {
 		return errOldAnchor
 	}
 	return nil

@@ -91,7 +91,7 @@ func (c Config) writeSteps(w io.Writer, from, to unit.Height) error {
 // Before each section it tells expect how large that may be.
 func (r *copyReader) takeSteps(from, to unit.Height, expect func(bytes int64)) error {
 	limit := maxStepBytes(len(r.cfg.Genesis.Validators))
-	for range maxCopyBlocks + 1 {
+	for range maxCopyBlocks*r.cfg.Genesis.Rules.Pace() + 1 {
 		expect(limit)
 		section, err := readSection(r.from, limit)
 		if err != nil || len(section) == 0 {

@@ -173,7 +173,7 @@ if validators with five sixths of the power are voting and have it.`,
 		if err != nil {
 			return err
 		}
-		view.Begins = height + charter.Notice
+		view.Begins = height + view.noticeBlocks
 		return doneInPart(s.report(view, "%v\nEnacted at height %d.", view, height))
 	})
 	// This lets an upgrade go ahead while over a sixth of the validators are away or lying; there is no gain to measure. It is

@@ -31,8 +31,9 @@ type decreeView struct {
 	Readiness *readiness  `json:"readiness,omitempty"`
 	Obstacle  string      `json:"obstacle,omitempty"` // the text of refusal
 
-	refusal error         // why it cannot be sent now
-	notice  time.Duration // the least time that charter.Notice blocks take
+	refusal      error // why it cannot be sent now
+	noticeBlocks unit.Height
+	notice       time.Duration // the least time that those take
 }
 
 func protocolOf(d *charter.Decree) genesis.Protocol {
@@ -41,11 +42,11 @@ func protocolOf(d *charter.Decree) genesis.Protocol {
 }
 
 func (s *session) viewDecree(d *charter.Decree) *decreeView {
-	validators := s.genesis.Validators
+	validators, notice := s.genesis.Validators, s.genesis.Rules.Blocks(charter.Notice)
 	v := &decreeView{
 		Hash: d.Hash().String(), ChainID: s.genesis.ChainID, Amends: d.Amends, Protocol: protocolOf(d), Expires: d.Expires.Clock(),
 		Signers: []string{}, QuorumPower: validators.Quorum(),
-		notice: time.Duration(charter.Notice) * s.genesis.Rules.BlockInterval.Duration(),
+		noticeBlocks: notice, notice: time.Duration(notice) * s.genesis.Rules.BlockInterval.Duration(),
 	}
 	for _, signed := range d.Signatures {
 		if int(signed.Seat) < len(validators) {
@@ -94,7 +95,7 @@ func (v *decreeView) String() string {
 	if v.Begins != 0 {
 		line("When:", "at height %d.", v.Begins)
 	} else {
-		line("When:", "%d blocks (%v or more) after it is sent. It cannot be taken back.", charter.Notice, v.notice.Truncate(time.Second))
+		line("When:", "%d blocks (%v or more) after it is sent. It cannot be taken back.", v.noticeBlocks, v.notice.Truncate(time.Second))
 		line("Expires:", "%s, unless it has been sent.", v.Expires.Format(time.RFC3339))
 	}
 	line("Signed:", "by %s: a power of %d, and it needs %d.", cmp.Or(strings.Join(v.Signers, ", "), "nobody"), v.SignedPower, v.QuorumPower)

@@ -99,7 +99,7 @@ func fillsCommand() *cobra.Command {
 validators' signatures, and has the same height and sequence at all of them. A validator
 that lies can leave some out of one account's list: compare another's with --via.
 
-Without --from, the search goes back about 131,000 blocks. If that leaves the list
+Without --from, the search goes back at least 9 hours. If that leaves the list
 short it says so, in JSON with more_may_exist and searched_from.`,
 		Example: "  halyard fills\n  halyard fills bob --via 2 --json\n  halyard fills --all --market BTC --follow",
 		Args:    usage.Arguments(0, 1),
@@ -174,7 +174,7 @@ func (f *fillsFlags) search(ctx context.Context, s *session) (fills []fillView, 
 		return s.viewFills(blocks, f.keep), unit.Height(f.from), err
 	}
 	from, fills = head.Height+1, []fillView{}
-	for step := unit.Height(8); len(fills) < f.limit && from > 1 && step < f.depth; step *= 2 {
+	for step := unit.Height(8); len(fills) < f.limit && from > 1 && step < s.genesis.Rules.Blocks(f.depth); step *= 2 {
 		to := from - 1
 		from -= min(step, to)
 		blocks, err := s.client.PastFills(ctx, from, to, f.accounts...)

@@ -85,6 +85,8 @@ type Config struct {
 	// ProposeTimeout is how long round 0 waits for a block. It must cover
 	// App.Propose and the block's journey. Later rounds wait longer.
 	ProposeTimeout time.Duration
+	// Pace is how many blocks come in the 250 ms of a usual one; 0 means 1.
+	Pace int
 	// MaxBlockBytes bounds the total size of a block's txs.
 	MaxBlockBytes int64
 	// KeepBlocks is how many of the newest blocks to keep; 0 keeps all.

@@ -102,7 +102,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		began:     now,
 		wake:      make(chan struct{}, 1),
 		guard:     signguard.New(guarded, applied+1, now),
-		status:    signguard.NewSyncStatus(powers, applied),
+		status:    signguard.NewSyncStatus(powers, applied).AtPace(cfg.Pace),
 		peers:     make([]polledPeer, len(cfg.Validators)),
 	}
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)

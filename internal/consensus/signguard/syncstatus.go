@@ -21,6 +21,7 @@ const (
 // was paused or is cut off finds that out, although it hears nothing.
 type SyncStatus struct {
 	powers  PeerPowers
+	pace    int64
 	proven  int64 // the highest block that is known to be decided
 	applied int64 // the highest block that the app has
 	current lease
@@ -56,7 +57,13 @@ type PeerStatus struct {
 // NewSyncStatus returns the status of a validator that has just started, with its app at that height.
 func NewSyncStatus(powers PeerPowers, applied int64) *SyncStatus {
 	peers := make([]PeerStatus, powers.Validators())
-	return &SyncStatus{powers: powers, proven: applied, applied: applied, peers: peers}
+	return &SyncStatus{powers: powers, pace: 1, proven: applied, applied: applied, peers: peers}
+}
+
+// AtPace suits a new status to a network that makes so many blocks where the usual one makes one, and returns it.
+func (s *SyncStatus) AtPace(pace int) *SyncStatus {
+	s.pace = int64(max(pace, 1))
+	return s
 }
 
 // Hear takes in a peer's answer. Call Review afterwards.
@@ -128,13 +135,13 @@ func (s *SyncStatus) near() bool {
 
 // Current reports whether the validator has recent evidence that it has the newest blocks.
 func (s *SyncStatus) Current(now time.Time) bool {
-	return s.current.holds(now) && s.proven <= s.applied+farLag && s.own != Outdated
+	return s.current.holds(now) && s.proven <= s.applied+farLag*s.pace && s.own != Outdated
 }
 
 // InTouch reports whether the validator is current, or else the chain seems to have halted since it was.
 // Liars can bring that about, so it decides only what is safe on any ledger, such as whether to take cancels.
 func (s *SyncStatus) InTouch(now time.Time) bool {
-	return s.inTouch.holds(now) && s.proven <= s.applied+farLag && s.own != Outdated
+	return s.inTouch.holds(now) && s.proven <= s.applied+farLag*s.pace && s.own != Outdated
 }
 
 // NeedsEvidence reports whether it is time to poll the peers, because the validator is not current or soon will not be.

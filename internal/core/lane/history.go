@@ -47,7 +47,7 @@ func (s *Store) Commit(height unit.Height, cut block.Cut, now unit.Time) {
 	}
 	s.height = height
 	for i, l := range s.lanes {
-		l.commit(height, cut[i], now)
+		l.commit(height, cut[i], now, strayLife*s.pace)
 		// A cut that picks another branch gives the chain its room afresh. Without this,
 		// a liar could so leave a whole abandoned chain behind at each of strayLife blocks.
 		s.makeRoom(l)

@@ -175,11 +175,11 @@ func (l *lane) relink(height unit.Height, now unit.Time) {
 }
 
 // commit moves the lane's base to tip, which picks the branch of any fork, and drops old strays.
-func (l *lane) commit(height unit.Height, tip block.Tip, now unit.Time) {
+func (l *lane) commit(height unit.Height, tip block.Tip, now unit.Time, life unit.Height) {
 	if l.hasOpenLie() && !l.forkedAfter(tip) {
 		l.lieClosed = now
 	}
 	l.committed = tip
 	l.relink(height, now)
-	l.evict(func(e *entry) bool { return e.touched+strayLife < height && e.walks == 0 })
+	l.evict(func(e *entry) bool { return e.touched+life < height && e.walks == 0 })
 }

@@ -30,16 +30,23 @@ const maxDecodedWork = 2 * MaxBlockWork
 type Store struct {
 	lanes  []*lane
 	limits limits
-	clock  unit.Time // when a batch was last added
+	pace   unit.Height // see AtPace
+	clock  unit.Time   // when a batch was last added
 	history
 }
 
 // NewStore is an empty store whose committed cut is the start of every lane.
 func NewStore(validators int) *Store {
-	s := &Store{limits: limitsFor(validators), lanes: make([]*lane, validators)}
+	s := &Store{limits: limitsFor(validators), pace: 1, lanes: make([]*lane, validators)}
 	for i := range s.lanes {
 		s.lanes[i] = newLane(s.limits.quota)
 	}
+	return s
+}
+
+// AtPace suits a new store to a network with that pace (see genesis.Rules.Pace), and returns it.
+func (s *Store) AtPace(pace int) *Store {
+	s.pace = unit.Height(pace)
 	return s
 }
 

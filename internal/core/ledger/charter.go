@@ -144,7 +144,7 @@ func (d *Draft) enact(x *envelope.Excerpt) refusal.Code {
 	if err := d.checkDecreeSignatures(decree); err != nil {
 		return refusal.CodeOf(err)
 	}
-	d.charters = d.charters.Enact(decree, d.height)
+	d.charters = d.charters.Enact(decree, d.height, d.rules)
 	d.body.Decree = new(cloneExcerpt(x))
 	return refusal.None
 }

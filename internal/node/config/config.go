@@ -12,6 +12,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,7 +50,7 @@ type Config struct {
 	// of them fits in 1 TB. It is off because what every validator has pruned is gone for good. Turn it on if the disk
 	// cannot hold the whole chain. See journal/bug-47-disk-fills.md and journal/bug-111-history-outlasts-blocks.md.
 	KeepBlocks     uint64  `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
-	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
+	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves. 0 means those of about a minute."`
 	MemoryMiB      int     `toml:"memory_mib" comment:"The memory that this node may use. 0 means what its cgroup allows, or else all of the machine's.\nThe design peak needs 4096."`
 	Listen         Listen  `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	API            API     `toml:"api"`
@@ -179,7 +180,6 @@ func Default() Config {
 		Follow:         Follow{Upstreams: []string{}, Admit: []unit.Key{}},
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
-		StateSyncAfter: 256,
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
 		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
 		Gossip:         Gossip{DirectKiB: 24 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 320},
@@ -205,8 +205,14 @@ func Parse(text []byte) (Config, error) {
 	return c, err
 }
 
+// JumpAfter is state_sync_after on the network of g.
+func (c *Config) JumpAfter(g *genesis.Genesis) uint64 {
+	const usualBlocks = 256
+	return cmp.Or(c.StateSyncAfter, uint64(g.Rules.Blocks(usualBlocks)))
+}
+
 // minKeepBlocks leaves a peer the blocks that follow any ledger on offer. It is also
-// more than archive.MaxUnsaved, the blocks that a restart may have to replay.
+// more than the blocks that a restart may have to replay.
 const minKeepBlocks = 64
 
 // checkKeepBlocks requires a node that guards real money to keep the blocks behind all else that it keeps.
@@ -242,7 +248,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
 		c.checkKeepBlocks(g),
-		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
+		within("state_sync_after", c.StateSyncAfter, 0, math.MaxInt32),
 		within("memory_mib", c.MemoryMiB, 0, 1<<24),
 		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
 		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),

@@ -118,7 +118,7 @@ func (g *Gossip) chase(from unit.Validator, v view) {
 	b.reviewedUntil = now + span(tickInterval)
 	latency := g.repair.latency()
 	_, _, ledger := g.store.Heights()
-	if g.parking || g.IsStarved() || latency >= chaseLatency || p.book > ledger+farAhead {
+	if g.parking || g.IsStarved() || latency >= chaseLatency || p.book > ledger+g.cfg.Genesis.Rules.Blocks(farAhead) {
 		return
 	}
 	mayAskForForks := now >= b.forksChasedUntil

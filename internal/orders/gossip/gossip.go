@@ -183,7 +183,7 @@ func New(cfg Config) *Gossip {
 		diskWake: newSignal(),
 		bookNews: make(chan func(), maxBookNews),
 		stopped:  make(chan struct{}),
-		store:    lane.NewStore(n),
+		store:    lane.NewStore(n).AtPace(cfg.Genesis.Rules.Pace()),
 		peers:    newPeers(n),
 		inbox:    newInbox(n),
 		ration:   newRation(n),

@@ -161,7 +161,7 @@ func (r *round) leaders() (leaders []unit.Validator) {
 			p.ripen()
 		}
 		switch {
-		case p.ripe == nil || r.now < p.shunnedUntil || p.book > ledger+farAhead || !r.audible(unit.Validator(i)):
+		case p.ripe == nil || r.now < p.shunnedUntil || p.book > ledger+r.cfg.Genesis.Rules.Blocks(farAhead) || !r.audible(unit.Validator(i)):
 		case r.now < p.mistrustedUntil:
 			mistrusted = append(mistrusted, unit.Validator(i))
 		default:

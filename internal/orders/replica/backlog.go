@@ -12,7 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Bounds on the backlog.
+// Bounds on the backlog, in blocks of the usual interval.
 const (
 	// A book that trails by more than maxBacklog blocks is lost. Empty ones do not count,
 	// since they are all that is committed while every book waits.
@@ -37,6 +37,7 @@ type step struct {
 // consensus never waits for a match.
 type backlog struct {
 	first  unit.Height
+	pace   int
 	began  time.Time
 	newest *watch.Value[unit.Height]
 
@@ -51,6 +52,7 @@ type backlog struct {
 // newBacklog begins after the block of that height, of which it knows only the ledger.
 func newBacklog(height unit.Height, after *ledger.State) *backlog {
 	return &backlog{
+		pace:  after.Genesis().Rules.Pace(),
 		first: height, began: time.Now(), newest: watch.New(height), steps: map[unit.Height]step{height: {after: after}}, floor: height,
 	}
 }
@@ -71,20 +73,20 @@ func (b *backlog) add(height unit.Height, s step) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.steps[height] = s
-	if b.steps[height-maxBacklog].header == nil {
-		delete(b.steps, height-maxBacklog)
+	if b.steps[height-b.maxBlocks()].header == nil {
+		delete(b.steps, height-b.maxBlocks())
 	}
 	if s.header != nil {
 		b.full = append(b.full, height)
 	}
-	if len(b.full) > maxBacklog {
+	if len(b.full) > int(b.maxBlocks()) {
 		b.floor = b.full[0]
 		b.full = b.full[1:]
 		delete(b.steps, b.floor)
 	}
-	if old, ok := b.steps[height-keptStates]; ok {
+	if old, ok := b.steps[height-b.keptStates()]; ok {
 		old.after = nil
-		b.steps[height-keptStates] = old
+		b.steps[height-b.keptStates()] = old
 	}
 	b.newest.Store(height)
 }
@@ -96,7 +98,7 @@ func (b *backlog) pass(height unit.Height) {
 	defer b.mu.Unlock()
 	b.passed = height
 	offered := height - height%LedgerPeriod
-	for old := height - min(height, keptStates); old < height; old++ {
+	for old := height - min(height, b.keptStates()); old < height; old++ {
 		if s := b.steps[old]; s.after != nil && old != offered {
 			s.after = nil
 			b.steps[old] = s
@@ -108,7 +110,7 @@ func (b *backlog) pass(height unit.Height) {
 func (b *backlog) oldestState() unit.Height {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return max(max(b.newest.Load()+1, b.first+keptStates)-keptStates, b.passed)
+	return max(max(b.newest.Load()+1, b.first+b.keptStates())-b.keptStates(), b.passed)
 }
 
 func (b *backlog) get(height unit.Height) (step, bool) {
@@ -127,9 +129,12 @@ func (b *backlog) lastOldEmpty(height unit.Height) unit.Height {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	newest := b.newest.Load()
-	last := max(b.first, newest-min(newest, maxBacklog))
+	last := max(b.first, newest-min(newest, b.maxBlocks()))
 	if next, _ := slices.BinarySearch(b.full, height); next < len(b.full) {
 		last = min(last, b.full[next]-1)
 	}
 	return max(last, height)
 }
+
+func (b *backlog) maxBlocks() unit.Height  { return maxBacklog * unit.Height(b.pace) }
+func (b *backlog) keptStates() unit.Height { return keptStates * unit.Height(b.pace) }

@@ -259,7 +259,7 @@ func (r *Replica) noteProgress(usage []block.Usage, state *ledger.State) {
 	}
 	items := float64(r.matcher.Summary().Orders) + float64(state.Records())
 	byWork := float64(work) / max(workPerItem*items, leastPeriodWork)
-	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), mostPeriodBlocks)
+	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), float64(state.Genesis().Rules.Blocks(mostPeriodBlocks)))
 	r.saving.progress.Store(r.saving.progress.Load() + max(byWork, byBlocks))
 }
 

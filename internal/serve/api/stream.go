@@ -227,7 +227,9 @@ const (
 )
 
 // isOld reports whether a block must be read from the disk.
-func (x *exchange) isOld(height unit.Height) bool { return height+recentHeights <= x.archive.Height() }
+func (x *exchange) isOld(height unit.Height) bool {
+	return height+x.genesis.Rules.Blocks(recentHeights) <= x.archive.Height()
+}
 
 // inTurn runs a stream's or a session's read of a height, in its turn if it is costly. It reports false if ctx ends first.
 func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func()) bool {

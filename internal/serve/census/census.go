@@ -32,6 +32,7 @@ const (
 type Config struct {
 	Self       unit.Validator
 	Validators int
+	Pace       int          // see Trails
 	Control    mesh.Network // not yet started
 	Blocks     Blocks
 	// Judge gives this validator's opinion of another.

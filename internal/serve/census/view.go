@@ -10,16 +10,19 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxLag is how many blocks a ledger or a book may be behind and still be said to keep up.
+// maxLag is how many blocks of the usual interval a ledger or a book may be behind and still be said to keep up.
 const maxLag = 8
 
 // Trails reports whether a ledger or a book at that height does not keep up with head.
-func Trails(height, head unit.Height) bool { return head > maxLag && height < head-maxLag }
+// The pace is the network's (see genesis.Rules.Pace), and 0 means 1.
+func Trails(height, head unit.Height, pace int) bool {
+	return height < head && head-height > maxLag*unit.Height(max(pace, 1))
+}
 
 // Witnessing is what that word means in every status: the validator votes, and has a
 // book that keeps up with its ledger. It may still be too late for any one block.
-func Witnessing(voting, hasBook bool, book, ledger unit.Height) bool {
-	return voting && hasBook && !Trails(book, ledger)
+func Witnessing(voting, hasBook bool, book, ledger unit.Height, pace int) bool {
+	return voting && hasBook && !Trails(book, ledger, pace)
 }
 
 // State is how a validator is doing, in a word.
@@ -78,7 +81,7 @@ func (c *Census) View(now time.Time) View {
 	view.ClockAhead = clockAhead(reports, now)
 	books := booksAfter(view.Blocks)
 	for v, r := range reports {
-		m := Member{Bulletin: r.Bulletin, State: r.state(now), Agreement: Unknown, Heard: r.heard}
+		m := Member{Bulletin: r.Bulletin, State: r.state(now, c.cfg.Pace), Agreement: Unknown, Heard: r.heard}
 		m.Lied, m.PassedOver = c.cfg.Judge(unit.Validator(v))
 		if committed, known := books[r.BookHeight]; known && r.HasBook && m.State != Down {
 			if m.Agreement = Differs; committed == r.Book {
@@ -90,13 +93,13 @@ func (c *Census) View(now time.Time) View {
 	return view
 }
 
-func (r report) state(now time.Time) State {
+func (r report) state(now time.Time, pace int) State {
 	switch {
 	case now.Sub(r.heard) > bulletinLife:
 		return Down
-	case !r.Voting || Trails(r.Height, r.ours):
+	case !r.Voting || Trails(r.Height, r.ours, pace):
 		return CatchingUp
-	case !Witnessing(r.Voting, r.HasBook, r.BookHeight, r.ours):
+	case !Witnessing(r.Voting, r.HasBook, r.BookHeight, r.ours, pace):
 		return Lagging
 	}
 	return Up
@@ -106,7 +109,7 @@ func (r report) state(now time.Time) State {
 func clockAhead(reports []report, now time.Time) time.Duration {
 	var all []time.Duration
 	for _, r := range reports {
-		if r.state(now) != Down {
+		if now.Sub(r.heard) <= bulletinLife {
 			all = append(all, r.heard.Sub(r.Clock.Clock()))
 		}
 	}

@@ -18,6 +18,8 @@ type Report struct {
 	Name    string `json:"name"`
 	ChainID string `json:"chain_id"`
 	Version string `json:"version"`
+	// Pace is how many of the network's blocks stand for one of 250 ms.
+	Pace int `json:"pace"`
 	// NodeKey tells this node from any other that might have the same admin port.
 	NodeKey unit.Key `json:"node_key,omitzero"`
 	// Started is false while it reads its disk. Only Machine is then filled in below.
@@ -155,7 +157,7 @@ func (r *Report) bookLag() unit.Height { return r.Ledger.Height - min(r.Book.Hei
 
 // Witnessing reports whether the validator votes and has a book that keeps up.
 func (r *Report) Witnessing() bool {
-	return census.Witnessing(r.Ledger.Voting, r.Book.Held, r.Book.Height, r.Ledger.Height)
+	return census.Witnessing(r.Ledger.Voting, r.Book.Held, r.Book.Height, r.Ledger.Height, r.Pace)
 }
 
 // WhyNotReady is empty if a validator is witnessing, or an observer is serving.
@@ -167,7 +169,7 @@ func (r *Report) WhyNotReady() string {
 }
 
 func (r *Report) bookKeepsUp() bool {
-	return r.Book.Held && !census.Trails(r.Book.Height, r.Ledger.Height)
+	return r.Book.Held && !census.Trails(r.Book.Height, r.Ledger.Height, r.Pace)
 }
 
 // CanBeSpared reports whether the others could decide and witness blocks without it.

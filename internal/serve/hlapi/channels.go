@@ -202,7 +202,7 @@ func (s *Server) orderEvents(h *happenings, t topic) ([]any, error) {
 // candleEvents sends the candle that the block's trades fell in. Each replaces
 // the last, so while the history trails, or has a gap in the candle, it sends none.
 func (s *Server) candleEvents(h *happenings, t topic) ([]any, error) {
-	if indexed, _ := s.History.Height(); len(h.trades[t.market]) == 0 || indexed+maxTrailingBlocks < h.block.Height {
+	if indexed, _ := s.History.Height(); len(h.trades[t.market]) == 0 || indexed+s.genesis.Rules.Blocks(maxTrailingBlocks) < h.block.Height {
 		return nil, nil
 	}
 	list, err := s.History.Candles(h.ctx, t.market, intervals[t.interval], history.Page{From: h.block.Time, To: h.block.Time})

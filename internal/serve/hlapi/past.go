@@ -213,7 +213,7 @@ func (s *Server) day(p present, market unit.Market) day {
 		sum = days.Items[market]
 	}
 	m := &s.genesis.Markets[market]
-	recentEnough := max(p.height, maxTrailingBlocks) - maxTrailingBlocks
+	recentEnough := p.height - min(p.height, s.genesis.Rules.Blocks(maxTrailingBlocks))
 	return day{
 		PrevDayPx: px(m, cmp.Or(sum.Open, p.state.Price(market))), DayNtlVlm: dollars(sum.Value), DayBaseVlm: sz(m, sum.Volume),
 		Partial: err != nil || checkCovered(days, recentEnough) != nil,

@@ -35,7 +35,7 @@ import (
 // DefaultKeepOutcomes comes to several gigabytes at 120,000 actions a second.
 const DefaultKeepOutcomes = time.Hour
 
-// Bounds on what is held in memory, in blocks.
+// Bounds on what is held in memory, in blocks of the usual interval.
 const (
 	recentBlocks   = 32 // beside those that are not yet saved
 	recentBooks    = 8
@@ -67,6 +67,8 @@ func (e *NotKeptError) Error() string {
 type Options struct {
 	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
 	KeepBlocks   uint64        // how many of the newest to keep; 0 means all
+	// Pace multiplies the counts of blocks that stand for a time; see genesis.Rules.Pace. 0 means 1.
+	Pace int
 	// KeepTxs lets a node serve whole blocks from its archive. The disk that it takes was not measured. It is off
 	// because a validator's consensus engine already stores them. Turn it on for a node with no engine, such as an
 	// observer. See journal/observers.md.
@@ -82,6 +84,7 @@ type Archive struct {
 	keepOutcomes time.Duration
 	keepBlocks   unit.Height
 	keepTxs      bool
+	pace         int
 	logger       *slog.Logger
 	verify       func(commit []byte) (Decision, error)
 	distrustedTo atomic.Uint64 // see Distrust
@@ -109,13 +112,15 @@ type Archive struct {
 
 // Open opens or creates the archive in dir.
 func Open(dir string, options Options) (*Archive, error) {
+	pace := max(options.Pace, 1)
 	a := &Archive{
+		pace:         pace,
 		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
 		keepBlocks:   unit.Height(options.KeepBlocks),
 		keepTxs:      options.KeepTxs,
 		verify:       options.Verify,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		unwritten:    make(chan unwritten, unwrittenBooks),
+		unwritten:    make(chan unwritten, unwrittenBooks*pace),
 		sought:       watch.New(func(unit.Height) bool { return false }),
 		closing:      make(chan struct{}),
 	}
@@ -139,9 +144,9 @@ func Open(dir string, options Options) (*Archive, error) {
 	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore), a.guardReads()); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
-	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
-	a.books = newShelf(lastBook, recentBooks, a.readBook)
-	a.fetched = newShelf(lastFetched, recentBooks, a.readFetched)
+	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), a.readBlock)
+	a.books = newShelf(lastBook, unit.Height(recentBooks*pace), a.readBook)
+	a.fetched = newShelf(lastFetched, unit.Height(recentBooks*pace), a.readFetched)
 	a.uncheckedTo = max(lastBook, lastFetched)
 	a.writer.Go(a.writeBooks)
 	return a, nil

@@ -13,7 +13,7 @@ import (
 const (
 	// saveEvery is how many blocks go to disk in one write. An account that trades in all of them is written once.
 	saveEvery = 16
-	// MaxUnsaved is the most blocks that a crash can take from the archive: those of one write, and of the next.
+	// MaxUnsaved is the most blocks, for each unit of Options.Pace, that a crash can take from the archive: those of one write, and of the next.
 	// The consensus engine must keep at least as many.
 	MaxUnsaved = 2 * saveEvery
 	// idleAfter is how long no block must come for the Saver to write what it holds.
@@ -29,6 +29,7 @@ const (
 // A Saver belongs to one goroutine, beside which only Run may run. Nobody may call Save while it is in use.
 type Saver struct {
 	archive *Archive
+	every   unit.Height
 	phase   unit.Height
 
 	mu      sync.Mutex
@@ -48,7 +49,11 @@ type snapshot struct {
 // different heights, so that they are not all busy with it during the same block.
 func (a *Archive) NewSaver(height unit.Height, state *ledger.State, self unit.Validator) *Saver {
 	loaded := snapshot{height, state}
-	return &Saver{archive: a, phase: unit.Height(self) % saveEvery, applied: loaded, saved: loaded}
+	every := saveEvery * unit.Height(a.pace)
+	if a.keepBlocks > 0 { // The engine keeps no more than that, and must be able to replay two writes.
+		every = min(every, max(a.keepBlocks/4, saveEvery))
+	}
+	return &Saver{archive: a, every: every, phase: unit.Height(self*unit.Validator(a.pace)) % every, applied: loaded, saved: loaded}
 }
 
 // Applied takes the ledger after the block that was last published. It waits for the disk only if
@@ -61,7 +66,7 @@ func (s *Saver) Applied(height unit.Height, state *ledger.State) error {
 		// An archive with no block is taken for a disk that has never held one, so the first must not wait.
 		return s.flush()
 	}
-	if height%saveEvery == s.phase {
+	if height%s.every == s.phase {
 		return s.begin()
 	}
 	if len(s.written) > 0 {

@@ -133,7 +133,7 @@ func (a *Archive) pruneSteps(saved []*Record) error {
 	var lastOld unit.Height
 	err := a.ledgerStore.scan(stepSpace, func(it *pebble.Iterator) {
 		it.Last()
-		for kept := 0; it.Valid() && kept < KeptSteps; kept++ {
+		for kept := 0; it.Valid() && kept < KeptSteps*a.pace; kept++ {
 			it.Prev()
 		}
 		if it.Valid() {

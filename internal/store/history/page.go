@@ -147,7 +147,7 @@ func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use
 
 // linger gives a stream that is near a height a moment to reach it.
 func (s *stream) linger(ctx context.Context, h unit.Height) {
-	if at := s.reached.Load(); at < h && at+nearBlocks >= h {
+	if at := s.reached.Load(); at < h && at+s.index.genesis.Rules.Blocks(nearBlocks) >= h {
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		_ = s.await(waiting, h) // the caller sees how far it came

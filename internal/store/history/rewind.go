@@ -18,7 +18,7 @@ import (
 // It is one write, so a crash leaves the stream as it was or wholly rewound. The stream must not be running.
 // The archive then prunes nothing until the stream has caught up, however many restarts that takes.
 func (s *stream) rewind(since unit.Time) error {
-	if s.height > s.index.archive.Height()+archive.MaxUnsaved {
+	if s.height > s.index.archive.Height()+s.index.genesis.Rules.Blocks(archive.MaxUnsaved) {
 		return nil // The archive has been replaced by one that lacks these blocks.
 	}
 	p, cut, err := s.turningPoint(max(since, s.index.floors.Load().lasting))

@@ -99,7 +99,7 @@ func (s *stream) follow(ctx context.Context) error {
 		if err := s.advance(); err != nil {
 			return err
 		}
-		if s.height+nearBlocks >= s.index.archive.Height() {
+		if s.height+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
 			worked = 0
 		} else if worked += time.Since(began); worked > restAfter {
 			_, worked = watch.Sleep(ctx, worked), 0 // if ctx ends, ready says so

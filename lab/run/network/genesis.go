@@ -20,7 +20,7 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 		ChainID:    "halyard-lab",
 		Time:       now.UTC().Truncate(time.Second),
 		Draw:       fmt.Sprint("seed ", w.Seed),
-		Rules:      genesis.DefaultRules(),
+		Rules:      genesis.RulesFor(w.Network.QuorumRoundTrip()),
 		Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(keyring.Custodian(w.Seed))}, Threshold: 1},
 	}
 	if g.EIP712 = genesis.StockDomains(g.ChainID); w.Book.MaxLife > 0 {
