@@ -202,6 +202,7 @@ func validatorBinary(given string) (string, error) {
 }
 
 func (r *run) play(ctx context.Context, net *network.Network, clients *record.Writer) error {
+	defer play.CollectSeldom()()
 	player := play.New(play.Config{Workload: r.workload, Genesis: net.Genesis, Endpoint: net.Endpoint, Record: clients})
 	defer player.Close()
 	r.console.player.Store(player)

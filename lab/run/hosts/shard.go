@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
@@ -37,18 +36,12 @@ func (me *member) shard(ctx context.Context) error {
 	return nil
 }
 
-// botsGCPercent makes garbage collections rarer on a machine of shipped clients. Real ones have a small heap each.
-// Here thousands share one of over a gigabyte, and each collection of that delays them all.
-const botsGCPercent = 400
-
 // play returns the CPU time that this process took after the preload.
 func (me *member) play(ctx context.Context, g *genesis.Genesis, log *record.Writer) (time.Duration, error) {
 	if _, err := open.await(ctx, me, me.collector); err != nil {
 		return 0, err
 	}
-	if me.workload.Clients.Shipped && os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(botsGCPercent))
-	}
+	defer play.CollectSeldom()()
 	player := play.New(play.Config{
 		Workload: me.workload, Genesis: g, Record: log,
 		Endpoint: func(_, validator int) string { return me.layout.Endpoint(validator) },

@@ -69,6 +69,7 @@ func (p *Player) connect(a *account, validators []int, now time.Time) {
 	}
 	for feed := range a.places {
 		a.places[feed].subscription = nil
+		p.hasMoved[feed] = true
 	}
 }
 
@@ -131,7 +132,9 @@ func (p *Player) serve(l *line) {
 			return
 		}
 		err = stream.Send(submission)
-		time.Sleep(p.submissionGap())
+		if len(batch) < maxSubmission { // A pause after a full one would cap the line's rate, and a late lab would never catch up.
+			time.Sleep(p.submissionGap())
+		}
 	}
 	l.fail(fmt.Errorf("submit: %w", err))
 }

@@ -15,6 +15,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,17 @@ type Config struct {
 	// Plays, if set, picks the accounts to act for. Players that split the accounts among
 	// them send the same requests, under the same numbers, as one player of them all.
 	Plays func(*workload.Account) bool
+}
+
+// CollectSeldom makes garbage collections rarer in this process, unless GOGC is set, until restore is called.
+// Real clients have a small heap each. Here thousands share one of a gigabyte, and each collection of that delays them all.
+func CollectSeldom() (restore func()) {
+	const percent = 400
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	usual := debug.SetGCPercent(percent)
+	return func() { debug.SetGCPercent(usual) }
 }
 
 // Warnings lists where the clients must depart from a workload.
@@ -90,6 +103,7 @@ type Player struct {
 	mu       sync.Mutex
 	accounts []*account // those that it plays over lines
 	lines    map[lineKey]*line
+	hasMoved [feeds]bool // some account has, since the subscriptions were brought up to date
 	random   *rand.Rand
 	replays  reservoir
 	progress Progress

@@ -76,7 +76,7 @@ func refusalIn(err error) *halyardv1.Refusal {
 
 func (r *reader) stream() error {
 	var accounts []string
-	for address := range r.subscription.accounts {
+	for address := range r.subscription.byAddress {
 		accounts = append(accounts, address.String())
 	}
 	ctx, from, proved := r.subscription.ctx, &halyardv1.Cursor{Height: uint64(r.height)}, halyardv1.Format_FORMAT_PROVED
@@ -138,13 +138,11 @@ func (r *reader) deliverFills(b *client.Block) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	told, clock := r.advance(r.height), time.Now()
-	for _, a := range told {
-		a.heard = clock
-	}
+	clock := time.Now()
+	r.advance(r.height, clock)
 	var held []record.HeldFill
 	for _, fill := range fills {
-		maker, taker := told[fill.Maker.Account], told[fill.Taker.Account]
+		maker, taker := r.told(fill.Maker.Account, r.height), r.told(fill.Taker.Account, r.height)
 		if maker != nil || taker != nil {
 			held = append(held, record.HeldFill{Fill: fill.Fill, Sequence: fill.Sequence, ByMaker: maker != nil, ByTaker: taker != nil})
 		}
@@ -172,10 +170,10 @@ func (r *reader) deliverStatements(b *client.Block) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	told := r.advance(r.height)
+	r.advance(r.height, time.Now())
 	var held []block.Statement
 	for _, statement := range statements {
-		if a := told[statement.Account]; a != nil {
+		if a := r.told(statement.Account, r.height); a != nil {
 			held = append(held, statement)
 			r.noteOutcomes(a, statement.Outcomes)
 		}
@@ -245,7 +243,7 @@ func (r *reader) notKept(keptFrom unit.Height) bool {
 			At: unit.TimeOf(clock), Account: uint32(a.Number), Validator: r.line.validator,
 			From: place.next, To: keptFrom, Fills: r.feed == fillFeed,
 		})
-		place.next = keptFrom
+		place.next, place.toldBy = keptFrom, nil
 	}
 	return keptFrom > r.height
 }

@@ -3,6 +3,7 @@ package play
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -25,6 +26,7 @@ const mergeAt = 4
 type place struct {
 	next         unit.Height
 	subscription *subscription // the newest that has served it; nil if it needs one
+	toldBy       *subscription // which told it of the height before next
 	notKept      int           // how often it has been refused as not kept since it last read a height
 	behind       int           // and as catching up
 }
@@ -36,13 +38,14 @@ type place struct {
 // drawing level with it. Until then both run, and whichever is first tells the account
 // of a height. A subscription ends when no account has a use for it.
 type subscription struct {
-	line     *line
-	feed     feed
-	serial   int // greater in a line's newer subscriptions
-	merging  bool
-	accounts map[unit.Address]*account
-	ctx      context.Context
-	end      context.CancelFunc
+	line      *line
+	feed      feed
+	serial    int // greater in a line's newer subscriptions
+	merging   bool
+	accounts  []*account
+	byAddress map[unit.Address]*account
+	ctx       context.Context
+	end       context.CancelFunc
 }
 
 // reads reports whether an account follows commits. Of flooders only those of dust do,
@@ -72,10 +75,17 @@ func (s *subscription) useless() bool {
 // subscribe brings every line's subscriptions to a feed up to date with its accounts.
 func (p *Player) subscribe(f feed) {
 	joiners, crowded := map[*line][]*account{}, map[*line][]*account{}
+	hasChanged := p.hasMoved[f]
+	p.hasMoved[f] = false
 	for _, l := range p.lines {
+		before := len(l.subscriptions[f])
 		if l.prune(f); len(l.subscriptions[f]) >= mergeAt && !l.merging(f) {
 			crowded[l] = nil
 		}
+		hasChanged = hasChanged || len(l.subscriptions[f]) < before
+	}
+	if !hasChanged && len(crowded) == 0 {
+		return // Every send would wait for the pass over all accounts.
 	}
 	for _, a := range p.accounts {
 		l, current := a.lines[0], a.places[f].subscription
@@ -117,11 +127,11 @@ func (l *line) merging(f feed) bool {
 
 func (p *Player) openSubscription(l *line, f feed, accounts []*account) *subscription {
 	l.subscribed++
-	s := &subscription{line: l, feed: f, serial: l.subscribed, accounts: map[unit.Address]*account{}}
+	s := &subscription{line: l, feed: f, serial: l.subscribed, accounts: accounts, byAddress: map[unit.Address]*account{}}
 	s.ctx, s.end = context.WithCancel(l.ctx)
 	from := accounts[0].places[f].next
 	for _, a := range accounts {
-		s.accounts[a.address] = a
+		s.byAddress[a.address] = a
 		from = min(from, a.places[f].next)
 	}
 	l.subscriptions[f] = append(l.subscriptions[f], s)
@@ -129,22 +139,31 @@ func (p *Player) openSubscription(l *line, f feed, accounts []*account) *subscri
 	return s
 }
 
-// advance moves the accounts that were waiting for height past it, and returns them.
+// advance moves the accounts that were waiting for height past it.
 // It also takes over those that an older subscription has just told of that height.
-func (s *subscription) advance(height unit.Height) map[unit.Address]*account {
-	told := map[unit.Address]*account{}
-	for address, a := range s.accounts {
+func (s *subscription) advance(height unit.Height, now time.Time) {
+	for _, a := range s.accounts {
 		if !s.serves(a) {
 			continue
 		}
 		place := &a.places[s.feed]
 		if place.next == height {
-			place.next, place.notKept, place.behind = height+1, 0, 0
-			told[address] = a
+			place.next, place.toldBy, place.notKept, place.behind = height+1, s, 0, 0
+			if s.feed == fillFeed {
+				a.heard = now
+			}
 		}
 		if place.next == height+1 {
 			place.subscription = s
 		}
 	}
-	return told
+}
+
+// told returns the account at an address if advance has just moved it past that height, and else nil.
+func (s *subscription) told(address unit.Address, height unit.Height) *account {
+	a := s.byAddress[address]
+	if a == nil || a.places[s.feed].toldBy != s || a.places[s.feed].next != height+1 {
+		return nil
+	}
+	return a
 }
