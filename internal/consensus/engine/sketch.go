@@ -92,7 +92,7 @@ func (d *direct) onSketch(from int, e p2p.Envelope) {
 	}
 	go func() {
 		set := d.completeSketch(from, at, s)
-		if set == nil || d.engine.signer.votedAt(at) {
+		if set == nil || d.hasNoUseFor(at, set) {
 			return
 		}
 		head, parts := messagesOf(s.Proposal, set)
@@ -101,6 +101,13 @@ func (d *direct) onSketch(from int, e p2p.Envelope) {
 			d.Receive(m)
 		}
 	}()
+}
+
+// hasNoUseFor reports whether a block has come whole meanwhile, or its height is over. Having voted is no such reason:
+// a validator that is slower than a quorum precommits nil at their prevotes, and then needs the block to commit it.
+func (d *direct) hasNoUseFor(at position, set *types.PartSet) bool {
+	_, isHere := d.engine.candidates.withParts(set.Hash())
+	return d.engine.schedule.position().height > at.height || isHere && d.engine.signer.votedAt(at)
 }
 
 // completeSketch waits for what a sketch lacks, and returns the block's parts or nil.

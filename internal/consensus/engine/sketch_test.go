@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -45,6 +47,41 @@ func TestSketchesAloneCarryABlockThatEveryoneCanRecall(t *testing.T) {
 	}
 	w.start(0, 1, 2, 3)
 	w.reach(4, 0, 1, 2, 3)
+}
+
+// undecided is a reactor that never hears a precommit from a peer.
+type undecided struct{ p2p.Reactor }
+
+func (r undecided) Receive(e p2p.Envelope) {
+	if vote, _ := e.Message.(*cmtcons.Vote); vote.GetVote().GetType() != cmtproto.PrecommitType {
+		r.Reactor.Receive(e)
+	}
+}
+
+// Nobody else decides the block, and the slow validator is sent no part of it. So it has only the sketch.
+func TestASketchThatIsCompletedAfterTheVotesStillCommits(t *testing.T) {
+	tx := make([]byte, 500_000)
+	w := sketchedNetwork(t, tx)
+	slow := w.configs[0].Turns[3]
+	started := make(chan struct{})
+	for i := range w.configs {
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor { return undecided{r} }
+		w.configs[i].ProposeTimeout = patience
+		w.apps[i].onPropose = func(int32) { <-started }
+	}
+	w.configs[slow].Tap = func(r p2p.Reactor) p2p.Reactor { return partless{r} }
+	w.configs[slow].Recall = func(ctx context.Context, _ [32]byte) []byte {
+		for !w.engines[slow].signer.votedAt(position{height: 1}) && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return tx
+	}
+	w.start(w.all()...)
+	await(t, "every link", func() bool {
+		return !slices.ContainsFunc(w.engines, func(e *Engine) bool { return e.direct.Switch.Peers().Size() < 3 })
+	})
+	close(started)
+	w.reach(1, slow)
 }
 
 func TestAWrongRecollectionIsHarmless(t *testing.T) {
