@@ -13,6 +13,7 @@ package envelope
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -208,6 +209,15 @@ type Excerpt struct {
 
 // ID is that of the action.
 func (x *Excerpt) ID() unit.ID { return x.Nonce + unit.ID(x.Index) }
+
+// Equal reports whether two excerpts of orders say the same.
+func (x *Excerpt) Equal(y *Excerpt) bool {
+	seal := y.Seal
+	if x.Request != nil && y.Request != nil && x.Request.raw == y.Request.raw {
+		seal.Request = x.Request
+	}
+	return x.Seal == seal && x.Index == y.Index && x.Action == y.Action && slices.Equal(x.Path, y.Path)
+}
 
 // IsRevocation reports whether the action can do nothing but remove a key: it
 // revokes one, or approves the zero address in place of an API wallet.

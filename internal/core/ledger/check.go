@@ -33,6 +33,10 @@ func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
 // CheckContents is all of Check but the certificate, so it can be done before there is one.
 // Known, which may be nil, only makes it faster.
 func (s *State) CheckContents(height unit.Height, b *block.Block, known *signature.Memory) (*Result, error) {
+	return s.check(height, b, known, s.execute)
+}
+
+func (s *State) check(height unit.Height, b *block.Block, known *signature.Memory, execute func(*block.Block) (*Result, error)) (*Result, error) {
 	if b.Header.Height != height || b.Header.Parent != s.root {
 		return nil, fmt.Errorf("block %d on ledger %v is not block %d on %v", b.Header.Height, b.Header.Parent, height, s.root)
 	}
@@ -52,7 +56,7 @@ func (s *State) CheckContents(height unit.Height, b *block.Block, known *signatu
 	// Every vote waits on this, so the two halves run side by side.
 	signed := make(chan error)
 	go func() { signed <- s.checkSignatures(&b.Body, known) }()
-	r, err := s.execute(b)
+	r, err := execute(b)
 	if forged := <-signed; forged != nil {
 		return nil, forged
 	}
@@ -120,25 +124,11 @@ func verify(batch *signature.Batch, what string) error {
 // have done: an unused order, an unusable report, a missing deleveraging.
 func (s *State) execute(b *block.Block) (*Result, error) {
 	d := s.Begin(b.Header.Height, b.Header.Time, b.Body.Cut)
-	d.Open(b.Body.Reports, b.Body.Impacts)
-	d.Fold(b.Body.Closed)
-	if b.Body.Decree != nil {
-		if code := d.Act(b.Body.Decree); code != refusal.None {
-			return nil, refusal.Errorf(code, "the decree")
-		}
+	if err := d.replayOpening(&b.Body); err != nil {
+		return nil, err
 	}
-	for i := range b.Body.Actions {
-		if code := d.Act(&b.Body.Actions[i]); code != refusal.None {
-			return nil, refusal.Errorf(code, "account action %d", i)
-		}
-	}
-	for _, wallet := range b.Body.Wallets {
-		d.UseWallet(wallet)
-	}
-	for _, setting := range b.Body.Switches {
-		d.SetSwitch(setting)
-	}
-	if err := d.replayMatches(&b.Body); err != nil {
+	d.reserveTrades(len(b.Body.Matches), len(b.Body.Orders)) // both have been decoded, so neither is a mere claim
+	if err := d.replayMatches(b.Body.Orders, b.Body.Matches); err != nil {
 		return nil, err
 	}
 	d.Charge(b.Body.Usage)
@@ -153,32 +143,47 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 	return r, nil
 }
 
-func (d *Draft) replayMatches(body *block.Body) (err error) {
-	orders := body.Orders
-	for i, m := range body.Matches {
+// replayOpening takes the steps that come before the trades.
+func (d *Draft) replayOpening(body *block.Body) error {
+	d.Open(body.Reports, body.Impacts)
+	d.Fold(body.Closed)
+	if body.Decree != nil {
+		if code := d.Act(body.Decree); code != refusal.None {
+			return refusal.Errorf(code, "the decree")
+		}
+	}
+	for i := range body.Actions {
+		if code := d.Act(&body.Actions[i]); code != refusal.None {
+			return refusal.Errorf(code, "account action %d", i)
+		}
+	}
+	for _, wallet := range body.Wallets {
+		d.UseWallet(wallet)
+	}
+	for _, setting := range body.Switches {
+		d.SetSwitch(setting)
+	}
+	return nil
+}
+
+// replayMatches makes all the matches that d has not made yet.
+func (d *Draft) replayMatches(orders []envelope.Excerpt, matches []block.Match) (err error) {
+	for i, m := range matches {
 		if m.Kind != block.Deleverage && int64(max(m.Maker, m.Taker)) >= int64(len(orders)) {
 			return fmt.Errorf("match %d names an order that is not in the block", i)
 		}
 	}
-	// next is the first match not yet made, if it is of that kind.
-	next := func(kind block.FillKind) *block.Match {
-		if i := len(d.fills); err == nil && i < len(body.Matches) && body.Matches[i].Kind == kind {
-			return &body.Matches[i]
-		}
-		return nil
-	}
-	for m := next(block.Trade); m != nil; m = next(block.Trade) {
-		if maker, taker := d.Trade(&orders[m.Maker], &orders[m.Taker], m.Size); maker != refusal.None {
-			return refusal.Errorf(maker, "the maker of match %d", len(d.fills))
-		} else if taker != refusal.None {
-			return refusal.Errorf(taker, "the taker of match %d", len(d.fills))
-		}
+	if err := d.replayTrades(orders, matches); err != nil {
+		return err
 	}
 	if err := d.checkFillOrKill(); err != nil {
 		return err
 	}
 	d.Liquidate(func(l *Liquidation) {
-		for m := next(block.Liquidation); m != nil && m.Account == l.Account && orders[m.Maker].Action.Order.Market == l.Market; m = next(block.Liquidation) {
+		isOfThisPosition := func(m *block.Match) bool {
+			return m != nil && m.Account == l.Account && orders[m.Maker].Action.Order.Market == l.Market
+		}
+		for m := d.nextMatch(matches, block.Liquidation); err == nil && isOfThisPosition(m); m = d.nextMatch(matches, block.Liquidation) {
 			at := len(d.fills)
 			if size, code := l.Fill(&orders[m.Maker], m.Size); code != refusal.None {
 				err = refusal.Errorf(code, "the maker of match %d", at)
@@ -188,6 +193,26 @@ func (d *Draft) replayMatches(body *block.Body) (err error) {
 		}
 	})
 	return err
+}
+
+// nextMatch is the first match that d has not made yet, if it is of that kind.
+func (d *Draft) nextMatch(matches []block.Match, kind block.FillKind) *block.Match {
+	if i := len(d.fills); i < len(matches) && matches[i].Kind == kind {
+		return &matches[i]
+	}
+	return nil
+}
+
+// replayTrades makes the matches that come next, for as long as they are trades. They must name only those orders.
+func (d *Draft) replayTrades(orders []envelope.Excerpt, matches []block.Match) error {
+	for m := d.nextMatch(matches, block.Trade); m != nil; m = d.nextMatch(matches, block.Trade) {
+		if maker, taker := d.Trade(&orders[m.Maker], &orders[m.Taker], m.Size); maker != refusal.None {
+			return refusal.Errorf(maker, "the maker of match %d", len(d.fills))
+		} else if taker != refusal.None {
+			return refusal.Errorf(taker, "the taker of match %d", len(d.fills))
+		}
+	}
+	return nil
 }
 
 // checkFillOrKill requires all of each fill-or-kill order to have filled. Of a

@@ -68,6 +68,8 @@ type Draft struct {
 	body     block.Body
 	fills    []block.Fill
 	receipts []block.Withdrawal
+
+	shadow *shadow // nil unless BeginShadow was called
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.
@@ -81,6 +83,8 @@ type Result struct {
 	FillTree    merkle.Tree
 	Withdrawals []block.Withdrawal
 	ProvenNotes []byte // see ProvesNotes
+
+	replayed *replayed // nil unless a shadow sealed it
 }
 
 // Begin starts the block that follows s. Voters will accept it only if
@@ -167,6 +171,9 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	}
 	digests = sync.OnceValue(digests)
 	d.Liquidate(func(*Liquidation) {})
+	if r := d.sealShadow(digests); r != nil {
+		return r
+	}
 	d.useFilledWallets()
 	parties := d.parties()
 	d.stripDust(parties)
@@ -175,6 +182,9 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	d.disarmEmptied(d.emptied)
 	d.raiseUnrecorded()
 	d.renewBudget()
+	if len(d.fills) == 0 {
+		d.fills = nil // whether or not some were rolled back
+	}
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
 	r.Header.CancelOnly = d.mode.CancelOnly

@@ -29,6 +29,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		return
 	}
 	d.liquidated = true
+	defer d.offerTheRest()
 	d.shutOut = d.mayHaveShutOutTakers()
 	due := d.duePools()
 	if d.liquidationsWait() {

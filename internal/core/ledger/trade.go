@@ -35,12 +35,15 @@ func (d *Draft) TradeRoom() int {
 
 // ExpectTrades makes room for about that many trades by that many takers. It changes nothing but speed.
 func (d *Draft) ExpectTrades(trades, takers int) {
-	const worthwhile = 256
 	trades = min(trades+trades/4, MaxTrades)
+	d.reserveTrades(trades, trades+min(takers, trades))
+}
+
+func (d *Draft) reserveTrades(trades, orders int) {
+	const worthwhile = 256
 	if trades < worthwhile || len(d.orders) > 0 {
 		return
 	}
-	orders := trades + min(takers, trades)
 	d.orders = make(map[traderOrder]uint32, orders)
 	d.body.Orders = slices.Grow(d.body.Orders, orders)
 	d.records = slices.Grow(d.records, orders)

@@ -39,12 +39,18 @@ type Input struct {
 	// the input in which the batches that name a later charter than its argument are void.
 	Charter charter.Number
 	Under   func(charter.Number) Input
+
+	// Shadowed has the block checked as a voter would while it is matched. Set it if the result will go to
+	// ledger.State.CheckMatched, which then has little left to do. It changes nothing but speed.
+	Shadowed bool
 }
 
 // After is the input that counts in a block which follows state. A batch is void in a block before its charter begins.
 func (in Input) After(state *ledger.State) Input {
 	if inForce := state.Charters().At(in.Height); in.Charter > inForce {
-		return in.Under(inForce)
+		under := in.Under(inForce)
+		under.Shadowed = in.Shadowed
+		return under
 	}
 	return in
 }

@@ -158,6 +158,9 @@ func (c *comparison) block() {
 	if c.traffic.signed { // and so was all before it
 		_, err := c.state.Check(in.Height, testkit.Certify(c.traffic.genesis, got.Header, got.Body))
 		c.equal("a voter's verdict", err, nil)
+		checked, err := c.state.CheckMatched(got.Result, nil)
+		c.equal("the verdict on its own match", err, nil)
+		c.equal("that verdict needed no second replay", checked.State == got.State, true)
 	}
 	c.matcher.Commit()
 	c.steady.Commit()
@@ -181,7 +184,9 @@ func (c *comparison) speculate(match func(*ledger.State, Input) *Result, parent 
 	c.traffic.advance()
 	for {
 		c.nextInput = c.traffic.block(parent.Cut())
-		c.next = match(parent, c.nextInput)
+		shadowed := c.nextInput // The steady matcher gets the input as it is.
+		shadowed.Shadowed = true
+		c.next = match(parent, shadowed)
 		c.compareBooks() // queries still see the last commit
 		if !c.traffic.oneIn(4) {
 			return

@@ -97,7 +97,7 @@ func (r *run) applyAccountActions(in Input) {
 func (r *run) expireAndCancel(in Input) {
 	r.switches.rationSwitches(in.Envelopes)
 	r.sweeper.listExpiries()
-	r.prepare()
+	r.prepare(in)
 	r.draft.Charge(r.cancels.usage(in))
 	r.liquidator.dropStranded()
 }
@@ -157,7 +157,7 @@ func (r *run) finish() *Result {
 }
 
 // prepare is the part of expireAndCancel that the desks do side by side. It ends with the pre-trade checks.
-func (r *run) prepare() {
+func (r *run) prepare(in Input) {
 	r.enlargeCrew(r.book.CountDue(r.time))
 	r.byShard(func(d *desk) {
 		r.endAll(d, d.expired, block.Expired, refusal.None)
@@ -167,6 +167,9 @@ func (r *run) prepare() {
 		r.sweeper.countDead(d)
 	})
 	r.switches.recordSwitches()
+	if in.Shadowed {
+		r.draft.BeginShadow()
+	}
 	r.sweeper.chooseSweeps()
 	r.byShard(r.prepareAt)
 }

@@ -304,6 +304,7 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 		r.room.wasted -= len(r.steps)
 		return 0, k.stopped
 	}
+	r.draft.Confirm()
 	r.applySteps()
 	filled = o.Size - k.left
 	t.mayBePoorer = t.mayBePoorer || filled > p.filled

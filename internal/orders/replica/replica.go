@@ -110,6 +110,7 @@ var ErrMoved = errors.New("the book is elsewhere")
 // root, is the committed book or the block being tried on top of that. If the
 // block is then committed, or tried again, that costs nothing more.
 func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
+	in.Shadowed = true // A block is tried in order to vote for it.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch at := r.Position.Load(); {

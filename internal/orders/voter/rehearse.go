@@ -26,14 +26,15 @@ type rehearsal struct {
 type rehearsals [keptRehearsals]*rehearsal
 
 // Rehearse checks a block that this validator has matched on top of parent, while the
-// proposal is still on its way. It returns at once, and any goroutine may call it.
+// proposal is still on its way. It takes nothing on the matcher's word: see ledger.State.CheckMatched.
+// It returns at once, and any goroutine may call it.
 // While one rehearsal runs, a further one waits until its block is proposed.
 func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched *ledger.Result) {
 	r := &rehearsal{
 		proposer: proposer,
 		block:    matched,
 		header:   matched.Header.Append(nil),
-		verdict:  sync.OnceValues(func() (*ledger.Result, error) { return v.checkEncoded(parent, matched) }),
+		verdict:  sync.OnceValues(func() (*ledger.Result, error) { return parent.CheckMatched(matched, v.Known) }),
 	}
 	v.keep(r)
 	if !v.rehearsing.TryLock() {
@@ -43,16 +44,6 @@ func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched 
 		defer v.rehearsing.Unlock()
 		_, _ = r.verdict() // check will ask for it again
 	}()
-}
-
-// checkEncoded checks a block from its bytes, as a voter with no book would. It takes nothing on the matcher's word,
-// or a bug in the matcher could commit a block that those voters refuse.
-func (v *Voter) checkEncoded(parent *ledger.State, matched *ledger.Result) (*ledger.Result, error) {
-	b, err := block.Decode(block.Txs(&matched.Header, matched.EncodedBody, nil))
-	if err != nil {
-		return nil, err
-	}
-	return parent.CheckContents(matched.Header.Height, b, v.Known)
 }
 
 // keep has r take the place of its proposer's last attempt at the same height, or else that

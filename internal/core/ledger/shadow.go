@@ -1,0 +1,173 @@
+package ledger
+
+// A validator that matches a block must also check it as a voter with no book would, or a bug in the matcher
+// could commit a block that those voters refuse. Done afterwards, that check would repeat every trade and all the
+// hashing while the vote waits. So a second Draft, the shadow, takes the voter's steps on another goroutine as
+// the first one records them. Only the shadow is sealed: the block's ledger is the voter's, and never the matcher's.
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// tradesPerOffer is how many trades are worth waking the shadow for.
+const tradesPerOffer = 128
+
+// A shadow checks a block while another Draft makes it. It knows the parent and the body, and nothing else.
+type shadow struct {
+	offeredMatches int // belongs to the other Draft's goroutine
+
+	mu      sync.Mutex
+	pending func() error // the next stretch of steps, or nil; a later offer covers an earlier one
+	busy    bool         // a goroutine is taking steps, and will look at pending before it ends
+	idle    sync.WaitGroup
+
+	// These belong to that goroutine, and to the other Draft's once idle is done.
+	draft   *Draft
+	opening []byte // the encoding of the body from which it took the steps before the trades
+	err     error
+}
+
+// BeginShadow has the block checked while it is made, which spares CheckMatched most of its work.
+// Call it after the last SetSwitch and before the first Trade. It changes nothing but speed.
+func (d *Draft) BeginShadow() {
+	s := &shadow{opening: appendOpening(nil, &d.body), draft: d.parent.Begin(d.height, d.time, d.cut), busy: true}
+	d.shadow = s
+	s.idle.Go(func() {
+		var body *block.Body
+		if body, s.err = wire.Decode[block.Body](s.opening); s.err == nil {
+			s.err = s.draft.replayOpening(body)
+		}
+		s.work()
+	})
+}
+
+// appendOpening encodes the part of a body that comes before its trades.
+func appendOpening(b []byte, body *block.Body) []byte {
+	opening := *body
+	opening.Orders, opening.Matches, opening.Usage, opening.Digests = nil, nil, nil, block.BookDigests{}
+	return opening.Append(b)
+}
+
+// Confirm says that no trade so far will be rolled back, so that the shadow, if there is one, may check them.
+func (d *Draft) Confirm() {
+	s := d.shadow
+	if s == nil || len(d.body.Matches)-s.offeredMatches < tradesPerOffer {
+		return
+	}
+	orders, matches := d.body.Orders, d.body.Matches // The Draft only appends to these.
+	s.offeredMatches = len(matches)
+	expected := cap(matches)
+	s.offer(func() error {
+		s.draft.reserveTrades(expected, cap(orders))
+		return s.draft.replayTrades(orders, matches)
+	})
+}
+
+// offerTheRest gives the shadow the remaining trades and the liquidations.
+func (d *Draft) offerTheRest() {
+	if s := d.shadow; s != nil {
+		orders, matches := d.body.Orders, d.body.Matches
+		s.offer(func() error { return s.draft.replayMatches(orders, matches) })
+	}
+}
+
+// offer never waits. No goroutine outlives the steps that were offered, so a Draft can simply be dropped.
+func (s *shadow) offer(steps func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending = steps
+	if !s.busy {
+		s.busy = true
+		s.idle.Go(s.work)
+	}
+}
+
+func (s *shadow) work() {
+	for steps := s.takePending(); steps != nil; steps = s.takePending() {
+		if s.err == nil {
+			s.err = steps()
+		}
+	}
+}
+
+func (s *shadow) takePending() (steps func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	steps, s.pending = s.pending, nil
+	s.busy = steps != nil
+	return steps
+}
+
+// sealShadow returns the shadow's block, or nil unless it has taken the same steps as d with the same fills.
+// Only a bug makes them differ. Then d is sealed itself, and its block meets the whole check.
+func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
+	s := d.shadow
+	if s == nil {
+		return nil
+	}
+	s.idle.Wait()
+	voter := s.draft
+	if s.err != nil || !bytes.Equal(s.opening, appendOpening(nil, &d.body)) || !bytes.Equal(s.opening, appendOpening(nil, &voter.body)) {
+		return nil
+	}
+	if len(voter.body.Orders) != len(d.body.Orders) || !slices.Equal(voter.body.Matches, d.body.Matches) || !slices.Equal(voter.fills, d.fills) {
+		return nil
+	}
+	voter.Charge(d.body.Usage)
+	r := voter.SealWith(digests)
+	r.replayed = &replayed{header: r.Header, opening: s.opening, steps: d.body}
+	r.replayed.steps.Digests = r.Body.Digests
+	return r
+}
+
+// replayed is the steps that a shadow took, and the header that they gave.
+type replayed struct {
+	header  block.Header
+	opening []byte
+	steps   block.Body
+}
+
+// covers reports whether b, which was decoded, has exactly those steps and that header.
+func (p *replayed) covers(b *block.Block) bool {
+	header := p.header
+	header.Statements, header.Book = b.Header.Statements, b.Header.Book
+	return header == b.Header && bytes.Equal(p.opening, appendOpening(nil, &b.Body)) &&
+		sameOrders(p.steps.Orders, b.Body.Orders) && slices.Equal(p.steps.Matches, b.Body.Matches) &&
+		slices.Equal(p.steps.Usage, b.Body.Usage) && p.steps.Digests == b.Body.Digests
+}
+
+func sameOrders(a, b []envelope.Excerpt) bool {
+	if len(a) != len(b) {
+		return false
+	}
+	for i := range a {
+		if !a[i].Equal(&b[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// CheckMatched gives the verdict of CheckContents on the bytes of a block that this validator has matched on top of s.
+// If those bytes decode to the very steps that a shadow has taken, it does not take them again.
+func (s *State) CheckMatched(matched *Result, known *signature.Memory) (*Result, error) {
+	b, err := block.Decode(block.Txs(&matched.Header, matched.EncodedBody, nil))
+	if err != nil {
+		return nil, err
+	}
+	return s.check(matched.Header.Height, b, known, func(b *block.Block) (*Result, error) {
+		if matched.replayed == nil || !matched.replayed.covers(b) {
+			return s.execute(b)
+		}
+		checked := *matched
+		checked.Body, checked.replayed = b.Body, nil // so that it holds no memory of gossip's
+		return &checked, nil
+	})
+}

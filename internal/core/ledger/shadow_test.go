@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A busyBlock has enough trades for a shadow to check them in several stretches.
+type busyBlock struct {
+	parent      *State
+	now         unit.Time
+	sells, buys []envelope.Excerpt
+}
+
+func newBusyBlock() *busyBlock {
+	b := &busyBlock{parent: New(testkit.Genesis(4, 1, "ana", "ben"))}
+	b.now = b.parent.Time() + unit.Second
+	for i := range 3 * tradesPerOffer {
+		sell := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 1, Expiry: 1}
+		buy := envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1, Expiry: 1}
+		seller, buyer := "ana", "ben"
+		if i%2 == 1 { // so that no position grows
+			seller, buyer = buyer, seller
+		}
+		id := unit.ID(b.now) + unit.ID(2*i)
+		b.sells = append(b.sells, testkit.Sign(testkit.Key(seller), id, testkit.Place(sell), testkit.Place(sell)).Excerpt(1))
+		b.buys = append(b.buys, testkit.Sign(testkit.Key(buyer), id, testkit.Place(buy)).Excerpt(0))
+	}
+	return b
+}
+
+// match rolls every fifth trade back. Bug may do anything to the Draft after the last trade.
+func (b *busyBlock) match(t *testing.T, shadowed bool, bug func(*Draft)) *Result {
+	d := b.parent.Begin(1, b.now, b.parent.Cut())
+	d.Open(testkit.Reports(b.parent.Genesis(), b.now), nil)
+	d.SetSwitch(block.Switch{Account: testkit.Address("ana"), Deadline: b.now + unit.Second})
+	if shadowed {
+		d.BeginShadow()
+	}
+	d.Charge([]block.Usage{{Work: 1}, {Work: 2}, {Work: 3}, {Work: 4}})
+	for i := range b.sells {
+		mark := d.Mark()
+		if maker, taker := d.Trade(&b.sells[i], &b.buys[i], 1); maker != refusal.None || taker != refusal.None {
+			t.Fatalf("trade %d: %v, %v", i, maker, taker)
+		}
+		if i%5 == 4 {
+			d.Rollback(mark)
+		}
+		d.Confirm()
+	}
+	bug(d)
+	return d.Seal()
+}
+
+func noBug(*Draft) {}
+
+func TestShadowChangesNoBlock(t *testing.T) {
+	b := newBusyBlock()
+	want, got := b.match(t, false, noBug), b.match(t, true, noBug)
+	if got.Header != want.Header || got.replayed == nil {
+		t.Fatalf("header %+v, want %+v; sealed by the shadow: %v", got.Header, want.Header, got.replayed != nil)
+	}
+	for _, matched := range []*Result{want, got} {
+		checked, err := b.parent.CheckMatched(matched, nil)
+		if err != nil || checked.Header != want.Header {
+			t.Fatal(err)
+		}
+		if isReused := checked.State == matched.State; isReused != (matched == got) {
+			t.Errorf("shadowed %v, but the ledger is reused: %v", matched == got, isReused)
+		}
+	}
+}
+
+func TestShadowGivesTheVotersLedgerAndNotTheMatchers(t *testing.T) {
+	b := newBusyBlock()
+	mint := func(d *Draft) { d.Trader(testkit.Address("ana")).credit(wide.Of(unit.USD)) }
+	if _, err := b.parent.CheckMatched(b.match(t, false, mint), nil); err == nil {
+		t.Error("a ledger with minted money passes")
+	}
+	if got, want := b.match(t, true, mint), b.match(t, false, noBug); got.Header != want.Header {
+		t.Error("the minted money is in the shadow's ledger")
+	}
+}
+
+func TestShadowLetsNoBadBlockPass(t *testing.T) {
+	b := newBusyBlock()
+	last := func(d *Draft) int { return len(d.fills) - 1 }
+	for name, bug := range map[string]func(*Draft){
+		"an overfill":    func(d *Draft) { d.body.Matches[last(d)].Size++ },
+		"a false fee":    func(d *Draft) { d.fills[last(d)].Maker.Fee++ },
+		"a forged order": func(d *Draft) { d.body.Orders[len(d.body.Orders)-1].Signature[0]++ },
+		"an order that its bytes do not give back": func(d *Draft) {
+			d.body.Orders[len(d.body.Orders)-1].Key[0]++
+		},
+		"an unused order":           func(d *Draft) { d.body.Orders = append(d.body.Orders, b.sells[4]) },
+		"a step after the shadow's": func(d *Draft) { d.body.Switches = append(d.body.Switches, block.Switch{Deadline: 1}) },
+	} {
+		if _, err := b.parent.CheckMatched(b.match(t, true, bug), nil); err == nil {
+			t.Errorf("%s passes", name)
+		}
+	}
+	for name, change := range map[string]func(*Result){
+		"another size":   func(r *Result) { r.Body.Matches[0].Size++ },
+		"another ledger": func(r *Result) { r.Header.Ledger[0]++ },
+		"another parent": func(r *Result) { r.Header.Parent[0]++ },
+	} {
+		r := b.match(t, true, noBug)
+		change(r)
+		r.EncodedBody = r.Body.Append(nil)
+		r.Header.Body = unit.Sum(r.EncodedBody)
+		if _, err := b.parent.CheckMatched(r, nil); err == nil {
+			t.Errorf("%s, put in after sealing, passes", name)
+		}
+	}
+}
