@@ -9,6 +9,7 @@ import (
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
+	"github.com/halyard-exchange/halyard/protocol/signature/internal/sha512x8"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -49,24 +50,29 @@ type equation struct {
 	vouched     bool        // it was found good
 	fingerprint fingerprint // if the batch has a Memory
 
-	// The rest is for ed25519 alone. The scalars s and k are set by parse.
+	// The rest is for ed25519 alone.
 	key       unit.Key
 	signature Signature
 	challenge [sha512.Size]byte
-	s, k      edwards25519.Scalar
 }
 
 func (c *equation) r() [32]byte { return [32]byte(c.signature[:32]) }
 
+func (c *equation) s() *[32]byte { return (*[32]byte)(c.signature[32:]) }
+
 // A sum is a batch's equations and the memory for adding them up.
 type sum struct {
+	unhashed       sha512x8.Group      // first, so that its vectors are aligned
+	unhashedPlaces [sha512x8.Width]int // in equations
+
 	equations []equation
 	open      []*equation // those that have yet to be checked
 	wallets   walletClaims
 
-	terms terms
-	index map[unit.Key]int // of terms.inKeys
-	bytes []byte
+	terms      terms
+	index      map[unit.Key]int // of terms.inKeys
+	keyWeights []productSum     // likewise
+	bytes      []byte
 }
 
 var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{}} }}
@@ -77,9 +83,23 @@ func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
 	c.key = key
 	c.signature = sig
 	b.bytes = append(append(append(b.bytes[:0], sig[:32]...), key[:]...), message...)
-	c.challenge = sha512.Sum512(b.bytes)
-	if b.Memory != nil {
-		c.fingerprint = fingerprintOf(&c.challenge, &sig)
+	if !useVectorHashes || !sha512x8.Takes(len(b.bytes)) {
+		c.challenge = sha512.Sum512(b.bytes)
+		return
+	}
+	b.unhashedPlaces[b.unhashed.Len()] = len(b.equations) - 1
+	if b.unhashed.Add(b.bytes); b.unhashed.Len() == sha512x8.Width {
+		b.hashChallenges()
+	}
+}
+
+// useVectorHashes changes no verdict. Tests clear it, to run what other processors run.
+var useVectorHashes = sha512x8.Supported()
+
+// hashChallenges sets the challenge of each equation that is waiting for it.
+func (s *sum) hashChallenges() {
+	if s.unhashed.Len() > 0 {
+		s.unhashed.Sum(func(i int) *[sha512.Size]byte { return &s.equations[s.unhashedPlaces[i]].challenge })
 	}
 }
 
@@ -109,6 +129,8 @@ func (b *Batch) Verify() (all bool, each []bool) {
 		return true, nil
 	}
 	if b.Memory != nil {
+		b.hashChallenges()
+		takeFingerprints(b.equations)
 		b.Memory.recall(b.equations)
 	}
 	b.checkWallets()
@@ -128,27 +150,18 @@ func (b *Batch) Verify() (all bool, each []bool) {
 
 // parseOpen returns the ed25519 signatures that are well formed and have yet to be checked.
 func (s *sum) parseOpen() []*equation {
+	s.hashChallenges()
 	s.open = s.open[:0]
 	for i := range s.equations {
 		c := &s.equations[i]
 		if c.scheme != ed25519Scheme || c.vouched {
 			continue
 		}
-		isWellFormed := c.parse()
-		if isWellFormed {
+		if isReduced(c.s()) { // as ZIP-215 requires; the two points are decoded later
 			s.open = append(s.open, c)
 		}
 	}
 	return s.open
-}
-
-// parse follows ZIP-215, under which s must be reduced. The two points are decoded later.
-func (c *equation) parse() bool {
-	if _, err := c.s.SetCanonicalBytes(c.signature[32:]); err != nil {
-		return false
-	}
-	_, err := c.k.SetUniformBytes(c.challenge[:])
-	return err == nil
 }
 
 // vouchForTheGood marks the equations that hold.
@@ -177,6 +190,7 @@ func (s *sum) vouchForTheGood(equations []*equation) {
 func (s *sum) isZero(equations []*equation) bool {
 	s.terms.inR = s.terms.inR[:0]
 	s.terms.inKeys = s.terms.inKeys[:0]
+	s.keyWeights = s.keyWeights[:0]
 	clear(s.index)
 
 	// The weights are drawn only now. Whoever knew them in advance could make errors cancel.
@@ -184,48 +198,55 @@ func (s *sum) isZero(equations []*equation) bool {
 	s.bytes = slices.Grow(s.bytes[:0], size)[:size]
 	rand.Read(s.bytes) // never fails
 
-	base := term{point: *curve.ED25519_BASEPOINT_COMPRESSED}
+	var baseWeight productSum
 	for i, c := range equations {
 		weight := weightFrom(s.bytes[i*weightBytes:])
-		s.terms.inR = append(s.terms.inR, term{point: c.r(), weight: weight})
-		key := s.termOf(c.key)
-		key.weight.MultiplyAdd(&weight, &c.k, &key.weight)
-		base.weight.MultiplyAdd(&weight, &c.s, &base.weight)
+		inR := term{point: c.r()}
+		copy(inR.weight[:], weight[:])
+		s.terms.inR = append(s.terms.inR, inR)
+		s.weightOf(c.key).add(&weight, c.challenge[:])
+		baseWeight.add(&weight, c.s()[:])
 	}
-	base.weight.Negate(&base.weight)
-	s.terms.inKeys = append(s.terms.inKeys, base)
+	for i := range s.keyWeights {
+		s.terms.inKeys[i].weight = s.keyWeights[i].reduced()
+	}
+	s.terms.inKeys = append(s.terms.inKeys, term{point: minusBase, weight: baseWeight.reduced()})
 	return s.terms.haveSmallOrder()
 }
 
-func weightFrom(random []byte) (weight edwards25519.Scalar) {
-	var bits [32]byte
-	copy(bits[:weightBytes], random)
-	bits[weightBytes-1] &= 0x7f
-	if _, err := weight.SetCanonicalBytes(bits[:]); err != nil {
-		panic(err) // the number is far below the order of the group
-	}
+// minusBase encodes -B. An encoding's top bit is the sign of x.
+var minusBase = func() [32]byte {
+	encoding := *curve.ED25519_BASEPOINT_COMPRESSED
+	encoding[31] ^= 0x80
+	return encoding
+}()
+
+func weightFrom(random []byte) [weightBytes]byte {
+	weight := [weightBytes]byte(random)
+	weight[weightBytes-1] &= 0x7f
 	return weight
 }
 
-// termOf finds or starts a key's one term.
-func (s *sum) termOf(key unit.Key) *term {
+// weightOf finds or starts a key's one term, and returns its weight so far.
+func (s *sum) weightOf(key unit.Key) *productSum {
 	i, known := s.index[key]
 	if !known {
 		i = len(s.terms.inKeys)
 		s.index[key] = i
 		s.terms.inKeys = append(s.terms.inKeys, term{point: key})
+		s.keyWeights = append(s.keyWeights, productSum{})
 	}
-	return &s.terms.inKeys[i]
+	return &s.keyWeights[i]
 }
 
 // holds checks one equation alone.
 func (c *equation) holds() bool {
 	key := pointOf(c.key)
 	r := decodePoint(c.r())
-	if key == nil || r == nil {
+	k, err := new(edwards25519.Scalar).SetUniformBytes(c.challenge[:])
+	if key == nil || r == nil || err != nil {
 		return false
 	}
 	var negated, difference curve.EdwardsPoint
-	k, s := forLibrary(&c.k), forLibrary(&c.s)
-	return difference.TripleScalarMulBasepointVartime(k, negated.Neg(key), s, r).IsSmallOrder()
+	return difference.TripleScalarMulBasepointVartime(forLibrary((*[32]byte)(k.Bytes())), negated.Neg(key), forLibrary(c.s()), r).IsSmallOrder()
 }

@@ -53,7 +53,7 @@ func (f forger) commit(secret *scalar.Scalar) [32]byte {
 func (f forger) sign(key unit.Key, secret *scalar.Scalar) claim {
 	nonce := f.secret()
 	r := f.commit(nonce)
-	c := claim{name: "hostile", key: key, message: []byte{byte(f.Uint32())}}
+	c := claim{name: "hostile", key: key, message: append(make([]byte, f.IntN(220)), byte(f.Uint32()))} // Some lengths are hashed in vectors.
 	hash := sha512.Sum512(slices.Concat(r[:], key[:], c.message))
 	s, _ := scalar.NewFromBytesModOrderWide(hash[:])
 	copy(c.sig[:], r[:])
@@ -159,7 +159,7 @@ func TestEveryBitOfAWeightIsDrawnAfresh(t *testing.T) {
 	var first, varied [scalar.ScalarSize]byte
 	for round := range 64 {
 		batch.isZero(batch.parseOpen())
-		weight := [scalar.ScalarSize]byte(batch.terms.inR[0].weight.Bytes())
+		weight := batch.terms.inR[0].weight
 		if round == 0 {
 			first = weight
 		}

@@ -37,8 +37,10 @@ func (c *keyCache[Point]) slotOf(key unit.Key) *atomic.Pointer[knownKey[Point]] 
 }
 
 // find gives nil if the key's point is not kept.
-func (c *keyCache[Point]) find(key unit.Key) *Point {
-	known := c.slotOf(key).Load()
+func (c *keyCache[Point]) find(key unit.Key) *Point { return c.slotOf(key).Load().pointIfOf(key) }
+
+// pointIfOf gives nil unless known, which may be nil, is of that key.
+func (known *knownKey[Point]) pointIfOf(key unit.Key) *Point {
 	if known == nil || known.key != key {
 		return nil
 	}

@@ -18,8 +18,9 @@ const memorySlots = 1 << 20
 // whichever was there, and is known by a whole hash of all that a verdict
 // depends on. The zero Memory is empty, and any goroutine may use it.
 type Memory struct {
-	mu    sync.Mutex
-	slots [memorySlots]fingerprint
+	slots      [memorySlots]fingerprint // first, so that none straddles two cache lines
+	mu         sync.Mutex
+	prefetched byte // only keeps the compiler from dropping the loads
 }
 
 type fingerprint [sha256.Size]byte
@@ -32,21 +33,33 @@ func fingerprintOf(challenge *[sha512.Size]byte, sig *Signature) fingerprint {
 	return sha256.Sum256(all[:])
 }
 
+// takeFingerprints gives one to each ed25519 signature. A wallet's has had its own since it was added.
+func takeFingerprints(equations []equation) {
+	for i := range equations {
+		if c := &equations[i]; c.scheme == ed25519Scheme {
+			c.fingerprint = fingerprintOf(&c.challenge, &c.signature)
+		}
+	}
+}
+
 func (m *Memory) slotOf(f *fingerprint) *fingerprint {
 	return &m.slots[binary.LittleEndian.Uint32(f[:])%memorySlots]
 }
 
-// hasFingerprint is false if the caller judged the signature, or added it before the batch had a Memory.
+// hasFingerprint is false if the caller judged the signature, or added a wallet's before the batch had a Memory.
 // Its fingerprint is then zero, which would match any empty slot.
 func (c *equation) hasFingerprint() bool { return c.fingerprint != fingerprint{} }
 
 // recall vouches for those of the equations that the Memory holds.
 //
-// Nearly every slot has to be fetched from main memory. In a loop this short the processor
+// Nearly every slot has to be fetched from main memory. In a loop as short as the first, the processor
 // fetches many at once, which it could not if a lock were taken for each.
 func (m *Memory) recall(equations []equation) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for i := range equations {
+		m.prefetched += m.slotOf(&equations[i].fingerprint)[0]
+	}
 	for i := range equations {
 		c := &equations[i]
 		if c.hasFingerprint() {

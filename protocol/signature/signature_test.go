@@ -32,7 +32,7 @@ func unhex(s string) []byte {
 }
 
 func honest(n int) claim {
-	key, message := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(n)}, 32)), fmt.Append(nil, "message ", n)
+	key, message := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(n)}, 32)), fmt.Append(make([]byte, n%2*80), "message ", n) // of both ways of hashing
 	return claim{"honest", KeyOf(key), message, Sign(key, message), true}
 }
 
@@ -95,8 +95,9 @@ func invalidClaims() (claims []claim) {
 func onEachProcessor(check func()) {
 	check()
 	if useVectors {
-		useVectors = false
-		defer func() { useVectors = true }()
+		hashes := useVectorHashes
+		useVectors, useVectorHashes = false, false
+		defer func() { useVectors, useVectorHashes = true, hashes }()
 		check()
 	}
 }

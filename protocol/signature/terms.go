@@ -2,8 +2,8 @@ package signature
 
 import (
 	"slices"
+	"sync/atomic"
 
-	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -16,7 +16,7 @@ var useVectors = edwards8.Supported()
 // A term is an encoded point, and the weight by which it is to be multiplied.
 type term struct {
 	point  [32]byte
-	weight edwards25519.Scalar
+	weight [32]byte // little-endian, and below 2^253
 }
 
 // terms is a sum of points, with the memory for adding it up.
@@ -29,6 +29,8 @@ type terms struct {
 	pointsOfR   []edwards8.Point
 	undecoded   []*edwards8.Point
 	encodings   [][32]byte
+	keySlots    []*atomic.Pointer[knownKey[edwards8.Point]] // of inKeys
+	prefetched  uint64                                      // only keeps the compiler from dropping the loads
 }
 
 // haveSmallOrder reports whether all the points are on the curve, and eight times their weighted sum is zero.
@@ -57,10 +59,9 @@ func (t *terms) askLibrary() bool {
 	return total.MultiscalarMulVartime(weights, points).IsSmallOrder()
 }
 
-// forLibrary gives a scalar the curve library's form. Scalars are otherwise
-// worked out with another library, whose arithmetic on them is twice as fast.
-func forLibrary(s *edwards25519.Scalar) *scalar.Scalar {
-	converted, err := scalar.NewFromBits(s.Bytes())
+// forLibrary gives a scalar the curve library's form.
+func forLibrary(s *[32]byte) *scalar.Scalar {
+	converted, err := scalar.NewFromBits(s[:])
 	if err != nil {
 		panic(err) // only for a wrong length
 	}
@@ -78,9 +79,10 @@ func (t *terms) askVectors() bool {
 		t.decodeLater(&t.pointsOfR[i], t.inR[i].point)
 	}
 	var newKeys []*knownKey[edwards8.Point]
+	t.prefetchKeys()
 	for i := range t.inKeys {
 		key := t.inKeys[i].point
-		point := vectorKeys.find(key)
+		point := t.keySlots[i].Load().pointIfOf(key)
 		if point == nil {
 			newKey := &knownKey[edwards8.Point]{key: key}
 			newKeys = append(newKeys, newKey)
@@ -99,8 +101,29 @@ func (t *terms) askVectors() bool {
 	return edwards8.HasSmallOrder(t.vectorTerms)
 }
 
-func (t *terms) addVectorTerm(point *edwards8.Point, weight *edwards25519.Scalar) {
-	t.vectorTerms = append(t.vectorTerms, edwards8.Term{Point: point, Scalar: [32]byte(weight.Bytes())})
+// prefetchKeys sets keySlots, and brings the points in them into the cache. Nearly all come
+// from main memory, and in loops this short the processor waits for many at once.
+func (t *terms) prefetchKeys() {
+	t.keySlots = t.keySlots[:0]
+	for i := range t.inKeys {
+		t.keySlots = append(t.keySlots, vectorKeys.slotOf(t.inKeys[i].point))
+	}
+	var sum uint64
+	for _, slot := range t.keySlots {
+		if slot.Load() != nil {
+			sum++
+		}
+	}
+	for _, slot := range t.keySlots {
+		if known := slot.Load(); known != nil {
+			sum += uint64(known.key[0]) + known.point.Touch()
+		}
+	}
+	t.prefetched += sum
+}
+
+func (t *terms) addVectorTerm(point *edwards8.Point, weight *[32]byte) {
+	t.vectorTerms = append(t.vectorTerms, edwards8.Term{Point: point, Scalar: *weight})
 }
 
 func (t *terms) decodeLater(point *edwards8.Point, encoding [32]byte) {

@@ -12,9 +12,9 @@
 //   - The type points is eight points of the curve, with the textbook formulas (point.go).
 //   - Decode and HasSmallOrder are built on those, and are what a caller uses.
 //
-// Only three functions are written in assembly: add, subtract and multiply. Each
-// comes in two versions, for AVX-512 IFMA and for AVX2, and has a twin in plain Go
-// that is easier to read. The tests hold all of them to big integers.
+// Add, subtract and multiply are written in assembly, for AVX-512 IFMA and for AVX2. With IFMA,
+// so are chains of squarings and the moves of move.go. Each has a twin in plain Go that is
+// easier to read. The tests hold them to their twins, and the arithmetic to big integers.
 //
 // Nothing here takes constant time, so it must never be given a secret.
 package edwards8

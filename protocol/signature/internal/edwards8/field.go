@@ -38,7 +38,7 @@ func (e *element) get(slot int) number {
 	return number{e[0][slot], e[1][slot], e[2][slot], e[3][slot], e[4][slot]}
 }
 
-// set and copyOut are written out limb by limb, because they take a fifth of the time of a sum.
+// set and copyOut are written out limb by limb, because without IFMA they take a fifth of the time of a sum.
 
 func (e *element) set(slot int, n *number) {
 	e[0][slot] = n[0]
@@ -168,4 +168,12 @@ func multiplyPortable(out, a, b *element) {
 func splitProduct(a, b uint64) (low, high uint64) {
 	upper, lower := bits.Mul64(a, b)
 	return lower & (1<<productBits - 1), upper<<(64-productBits) | lower>>productBits
+}
+
+// squareBothPortable is the twin of squareBoth. It squares two different elements in place, once or more.
+func squareBothPortable(a, b *element, times int) {
+	for range times {
+		multiply(a, a, a)
+		multiply(b, b, b)
+	}
 }

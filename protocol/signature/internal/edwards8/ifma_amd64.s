@@ -195,3 +195,125 @@ TEXT ·multiplyIFMA(SB), NOSPLIT, $0-24
 	CARRY_AND_STORE(DI)
 	VZEROUPPER
 	RET
+
+// SQUARE squares a0 to a4 in place. Each column takes the halves that count four times, then twice, then once.
+// Those are the columns of multiplyPortable, which are then folded and carried. Z30 holds limbMask, and Z31 wrap.
+#define SQUARE(a0, a1, a2, a3, a4, c0, c1, c2, c3, c4, c5, c6, c7, c8, c9) \
+	VPXORQ c0, c0, c0; \
+	VPMADD52LUQ a0, a0, c0; \
+	VPXORQ c1, c1, c1; \
+	VPMADD52HUQ a0, a0, c1; \
+	VPMADD52LUQ a0, a1, c1; \
+	VPADDQ c1, c1, c1; \
+	VPXORQ c2, c2, c2; \
+	VPMADD52HUQ a0, a1, c2; \
+	VPADDQ c2, c2, c2; \
+	VPMADD52LUQ a0, a2, c2; \
+	VPADDQ c2, c2, c2; \
+	VPMADD52LUQ a1, a1, c2; \
+	VPXORQ c3, c3, c3; \
+	VPMADD52HUQ a0, a2, c3; \
+	VPADDQ c3, c3, c3; \
+	VPMADD52HUQ a1, a1, c3; \
+	VPMADD52LUQ a0, a3, c3; \
+	VPMADD52LUQ a1, a2, c3; \
+	VPADDQ c3, c3, c3; \
+	VPXORQ c4, c4, c4; \
+	VPMADD52HUQ a0, a3, c4; \
+	VPMADD52HUQ a1, a2, c4; \
+	VPADDQ c4, c4, c4; \
+	VPMADD52LUQ a0, a4, c4; \
+	VPMADD52LUQ a1, a3, c4; \
+	VPADDQ c4, c4, c4; \
+	VPMADD52LUQ a2, a2, c4; \
+	VPXORQ c5, c5, c5; \
+	VPMADD52HUQ a0, a4, c5; \
+	VPMADD52HUQ a1, a3, c5; \
+	VPADDQ c5, c5, c5; \
+	VPMADD52HUQ a2, a2, c5; \
+	VPMADD52LUQ a1, a4, c5; \
+	VPMADD52LUQ a2, a3, c5; \
+	VPADDQ c5, c5, c5; \
+	VPXORQ c6, c6, c6; \
+	VPMADD52HUQ a1, a4, c6; \
+	VPMADD52HUQ a2, a3, c6; \
+	VPADDQ c6, c6, c6; \
+	VPMADD52LUQ a2, a4, c6; \
+	VPADDQ c6, c6, c6; \
+	VPMADD52LUQ a3, a3, c6; \
+	VPXORQ c7, c7, c7; \
+	VPMADD52HUQ a2, a4, c7; \
+	VPADDQ c7, c7, c7; \
+	VPMADD52HUQ a3, a3, c7; \
+	VPMADD52LUQ a3, a4, c7; \
+	VPADDQ c7, c7, c7; \
+	VPXORQ c8, c8, c8; \
+	VPMADD52HUQ a3, a4, c8; \
+	VPADDQ c8, c8, c8; \
+	VPADDQ c8, c8, c8; \
+	VPMADD52LUQ a4, a4, c8; \
+	VPXORQ c9, c9, c9; \
+	VPMADD52HUQ a4, a4, c9; \
+	VPADDQ c9, c9, c9; \
+	VPMULLQ Z31, c5, c5; \
+	VPADDQ c5, c0, c0; \
+	VPANDQ Z30, c0, a0; \
+	VPSRLQ $51, c0, c0; \
+	VPMULLQ Z31, c6, c6; \
+	VPADDQ c6, c1, c1; \
+	VPANDQ Z30, c1, a1; \
+	VPSRLQ $51, c1, c1; \
+	VPMULLQ Z31, c7, c7; \
+	VPADDQ c7, c2, c2; \
+	VPANDQ Z30, c2, a2; \
+	VPSRLQ $51, c2, c2; \
+	VPMULLQ Z31, c8, c8; \
+	VPADDQ c8, c3, c3; \
+	VPANDQ Z30, c3, a3; \
+	VPSRLQ $51, c3, c3; \
+	VPMULLQ Z31, c9, c9; \
+	VPADDQ c9, c4, c4; \
+	VPANDQ Z30, c4, a4; \
+	VPSRLQ $51, c4, c4; \
+	VPMADD52LUQ Z31, c4, a0; \
+	VPADDQ c0, a1, a1; \
+	VPADDQ c1, a2, a2; \
+	VPADDQ c2, a3, a3; \
+	VPADDQ c3, a4, a4
+
+// func squareBothIFMA(a, b *element, times int)
+TEXT ·squareBothIFMA(SB), NOSPLIT, $0-24
+	MOVQ a+0(FP), AX
+	MOVQ b+8(FP), BX
+	MOVQ times+16(FP), CX
+	VPBROADCASTQ limbMask<>(SB), Z30
+	VPBROADCASTQ wrap<>(SB), Z31
+	VMOVDQU64 0(AX), Z0
+	VMOVDQU64 0(BX), Z15
+	VMOVDQU64 64(AX), Z1
+	VMOVDQU64 64(BX), Z16
+	VMOVDQU64 128(AX), Z2
+	VMOVDQU64 128(BX), Z17
+	VMOVDQU64 192(AX), Z3
+	VMOVDQU64 192(BX), Z18
+	VMOVDQU64 256(AX), Z4
+	VMOVDQU64 256(BX), Z19
+
+again:
+	SQUARE(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14)
+	SQUARE(Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22, Z23, Z24, Z25, Z26, Z27, Z28, Z29)
+	DECQ CX
+	JG again
+
+	VMOVDQU64 Z0, 0(AX)
+	VMOVDQU64 Z15, 0(BX)
+	VMOVDQU64 Z1, 64(AX)
+	VMOVDQU64 Z16, 64(BX)
+	VMOVDQU64 Z2, 128(AX)
+	VMOVDQU64 Z17, 128(BX)
+	VMOVDQU64 Z3, 192(AX)
+	VMOVDQU64 Z18, 192(BX)
+	VMOVDQU64 Z4, 256(AX)
+	VMOVDQU64 Z19, 256(BX)
+	VZEROUPPER
+	RET

@@ -30,6 +30,11 @@ type Point struct {
 	twoDXY, minusTwoDXY number
 }
 
+// Touch reads from each of p's cache lines, for a caller that wants them fetched ahead. Its result means nothing.
+func (p *Point) Touch() uint64 {
+	return p.yPlusX[0] + p.yMinusX[3] + p.minusTwoDXY[1] + p.minusTwoDXY[4]
+}
+
 // An addend is a Point or its negative.
 type addend struct{ yPlusX, yMinusX, twoDXY *number }
 
