@@ -8,7 +8,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -35,10 +37,55 @@ func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf B
 		if charters, err = asOf.Charters(response.Msg.Proof); err != nil {
 			return err
 		}
-		charters, err = charters.Bind(c.config.Genesis)
-		return err
+		if charters, err = charters.Bind(c.config.Genesis); err != nil {
+			return err
+		}
+		return c.remember(charters)
 	})
 	return charters, asOf, err
+}
+
+// remember keeps the longest history that has been proved. It refuses a shorter one, since an old block proves old charters.
+func (c *Client) remember(charters charter.History) error {
+	for {
+		known := c.charters.Load()
+		if known != nil && charters.Last() < known.Last() {
+			return refusal.Errorf(refusal.CatchingUp, "the validator has %d charters, and %d have been proved", len(charters), len(*known))
+		}
+		if c.charters.CompareAndSwap(known, &charters) {
+			return nil
+		}
+	}
+}
+
+// Terms fetches and checks the markets, rules and custodians that are in force. They are the genesis as decrees have amended it.
+func (c *Client) Terms(ctx context.Context) (*genesis.Genesis, error) {
+	charters, asOf, err := c.Charters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return charters.TermsAt(asOf.Height + 1).AsOf(asOf.Time), nil
+}
+
+// Market finds a market by its name, even if its listing is still pending. Its number, tick and lot are proved and never
+// change, so Market asks a validator only about a name that is new to it. Terms has the fees and margins of the moment.
+func (c *Client) Market(ctx context.Context, name string) (unit.Market, *genesis.Market, error) {
+	terms := c.config.Genesis
+	if known := c.charters.Load(); known != nil {
+		terms = known.Newest()
+	}
+	if _, listed := terms.MarketNamed(name); !listed {
+		charters, _, err := c.Charters(ctx)
+		if err != nil {
+			return 0, nil, err
+		}
+		terms = charters.Newest()
+	}
+	m, listed := terms.MarketNamed(name)
+	if !listed {
+		return 0, nil, refusal.Errorf(refusal.UnknownMarket, "there is no market %q", name)
+	}
+	return m, &terms.Markets[m], nil
 }
 
 // Charters checks that encoded proves the charters of the ledger after b.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -71,8 +72,9 @@ type Client struct {
 	recentFills    recent[*Fills]
 	recentOutcomes recent[*Outcomes]
 
-	preferred atomic.Int64  // index in conns
-	head      atomic.Uint64 // the greatest height proved so far
+	preferred atomic.Int64                    // index in conns
+	head      atomic.Uint64                   // the greatest height proved so far
+	charters  atomic.Pointer[charter.History] // the longest proved so far, or nil
 
 	life     context.Context // ends with ErrClosed or ErrFork
 	end      context.CancelCauseFunc

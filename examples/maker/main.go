@@ -79,14 +79,6 @@ func newMaker() (*maker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("-genesis: %w", err)
 	}
-	market, ok := g.MarketNamed(*marketName)
-	if !ok {
-		return nil, fmt.Errorf("-market: none is named %q", *marketName)
-	}
-	m := &maker{market: market, terms: &g.Markets[market]}
-	if m.size, err = m.terms.ParseSize(*quoteSize); err != nil || m.size <= 0 {
-		return nil, fmt.Errorf("-size must be one or more lots of %v", m.terms.Lot)
-	}
 	if text, err = os.ReadFile(*keyFile); err != nil {
 		return nil, fmt.Errorf("-key: %w", err)
 	}
@@ -94,8 +86,18 @@ func newMaker() (*maker, error) {
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, errors.New("-key: that is not a key file")
 	}
+	m := new(maker)
 	m.client, err = client.New(client.Config{Genesis: g, Endpoints: strings.Split(*endpoints, ","), Key: ed25519.NewKeyFromSeed(seed), Lifetime: lifetime})
-	return m, err
+	if err != nil {
+		return nil, err
+	}
+	if m.market, m.terms, err = m.client.Market(context.Background(), *marketName); err != nil {
+		return nil, fmt.Errorf("-market: %w", err)
+	}
+	if m.size, err = m.terms.ParseSize(*quoteSize); err != nil || m.size <= 0 {
+		return nil, fmt.Errorf("-size must be one or more lots of %v", m.terms.Lot)
+	}
+	return m, nil
 }
 
 // run quotes until ctx ends or the fills can no longer be followed, and then leaves the book.

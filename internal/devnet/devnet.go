@@ -19,12 +19,15 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/devnet/bots"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Bounds on a devnet's size.
@@ -56,6 +59,8 @@ type Options struct {
 
 	// FundingInterval is that of a new devnet. 0 leaves the default.
 	FundingInterval time.Duration
+	// DecreeNotice, unless it is 0, is that of a new devnet.
+	DecreeNotice unit.Height
 	// MainnetReplay has a new devnet accept what is signed for Hyperliquid's mainnet.
 	MainnetReplay bool
 
@@ -173,19 +178,39 @@ func (d *devnet) serve(ctx context.Context, faucet http.Handler) {
 	prices, mux := feed.NewServer(d.genesis), http.NewServeMux()
 	mux.Handle("GET /prices", prices)
 	mux.Handle("POST /fund", faucet)
-	pinned := newPins(d.genesis)
+	terms := d.followTerms(ctx)
+	pinned := newPins(terms)
 	mux.Handle("POST /index", pinned)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	defer server.Close()
 	go server.Serve(d.sites.services)
 	for ticks := time.Tick(priceInterval); ; {
-		prices.Set(pinned.over(index(d.genesis, time.Now())))
+		newest := terms()
+		prices.SetUnder(newest, pinned.over(index(newest, time.Now())))
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
 	}
+}
+
+// followTerms keeps up with the network's decrees until ctx ends, so that the feed prices the markets that they list.
+func (d *devnet) followTerms(ctx context.Context) func() *genesis.Genesis {
+	terms := watch.New(d.genesis)
+	go func() {
+		c, err := client.New(client.Config{Genesis: d.genesis, Endpoints: d.directory.Endpoints})
+		if err != nil {
+			return // The faucet's client has failed in the same way.
+		}
+		defer c.Close()
+		for watch.Sleep(ctx, 2*time.Second) == nil {
+			if charters, _, err := c.Charters(ctx); err == nil {
+				terms.Store(charters.Newest())
+			}
+		}
+	}()
+	return terms.Load
 }
 
 // awaitTrading waits until each node's book has followed a block made in

@@ -15,14 +15,14 @@ import (
 // stop or a liquidation: POST {"market":"ETH","price":"3140"}. A request with no price
 // lets the market go again. A devnet that is resumed starts with none.
 type pins struct {
-	genesis *genesis.Genesis
+	terms func() *genesis.Genesis
 
 	mu     sync.Mutex
-	prices []unit.Ticks // by market; 0 where the simulation runs free
+	prices map[int]unit.Ticks // by market; 0 where the simulation runs free
 }
 
-func newPins(g *genesis.Genesis) *pins {
-	return &pins{genesis: g, prices: make([]unit.Ticks, len(g.Markets))}
+func newPins(terms func() *genesis.Genesis) *pins {
+	return &pins{terms: terms, prices: map[int]unit.Ticks{}}
 }
 
 func (p *pins) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -41,13 +41,14 @@ func (p *pins) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p *pins) set(name, text string) error {
-	i := slices.IndexFunc(p.genesis.Markets, func(m genesis.Market) bool { return m.Name == name })
+	markets := p.terms().Markets
+	i := slices.IndexFunc(markets, func(m genesis.Market) bool { return m.Name == name })
 	if i < 0 {
 		return refusal.Errorf(refusal.UnknownMarket, "there is no market %q", name)
 	}
 	var price unit.Ticks
 	if text != "" {
-		market := &p.genesis.Markets[i]
+		market := &markets[i]
 		var err error
 		price, err = market.ParsePrice(text)
 		if err != nil {
@@ -69,7 +70,7 @@ func (p *pins) over(simulated []unit.Ticks) []unit.Ticks {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, price := range p.prices {
-		if price != 0 {
+		if price != 0 && i < len(simulated) {
 			simulated[i] = price
 		}
 	}

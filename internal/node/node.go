@@ -248,6 +248,7 @@ func (n *node) run(ctx context.Context) error {
 		prices := feed.Config{
 			Settings: n.Settings.Prices.Settings, Interval: n.Settings.Prices.Interval.Duration,
 			Genesis: n.Genesis, Logger: n.Logger, Reload: n.ReloadPrices,
+			Terms: func() *genesis.Genesis { return n.voter.Head.Load().State.Charters().Newest() },
 		}
 		return feed.Run(ctx, prices, n.gossip.Report)
 	})

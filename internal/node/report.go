@@ -79,7 +79,7 @@ func (n *node) report() health.Report {
 	r.Traffic.Budget = int(state.Budget().Total)
 	r.Downstreams = n.downstreams()
 	r.Traffic.CancelOnly = state.CancelOnly()
-	for m := range n.Genesis.Markets {
+	for m := range state.Terms().Markets {
 		if state.Market(unit.Market(m)).Stale {
 			r.Ledger.StaleMarkets++
 		}

@@ -44,3 +44,34 @@ func Decree(g *genesis.Genesis, edits ...func(*charter.Decree)) *charter.Decree 
 func Enact(d *charter.Decree) envelope.Action {
 	return envelope.Action{Kind: envelope.Decree, Account: &envelope.AccountAction{Decree: d}}
 }
+
+// Amend is the decree that makes those changes to the newest charter. It expires in a hundred years.
+func Amend(charters charter.History, a charter.Amendment) *charter.Decree {
+	g := charters.Terms(charter.OfGenesis)
+	return Decree(g, func(d *charter.Decree) {
+		d.Amends, d.Changes, d.Expires = charters.Last(), a.Changes(), unit.TimeOf(g.Time.AddDate(100, 0, 0))
+	})
+}
+
+// Listing lists a market like those of Genesis.
+func Listing(name string) charter.Listings {
+	return charter.Listings{charter.Listing(genesis.NewMarket(name, unit.USD/100, unit.Million/100, 1000*unit.USD))}
+}
+
+// NewCustodians are two of three that no Genesis has: custodians 3 to 5.
+func NewCustodians() charter.Custodians {
+	c := charter.Custodians{Threshold: 2}
+	for i := 3; i < 6; i++ {
+		c.Keys = append(c.Keys, signature.KeyOf(CustodianKey(i)))
+	}
+	return c
+}
+
+// NewDeposit is Deposit as the first two of NewCustodians attest it.
+func NewDeposit(number uint64, to unit.Address, amount unit.Micros) envelope.Action {
+	a := Deposit(number, to, amount)
+	for i := range a.Account.Attestations {
+		a.Account.Attestations[i].Signature = signature.Sign(CustodianKey(3+i), envelope.DepositMessage(ChainID, number, to, amount))
+	}
+	return a
+}

@@ -3,8 +3,10 @@ package charter
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -19,6 +21,11 @@ const (
 	// MaxSignatures is as many as fit in an envelope.
 	MaxSignatures = 240
 )
+
+// NoticeOf is how many blocks a charter is pending for under those rules.
+func NoticeOf(rules *genesis.Rules) unit.Height {
+	return cmp.Or(rules.DecreeNotice, rules.Blocks(Notice))
+}
 
 // A Decree is the operators' order to amend the charter. They sign it offline, and anyone may send it.
 type Decree struct {
@@ -88,6 +95,19 @@ func (d *Decree) CheckSignatures(g *genesis.Genesis, operators []unit.Key) error
 	return err
 }
 
+// maxBytes leaves room in an envelope for its seal.
+const maxBytes = 16<<10 - 256
+
+// CheckSize returns a refusal if d would be too large to send once all who can have signed it.
+func (d *Decree) CheckSize(validators genesis.Validators) error {
+	signed := *d
+	signed.Signatures = make([]Signature, min(len(validators), MaxSignatures))
+	if size := len(signed.Append(nil)); size > maxBytes {
+		return refusal.Errorf(refusal.TooLarge, "with its signatures the decree would have %d bytes, and one may have %d: split it", size, maxBytes)
+	}
+	return nil
+}
+
 // MadeBy finds the charter that d has made, if it has been enacted.
 func (h History) MadeBy(d *Decree) (Number, bool) {
 	if d.Amends >= h.Last() || h[d.Amends+1].Decree != d.Hash() {
@@ -113,22 +133,30 @@ func (h History) Admit(d *Decree, network unit.Hash, height unit.Height, now uni
 	case now >= d.Expires:
 		return refusal.Errorf(refusal.Expired, "the decree expired at %v: draft it again", d.Expires.Clock())
 	}
-	return h.admitChanges(d.Changes)
-}
-
-// admitChanges allows only a step to the next protocol. A decree cannot be taken back, and
-// a mistyped number would stop every node until a release with that protocol came out.
-func (h History) admitChanges(changes Changes) error {
-	if len(changes) == 0 {
-		return refusal.Errorf(refusal.BadRequest, "the decree changes nothing")
-	}
-	next := h.Protocol(h.Last()) + 1
-	for _, t := range changes {
-		if t.Protocol() != next {
-			return refusal.Errorf(refusal.BadRequest, "the decree sets %v, but all that one can set now is protocol %d", t, next)
-		}
+	if err := h.admitChanges(d.Changes, now); err != nil {
+		return refusal.Errorf(refusal.BadRequest, "%s", strings.TrimPrefix(err.Error(), genesis.ErrInvalid.Error()+": "))
 	}
 	return nil
+}
+
+func (h History) admitChanges(changes Changes, now unit.Time) error {
+	a, err := changes.whole()
+	next := h.Protocol(h.Last()) + 1
+	switch {
+	case err != nil:
+		return err
+	case len(changes) == 0:
+		return errors.New("the decree changes nothing")
+	// A mistyped number would stop every node until a release with that protocol came out.
+	case a.Protocol != 0 && a.Protocol != next:
+		return fmt.Errorf("the decree sets protocol %d, but the next is %d", a.Protocol, next)
+	case a.Protocol != 0 && len(changes) > 1:
+		return errors.New("a decree that begins a protocol can change nothing else")
+	}
+	if err := changes.amend(h.Newest().Amendable()); err != nil {
+		return err
+	}
+	return a.Margins.checkNotice(h.Newest(), now)
 }
 
 // Enact is the History after the block at a height has committed d, which Admit and CheckSignatures have passed.
@@ -137,7 +165,7 @@ func (h History) Enact(d *Decree, height unit.Height, rules *genesis.Rules) Hist
 	if err := d.Changes.amend(terms); err != nil {
 		panic(fmt.Sprint("charter: a decree is enacted that was not admitted: ", err))
 	}
-	return append(slices.Clip(h), Charter{Height: height + rules.Blocks(Notice), Decree: d.Hash(), Changes: d.Changes, terms: terms})
+	return append(slices.Clip(h), Charter{Height: height + NoticeOf(rules), Decree: d.Hash(), Changes: d.Changes, terms: terms})
 }
 
 func (d *Decree) appendContent(b []byte) []byte {

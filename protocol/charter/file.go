@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -23,13 +22,11 @@ const (
 )
 
 type decreeFile struct {
-	Version int       `json:"decree"`
-	Genesis string    `json:"genesis"`
-	Amends  Number    `json:"amends_charter"`
-	Expires time.Time `json:"expires"`
-	Changes struct {
-		Protocol genesis.Protocol `json:"protocol,omitempty"`
-	} `json:"changes"`
+	Version    int             `json:"decree"`
+	Genesis    string          `json:"genesis"`
+	Amends     Number          `json:"amends_charter"`
+	Expires    time.Time       `json:"expires"`
+	Changes    Amendment       `json:"changes"`
 	Signatures []fileSignature `json:"signatures"`
 }
 
@@ -41,11 +38,11 @@ type fileSignature struct {
 // Marshal writes the file of a decree.
 func (d *Decree) Marshal() ([]byte, error) {
 	f := decreeFile{Version: fileVersion, Genesis: d.Genesis.String(), Amends: d.Amends, Expires: d.Expires.Clock(), Signatures: []fileSignature{}}
-	for _, t := range d.Changes {
-		if f.Changes.Protocol = t.Protocol(); f.Changes.Protocol == 0 {
-			return nil, fmt.Errorf("a decree's file cannot hold %v", t)
-		}
+	a, err := d.Changes.whole()
+	if err != nil {
+		return nil, err
 	}
+	f.Changes = *a
 	for _, s := range d.Signatures {
 		f.Signatures = append(f.Signatures, fileSignature{s.Seat, hex.EncodeToString(s.Signature[:])})
 	}
@@ -74,10 +71,13 @@ func parseDecree(text []byte) (*Decree, error) {
 	if f.Version != fileVersion {
 		return nil, fmt.Errorf("its version is %d, not %d", f.Version, fileVersion)
 	}
-	if f.Changes.Protocol == 0 {
+	d := &Decree{Amends: f.Amends, Expires: unit.TimeOf(f.Expires), Changes: f.Changes.Changes()}
+	if len(d.Changes) == 0 {
 		return nil, errors.New("it changes nothing")
 	}
-	d := &Decree{Amends: f.Amends, Expires: unit.TimeOf(f.Expires), Changes: Changes{ProtocolTerm(f.Changes.Protocol)}}
+	if _, err := d.Changes.whole(); err != nil {
+		return nil, err
+	}
 	if err := unhex(d.Genesis[:], f.Genesis, "the genesis"); err != nil {
 		return nil, err
 	}

@@ -48,18 +48,10 @@ func (h History) Derive(g *genesis.Genesis, n Number) (*genesis.Genesis, error) 
 	return terms, nil
 }
 
-// amenders has a function for each kind of term that changes the terms in force.
-// It changes an Amendable, and returns an error if the value is malformed or out of range.
-var amenders = map[Kind]func(terms *genesis.Genesis, value []byte) error{}
-
-// amend passes over the kinds that it does not know, which only a later protocol can enact.
-func (cs Changes) amend(terms *genesis.Genesis) error {
-	for _, t := range cs {
-		if amender, known := amenders[t.Kind]; known {
-			if err := amender(terms, t.Value); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+// ChangesCustodians reports whether any charter from n on has other custodians than the block at a height.
+func (h History) ChangesCustodians(n Number, height unit.Height) bool {
+	inForce := h.At(height)
+	return slices.ContainsFunc(h[min(n, inForce):inForce], func(c Charter) bool {
+		return !c.terms.Custodians.Equal(&h.Terms(inForce).Custodians)
+	})
 }

@@ -2,7 +2,6 @@ package charter
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -13,10 +12,17 @@ import (
 // Kind says what a Term sets. Numbers are part of the protocol: add new kinds at the end.
 type Kind uint32
 
-// The kinds, with the encoding of each one's value.
+// The kinds. The value of each from KindListings on is the encoding of a field of Amendment.
 const (
-	KindProtocol  Kind = iota + 1 // the protocol's number
-	KindOperators                 // a key for each seat, one after another; zero if the seat has none
+	KindProtocol    Kind = 1 // the protocol's number
+	KindOperators   Kind = 2 // a key for each seat, one after another; zero if the seat has none
+	KindListings    Kind = 3
+	KindMarkets     Kind = 4
+	KindMargins     Kind = 5
+	KindRules       Kind = 6
+	KindSettlements Kind = 7
+	KindPayouts     Kind = 8
+	KindCustodians  Kind = 11
 )
 
 // Bounds on a list of terms.
@@ -75,16 +81,6 @@ func (t Term) operators() (keys []unit.Key) {
 		}
 	}
 	return keys
-}
-
-func (t Term) String() string {
-	switch t.Kind {
-	case KindProtocol:
-		return fmt.Sprint("protocol ", t.Protocol())
-	case KindOperators:
-		return "the operators' keys"
-	}
-	return fmt.Sprint("a term of unknown kind ", t.Kind)
 }
 
 // Append encodes t.

@@ -69,6 +69,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "margin moves only to or from an open isolated position, and the amount cannot be 0; open such a position first"
 	case is(envelope.MoveMargin, refusal.InsufficientFunds):
 		return "what stays behind must cover its positions' initial margin; move less"
+	case is(envelope.Place, refusal.UnknownMarket) && int(a.Order.Market) < len(g.Markets):
+		return fmt.Sprintf("a decree has settled %s, or its listing has yet to begin", g.Markets[a.Order.Market].Name)
 	case is(envelope.Withdraw, refusal.BadAmount):
 		return "the amount must be above 0"
 	case is(envelope.Deposit, refusal.KeyNotAllowed):

@@ -97,6 +97,11 @@ func (g *Genesis) Turns() []int {
 	return turns
 }
 
+// Equal reports whether the same attestations are good for both.
+func (cs *Custodians) Equal(others *Custodians) bool {
+	return cs.Threshold == others.Threshold && slices.Equal(cs.Keys, others.Keys)
+}
+
 // MarketNamed finds a market.
 func (g *Genesis) MarketNamed(name string) (unit.Market, bool) {
 	for i := range g.Markets {

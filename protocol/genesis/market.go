@@ -28,6 +28,10 @@ type Market struct {
 	// InsurancePerDay is the most that the insurance fund pays toward this market's
 	// bankruptcies at once. What it has paid is available again over a day.
 	InsurancePerDay unit.Micros `json:"insurance_per_day"`
+
+	// Only a decree sets the rest.
+	Scheduled  []Margins  `json:"-"` // in the order of their times; see AsOf
+	Settlement unit.Ticks `json:"-"` // the price at which it has been settled, or 0
 }
 
 // A Tier gives the margins of the part of a position that is worth more than Above.

@@ -54,6 +54,11 @@ type Rules struct {
 	// and send one more message a second for each EquityPerMessage.
 	EquityPerOrder   unit.Micros `json:"equity_per_order"`
 	EquityPerMessage unit.Micros `json:"equity_per_message"`
+
+	// DecreeNotice is how many blocks after a decree's its charter begins. With 0 it is about a minute: see charter.NoticeOf.
+	DecreeNotice unit.Height `json:"decree_notice_blocks,omitzero"`
+	// MarginNotice is how long a decree's higher margins must wait. With 0 it is a day.
+	MarginNotice unit.Time `json:"margin_notice_us,omitzero"`
 }
 
 // DefaultRules suit a public network.
@@ -111,4 +116,8 @@ func (r *Rules) validate(c *checker) {
 	within(c, "withdrawal_floor", r.WithdrawalFloor, 1, MaxMoney)
 	within(c, "equity_per_order", r.EquityPerOrder, 1, MaxMoney)
 	within(c, "equity_per_message", r.EquityPerMessage, 1, MaxMoney)
+	if r.DecreeNotice != 0 {
+		within(c, "decree_notice_blocks", r.DecreeNotice, 16, 1<<24)
+	}
+	within(c, "margin_notice_us", r.MarginNotice, 0, 30*24*hour)
 }

@@ -3239,8 +3239,14 @@ type Market struct {
 	// lose if the index went back to where it has lately been. Usually below the usual margin.
 	LongVolatilityMargin  string `protobuf:"bytes,22,opt,name=long_volatility_margin,json=longVolatilityMargin,proto3" json:"long_volatility_margin,omitempty"`
 	ShortVolatilityMargin string `protobuf:"bytes,23,opt,name=short_volatility_margin,json=shortVolatilityMargin,proto3" json:"short_volatility_margin,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set from the block that commits a decree to settle the market. Positions can then only be reduced.
+	SettlementPrice string `protobuf:"bytes,24,opt,name=settlement_price,json=settlementPrice,proto3" json:"settlement_price,omitempty"`
+	// That decree has taken effect: the market takes no orders, and its positions are closed at that price.
+	Settled bool `protobuf:"varint,25,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The margins that decrees have announced, earliest first.
+	ScheduledMargins []*ScheduledMargins `protobuf:"bytes,26,rep,name=scheduled_margins,json=scheduledMargins,proto3" json:"scheduled_margins,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -3434,6 +3440,104 @@ func (x *Market) GetShortVolatilityMargin() string {
 	return ""
 }
 
+func (x *Market) GetSettlementPrice() string {
+	if x != nil {
+		return x.SettlementPrice
+	}
+	return ""
+}
+
+func (x *Market) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Market) GetScheduledMargins() []*ScheduledMargins {
+	if x != nil {
+		return x.ScheduledMargins
+	}
+	return nil
+}
+
+// ScheduledMargins replace those of a Market at a time.
+type ScheduledMargins struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	From              int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	InitialMargin     string                 `protobuf:"bytes,2,opt,name=initial_margin,json=initialMargin,proto3" json:"initial_margin,omitempty"`
+	MaintenanceMargin string                 `protobuf:"bytes,3,opt,name=maintenance_margin,json=maintenanceMargin,proto3" json:"maintenance_margin,omitempty"`
+	MinMargin         string                 `protobuf:"bytes,4,opt,name=min_margin,json=minMargin,proto3" json:"min_margin,omitempty"`
+	Tiers             []*MarginTier          `protobuf:"bytes,5,rep,name=tiers,proto3" json:"tiers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ScheduledMargins) Reset() {
+	*x = ScheduledMargins{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduledMargins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduledMargins) ProtoMessage() {}
+
+func (x *ScheduledMargins) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduledMargins.ProtoReflect.Descriptor instead.
+func (*ScheduledMargins) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ScheduledMargins) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ScheduledMargins) GetInitialMargin() string {
+	if x != nil {
+		return x.InitialMargin
+	}
+	return ""
+}
+
+func (x *ScheduledMargins) GetMaintenanceMargin() string {
+	if x != nil {
+		return x.MaintenanceMargin
+	}
+	return ""
+}
+
+func (x *ScheduledMargins) GetMinMargin() string {
+	if x != nil {
+		return x.MinMargin
+	}
+	return ""
+}
+
+func (x *ScheduledMargins) GetTiers() []*MarginTier {
+	if x != nil {
+		return x.Tiers
+	}
+	return nil
+}
+
 // A MarginTier gives the margins of the part of a position that is worth more than `above` dollars.
 type MarginTier struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -3446,7 +3550,7 @@ type MarginTier struct {
 
 func (x *MarginTier) Reset() {
 	*x = MarginTier{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3562,7 @@ func (x *MarginTier) String() string {
 func (*MarginTier) ProtoMessage() {}
 
 func (x *MarginTier) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3575,7 @@ func (x *MarginTier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginTier.ProtoReflect.Descriptor instead.
 func (*MarginTier) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MarginTier) GetAbove() string {
@@ -3506,7 +3610,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3622,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3635,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -3561,7 +3665,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3677,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3690,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -3620,7 +3724,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3736,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3749,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Level) GetPrice() string {
@@ -3671,7 +3775,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3787,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3800,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -3746,7 +3850,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3862,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3875,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -3919,7 +4023,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4035,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4048,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Position) GetMarket() string {
@@ -4044,7 +4148,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4160,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4173,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Key) GetAddress() string {
@@ -4108,7 +4212,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4224,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4237,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -4178,7 +4282,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4294,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4307,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -4266,7 +4370,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4382,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4395,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -4435,7 +4539,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4551,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4564,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Schedule) GetSlices() uint32 {
@@ -4506,7 +4610,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4622,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4635,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -4577,7 +4681,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4693,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4706,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -4659,7 +4763,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4775,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4788,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -4725,7 +4829,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4841,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4854,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -4810,7 +4914,7 @@ type SignedOrder struct {
 
 func (x *SignedOrder) Reset() {
 	*x = SignedOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4926,7 @@ func (x *SignedOrder) String() string {
 func (*SignedOrder) ProtoMessage() {}
 
 func (x *SignedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4939,7 @@ func (x *SignedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
 func (*SignedOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SignedOrder) GetTerms() *OpenOrder {
@@ -4867,7 +4971,7 @@ type GetChartersRequest struct {
 
 func (x *GetChartersRequest) Reset() {
 	*x = GetChartersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4983,7 @@ func (x *GetChartersRequest) String() string {
 func (*GetChartersRequest) ProtoMessage() {}
 
 func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4996,7 @@ func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
 func (*GetChartersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 type GetChartersResponse struct {
@@ -4911,7 +5015,7 @@ type GetChartersResponse struct {
 
 func (x *GetChartersResponse) Reset() {
 	*x = GetChartersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5027,7 @@ func (x *GetChartersResponse) String() string {
 func (*GetChartersResponse) ProtoMessage() {}
 
 func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5040,7 @@ func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersResponse.ProtoReflect.Descriptor instead.
 func (*GetChartersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetChartersResponse) GetHeight() uint64 {
@@ -4975,14 +5079,16 @@ type Charter struct {
 	Height   uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Protocol uint32 `protobuf:"varint,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// The hash of the decree that made it. Empty for charters 0 and 1.
-	Decree        string `protobuf:"bytes,4,opt,name=decree,proto3" json:"decree,omitempty"`
+	Decree string `protobuf:"bytes,4,opt,name=decree,proto3" json:"decree,omitempty"`
+	// What it changes, in sentences for people.
+	Changes       []string `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5100,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5113,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Charter) GetNumber() uint32 {
@@ -5038,6 +5144,13 @@ func (x *Charter) GetDecree() string {
 	return ""
 }
 
+func (x *Charter) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type GetIndexRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -5047,7 +5160,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5172,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5185,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -5097,7 +5210,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5222,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5235,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -5158,7 +5271,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5283,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5296,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -5220,7 +5333,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5232,7 +5345,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5358,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -5281,7 +5394,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5406,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5419,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -5347,7 +5460,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5359,7 +5472,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5372,7 +5485,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -5426,7 +5539,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5551,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5564,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -5490,7 +5603,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +5615,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5628,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -5549,7 +5662,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5561,7 +5674,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5574,7 +5687,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -5601,7 +5714,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5613,7 +5726,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5739,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -5653,7 +5766,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5665,7 +5778,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5678,7 +5791,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -5728,7 +5841,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5740,7 +5853,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5753,7 +5866,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -5878,7 +5991,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +6003,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +6016,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -5938,7 +6051,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5950,7 +6063,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5963,7 +6076,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -6039,7 +6152,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +6164,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +6177,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -6114,7 +6227,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6126,7 +6239,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6139,7 +6252,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Order) GetId() uint64 {
@@ -6287,7 +6400,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6299,7 +6412,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6312,7 +6425,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -6348,7 +6461,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6360,7 +6473,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6373,7 +6486,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -6402,7 +6515,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6414,7 +6527,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6427,7 +6540,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -6462,7 +6575,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6474,7 +6587,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6487,7 +6600,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -6523,7 +6636,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6535,7 +6648,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6548,7 +6661,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -6615,7 +6728,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6627,7 +6740,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6640,7 +6753,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 type GetDayResponse struct {
@@ -6654,7 +6767,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6666,7 +6779,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6679,7 +6792,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -6708,7 +6821,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6720,7 +6833,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6733,7 +6846,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -6767,7 +6880,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +6892,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +6905,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -6828,7 +6941,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6840,7 +6953,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6853,7 +6966,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -6922,7 +7035,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6934,7 +7047,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6947,7 +7060,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -6985,7 +7098,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6997,7 +7110,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7010,7 +7123,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -7086,7 +7199,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7098,7 +7211,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7111,7 +7224,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -7132,7 +7245,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7144,7 +7257,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7157,7 +7270,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -7442,7 +7555,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\acustody\x18\x05 \x01(\tR\acustody\x128\n" +
 	"\x18withdrawals_paused_until\x18\x06 \x01(\x03R\x16withdrawalsPausedUntil\x12'\n" +
 	"\x0fwithdrawal_room\x18\a \x01(\tR\x0ewithdrawalRoom\x12\x1a\n" +
-	"\bsettling\x18\b \x01(\bR\bsettling\"\x9f\x06\n" +
+	"\bsettling\x18\b \x01(\bR\bsettling\"\xaf\a\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7469,7 +7582,17 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"min_margin\x18\x14 \x01(\tR\tminMargin\x12/\n" +
 	"\x13insurance_available\x18\x15 \x01(\tR\x12insuranceAvailable\x124\n" +
 	"\x16long_volatility_margin\x18\x16 \x01(\tR\x14longVolatilityMargin\x126\n" +
-	"\x17short_volatility_margin\x18\x17 \x01(\tR\x15shortVolatilityMargin\"x\n" +
+	"\x17short_volatility_margin\x18\x17 \x01(\tR\x15shortVolatilityMargin\x12)\n" +
+	"\x10settlement_price\x18\x18 \x01(\tR\x0fsettlementPrice\x12\x18\n" +
+	"\asettled\x18\x19 \x01(\bR\asettled\x12I\n" +
+	"\x11scheduled_margins\x18\x1a \x03(\v2\x1c.halyard.v1.ScheduledMarginsR\x10scheduledMargins\"\xc9\x01\n" +
+	"\x10ScheduledMargins\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12%\n" +
+	"\x0einitial_margin\x18\x02 \x01(\tR\rinitialMargin\x12-\n" +
+	"\x12maintenance_margin\x18\x03 \x01(\tR\x11maintenanceMargin\x12\x1d\n" +
+	"\n" +
+	"min_margin\x18\x04 \x01(\tR\tminMargin\x12,\n" +
+	"\x05tiers\x18\x05 \x03(\v2\x16.halyard.v1.MarginTierR\x05tiers\"x\n" +
 	"\n" +
 	"MarginTier\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\tR\x05above\x12%\n" +
@@ -7600,12 +7723,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bcharters\x18\x02 \x03(\v2\x13.halyard.v1.CharterR\bcharters\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\x12'\n" +
-	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\"m\n" +
+	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\"\x87\x01\n" +
 	"\aCharter\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bprotocol\x18\x03 \x01(\rR\bprotocol\x12\x16\n" +
-	"\x06decree\x18\x04 \x01(\tR\x06decree\")\n" +
+	"\x06decree\x18\x04 \x01(\tR\x06decree\x12\x18\n" +
+	"\achanges\x18\x05 \x03(\tR\achanges\")\n" +
 	"\x0fGetIndexRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"\x81\x01\n" +
 	"\x10GetIndexResponse\x12.\n" +
@@ -7828,7 +7952,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -7873,56 +7997,57 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetMarketsRequest)(nil),        // 40: halyard.v1.GetMarketsRequest
 	(*GetMarketsResponse)(nil),       // 41: halyard.v1.GetMarketsResponse
 	(*Market)(nil),                   // 42: halyard.v1.Market
-	(*MarginTier)(nil),               // 43: halyard.v1.MarginTier
-	(*GetDepthRequest)(nil),          // 44: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),         // 45: halyard.v1.GetDepthResponse
-	(*Level)(nil),                    // 46: halyard.v1.Level
-	(*GetAccountRequest)(nil),        // 47: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 48: halyard.v1.GetAccountResponse
-	(*Position)(nil),                 // 49: halyard.v1.Position
-	(*Key)(nil),                      // 50: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 51: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 52: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 53: halyard.v1.OpenOrder
-	(*Schedule)(nil),                 // 54: halyard.v1.Schedule
-	(*GetBlockRequest)(nil),          // 55: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 56: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 57: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 58: halyard.v1.GetFillResponse
-	(*SignedOrder)(nil),              // 59: halyard.v1.SignedOrder
-	(*GetChartersRequest)(nil),       // 60: halyard.v1.GetChartersRequest
-	(*GetChartersResponse)(nil),      // 61: halyard.v1.GetChartersResponse
-	(*Charter)(nil),                  // 62: halyard.v1.Charter
-	(*GetIndexRequest)(nil),          // 63: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 64: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 65: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 66: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 67: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 68: halyard.v1.Range
-	(*Coverage)(nil),                 // 69: halyard.v1.Coverage
-	(*Gap)(nil),                      // 70: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 71: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 72: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 73: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 74: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 75: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 76: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 77: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 78: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 79: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 80: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 81: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 82: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 83: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 84: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 85: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 86: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 87: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 88: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 89: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 90: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 91: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 92: halyard.v1.AuditBookResponse
+	(*ScheduledMargins)(nil),         // 43: halyard.v1.ScheduledMargins
+	(*MarginTier)(nil),               // 44: halyard.v1.MarginTier
+	(*GetDepthRequest)(nil),          // 45: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),         // 46: halyard.v1.GetDepthResponse
+	(*Level)(nil),                    // 47: halyard.v1.Level
+	(*GetAccountRequest)(nil),        // 48: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 49: halyard.v1.GetAccountResponse
+	(*Position)(nil),                 // 50: halyard.v1.Position
+	(*Key)(nil),                      // 51: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 52: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 53: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 54: halyard.v1.OpenOrder
+	(*Schedule)(nil),                 // 55: halyard.v1.Schedule
+	(*GetBlockRequest)(nil),          // 56: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 57: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 58: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 59: halyard.v1.GetFillResponse
+	(*SignedOrder)(nil),              // 60: halyard.v1.SignedOrder
+	(*GetChartersRequest)(nil),       // 61: halyard.v1.GetChartersRequest
+	(*GetChartersResponse)(nil),      // 62: halyard.v1.GetChartersResponse
+	(*Charter)(nil),                  // 63: halyard.v1.Charter
+	(*GetIndexRequest)(nil),          // 64: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 65: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 66: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 67: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 68: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 69: halyard.v1.Range
+	(*Coverage)(nil),                 // 70: halyard.v1.Coverage
+	(*Gap)(nil),                      // 71: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 72: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 73: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 74: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 75: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 76: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 77: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 78: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 79: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 80: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 81: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 82: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 83: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 84: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 85: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 86: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 87: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 88: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 89: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 90: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 91: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 92: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 93: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -7964,120 +8089,122 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	39,  // 36: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
 	9,   // 37: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
 	42,  // 38: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	43,  // 39: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
-	46,  // 40: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	46,  // 41: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	49,  // 42: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	50,  // 43: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	53,  // 44: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	54,  // 45: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
-	0,   // 46: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	9,   // 47: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	12,  // 48: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	11,  // 49: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	15,  // 50: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	11,  // 51: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12,  // 52: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	11,  // 53: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 54: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	59,  // 55: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	59,  // 56: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	53,  // 57: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	62,  // 58: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
-	9,   // 59: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	65,  // 60: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 61: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 62: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 63: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 64: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	70,  // 65: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	68,  // 66: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	68,  // 67: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	74,  // 68: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	69,  // 69: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	76,  // 70: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	69,  // 71: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	78,  // 72: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	69,  // 73: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	54,  // 74: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	78,  // 75: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	68,  // 76: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	83,  // 77: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	69,  // 78: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	83,  // 79: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	69,  // 80: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	68,  // 81: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	88,  // 82: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	69,  // 83: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	90,  // 84: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	69,  // 85: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 86: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 87: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 88: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 89: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 90: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 91: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	44,  // 92: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	47,  // 93: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	51,  // 94: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	55,  // 95: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	57,  // 96: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	63,  // 97: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	60,  // 98: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	66,  // 99: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 100: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 101: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 102: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 103: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 104: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 105: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 106: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 107: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	71,  // 108: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	72,  // 109: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	71,  // 110: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	79,  // 111: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	81,  // 112: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	84,  // 113: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	86,  // 114: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	71,  // 115: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	91,  // 116: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 117: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 118: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 119: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 120: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 121: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 122: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	45,  // 123: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	48,  // 124: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	52,  // 125: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	56,  // 126: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	58,  // 127: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	64,  // 128: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	61,  // 129: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	67,  // 130: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 131: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 132: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 133: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 134: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 135: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 136: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 137: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 138: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	73,  // 139: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	75,  // 140: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	77,  // 141: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	80,  // 142: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	82,  // 143: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	85,  // 144: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	87,  // 145: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	89,  // 146: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	92,  // 147: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	117, // [117:148] is the sub-list for method output_type
-	86,  // [86:117] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	44,  // 39: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
+	43,  // 40: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
+	44,  // 41: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
+	47,  // 42: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	47,  // 43: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	50,  // 44: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	51,  // 45: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	54,  // 46: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	55,  // 47: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	0,   // 48: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 49: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 50: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 51: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 52: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 53: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 54: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 55: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 56: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	60,  // 57: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	60,  // 58: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	54,  // 59: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	63,  // 60: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	9,   // 61: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
+	66,  // 62: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 63: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 64: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 65: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 66: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	71,  // 67: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	69,  // 68: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	69,  // 69: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	75,  // 70: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	70,  // 71: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	77,  // 72: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	70,  // 73: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	79,  // 74: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	70,  // 75: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	55,  // 76: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	79,  // 77: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	69,  // 78: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	84,  // 79: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	70,  // 80: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	84,  // 81: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	70,  // 82: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	69,  // 83: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	89,  // 84: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	70,  // 85: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	91,  // 86: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	70,  // 87: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 88: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 89: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 90: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 91: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 92: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 93: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	45,  // 94: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	48,  // 95: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	52,  // 96: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	56,  // 97: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	58,  // 98: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	64,  // 99: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	61,  // 100: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	67,  // 101: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 102: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 103: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 104: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 105: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 106: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 107: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 108: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 109: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	72,  // 110: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	73,  // 111: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	72,  // 112: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	80,  // 113: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	82,  // 114: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	85,  // 115: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	87,  // 116: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	72,  // 117: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	92,  // 118: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 119: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 120: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 121: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 122: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 123: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 124: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	46,  // 125: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	49,  // 126: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	53,  // 127: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	57,  // 128: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	59,  // 129: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	65,  // 130: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	62,  // 131: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	68,  // 132: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 133: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 134: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 135: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 136: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 137: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 138: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 139: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 140: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	74,  // 141: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	76,  // 142: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	78,  // 143: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	81,  // 144: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	83,  // 145: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	86,  // 146: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	88,  // 147: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	90,  // 148: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	93,  // 149: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	119, // [119:150] is the sub-list for method output_type
+	88,  // [88:119] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -8091,7 +8218,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   92,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

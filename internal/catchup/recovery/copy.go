@@ -19,7 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -249,7 +249,7 @@ func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, st
 	if err != nil {
 		return nil, err
 	}
-	span := spanOf(parent.Genesis(), batches, step.Usage)
+	span := spanOf(parent.Charters(), batches, step.Usage)
 	result := matcher.Run(parent, replica.InputOf(step.Header.Height, step.Header.Time, step.Cut, span))
 	if result.Header != step.Header {
 		return nil, errors.New("the match gives another header")
@@ -272,7 +272,7 @@ func batchesIn(section []byte, from, to block.Cut) ([]*lane.Batch, error) {
 }
 
 // spanOf checks signatures only in the lanes for which the block's witnesses do not vouch.
-func spanOf(g *genesis.Genesis, batches []*lane.Batch, usage []block.Usage) lane.Span {
+func spanOf(charters charter.History, batches []*lane.Batch, usage []block.Usage) lane.Span {
 	checked := make([]lane.Checked, len(batches))
 	var doubted []*lane.Checked
 	for i, b := range batches {
@@ -283,7 +283,7 @@ func spanOf(g *genesis.Genesis, batches []*lane.Batch, usage []block.Usage) lane
 		}
 	}
 	if len(doubted) > 0 {
-		lane.Verify(g, nil, doubted)
+		lane.Verify(charters, nil, doubted)
 	}
-	return lane.Merge(checked, len(g.Validators))
+	return lane.Merge(checked, len(charters.Newest().Validators))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -38,7 +39,7 @@ func newRestoredChain(interval unit.Time) *restoredChain {
 	steps := map[unit.Height]*archive.Step{}
 	results := map[unit.Height]*ledger.Result{}
 	for _, height := range []unit.Height{1, 3, 5} {
-		result := matcher.Run(state, replica.InputOf(height, state.Time()+interval, state.Cut(), spanOf(g, nil, nil)))
+		result := matcher.Run(state, replica.InputOf(height, state.Time()+interval, state.Cut(), spanOf(charter.Founding(g), nil, nil)))
 		matcher.Commit()
 		state, results[height] = result.State, result.Result
 		steps[height] = &archive.Step{Header: result.Header, Cut: slices.Clone(result.Body.Cut), Usage: slices.Clone(result.Body.Usage)}

@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -89,7 +90,7 @@ func newSiege(t *testing.T) *siege {
 	state, matcher := ledger.New(g), match.New(g)
 	blocks := map[unit.Height][][]byte{}
 	for height := unit.Height(1); height <= siegeHead; height++ {
-		span := spanOf(g, nil, nil)
+		span := spanOf(charter.Founding(g), nil, nil)
 		result := matcher.Run(state, replica.InputOf(height, state.Time()+unit.Second, state.Cut(), span))
 		matcher.Commit()
 		state, blocks[height] = result.State, block.Txs(&result.Header, result.EncodedBody, nil)

@@ -210,14 +210,16 @@ func verifyReceipt(_ context.Context, s *session, args []string) error {
 }
 
 func depositCommand() *cobra.Command {
+	sign := define(&cobra.Command{
+		Use: "sign NUMBER ACCOUNT USD", Short: "Print a custodian's attestation, with no network",
+		Example: "  halyard deposit sign 7 bob 1000 --key custodian", Args: usage.Arguments(3, 3),
+	}, needsGenesis, signDeposit)
+	sign.Flags().Uint8("place", 0, "if a decree has replaced the custodians, the key's `NUMBER` in its list, from 0")
 	return usage.Family("deposit", "Attest and credit deposits, as a custodian",
-		`A deposit is credited once enough of the custodians named in genesis attest it. Each
+		`A deposit is credited once enough of the custodians attest it. Each
 signs its number, account and amount, offline; then anyone sends the attestations.
 Deposits are numbered from 1, and each number is credited once.`,
-		define(&cobra.Command{
-			Use: "sign NUMBER ACCOUNT USD", Short: "Print a custodian's attestation, with no network",
-			Example: "  halyard deposit sign 7 bob 1000 --key custodian", Args: usage.Arguments(3, 3),
-		}, needsGenesis, signDeposit),
+		sign,
 		define(&cobra.Command{
 			Use: "send NUMBER ACCOUNT USD ATTESTATION...", Short: "Credit a deposit",
 			Example: "  halyard deposit send 7 bob 1000 $(halyard deposit sign 7 bob 1000 --key custodian)",
@@ -246,8 +248,11 @@ func signDeposit(_ context.Context, s *session, args []string) error {
 		return err
 	}
 	index := slices.Index(s.genesis.Custodians.Keys, signature.KeyOf(key))
+	if place, _ := s.cmd.Flags().GetUint8("place"); s.cmd.Flags().Changed("place") {
+		index = int(place)
+	}
 	if index < 0 {
-		return fmt.Errorf("%w: %v is not a custodian's key on %s", errKey, signature.KeyOf(key), s.genesis.ChainID)
+		return fmt.Errorf("%w: %v is not a custodian's key on %s, unless a decree has made it one: then give --place", errKey, signature.KeyOf(key), s.genesis.ChainID)
 	}
 	a := client.Attest(s.genesis.AttestedChain(), uint8(index), key, d.Number, d.Address, d.Amount)
 	text := fmt.Sprintf("%d:%x", a.Custodian, a.Signature)

@@ -28,7 +28,7 @@ var errNotReady = errors.New("not_ready")
 // DecreeCommand is the operators' way to change a running network. It is here because it reaches validators as a trader does.
 func DecreeCommand() *cobra.Command {
 	return usage.Family("decree", "Change a running network, with a quorum of its operators",
-		`A decree is a file that orders a change, such as a new protocol. One operator drafts it, operators
+		`A decree is a file that orders a change, such as a new market, fee or protocol. One operator drafts it, operators
 with over two thirds of the power sign it offline, and anyone sends it. It takes effect 256 blocks
 after it commits, and cannot be taken back.`,
 		draftDecreeCommand(),
@@ -44,14 +44,18 @@ after it commits, and cannot be taken back.`,
 }
 
 func draftDecreeCommand() *cobra.Command {
-	var protocol uint32
+	var changes changeFlags
 	var life time.Duration
 	cmd := define(&cobra.Command{
-		Use: "draft FILE --protocol NUMBER", Short: "Write a decree for the operators to sign",
-		Example: "  halyard decree draft protocol-3.json --protocol 3", Args: usage.Arguments(1, 1),
+		Use: "draft FILE CHANGES...", Short: "Write a decree for the operators to sign",
+		Example: `  halyard decree draft doge.json --list DOGE --tick 0.00001 --lot 10 --price 0.2 --open-interest-cap 1000000
+  halyard decree draft fees.json --market BTC,ETH --taker-fee 0.03%
+  halyard decree draft end.json --settle SOL=150
+  halyard decree draft protocol-3.json --protocol 3`,
+		Args: usage.Arguments(1, 1),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
-		if protocol == 0 || life <= 0 {
-			return fmt.Errorf("%w: a decree needs --protocol, and a positive --expires-in", usage.Err)
+		if life <= 0 {
+			return fmt.Errorf("%w: --expires-in must be positive", usage.Err)
 		}
 		if exists(args[0]) {
 			return fmt.Errorf("%w: %s exists already, and may hold signatures: name another file", usage.Err, args[0])
@@ -60,9 +64,17 @@ func draftDecreeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		d := &charter.Decree{
-			Genesis: s.genesis.Hash(), Amends: charters.Last(), Expires: unit.TimeOf(time.Now().Add(life).Round(time.Second)),
-			Changes: charter.Changes{charter.ProtocolTerm(genesis.Protocol(protocol))},
+		terms, expires := charters.Newest(), unit.TimeOf(time.Now().Add(life).Round(time.Second))
+		amendment, err := changes.amendment(terms, asOf.Time, expires+terms.Rules.NoticeOfMargins())
+		if err != nil {
+			return err
+		}
+		d := &charter.Decree{Genesis: s.genesis.Hash(), Amends: charters.Last(), Expires: expires, Changes: amendment.Changes()}
+		if len(d.Changes) == 0 {
+			return fmt.Errorf("%w: say what the decree changes, as with --list, --market, --settle or --protocol", usage.Err)
+		}
+		if err := d.CheckSize(terms.Validators); err != nil {
+			return err
 		}
 		earliest := max(asOf.Height+1, charters[d.Amends].Height) // It may be drafted while that charter is pending.
 		if err := charters.Admit(d, d.Genesis, earliest, asOf.Time); err != nil {
@@ -71,10 +83,10 @@ func draftDecreeCommand() *cobra.Command {
 		if err := writeDecree(args[0], d); err != nil {
 			return err
 		}
-		view := s.viewDecree(d)
+		view := s.viewDecree(d, terms)
 		return s.report(view, "%v\nWrote %s. Each operator signs it with `halyard decree sign %[2]s --key operator.key`.", view, args[0])
 	})
-	cmd.Flags().Uint32Var(&protocol, "protocol", 0, "the `NUMBER` of the protocol to begin, which must be the next")
+	changes.define(cmd.Flags())
 	cmd.Flags().DurationVar(&life, "expires-in", 7*24*time.Hour, "how long it may be sent for")
 	return cmd
 }
@@ -116,7 +128,7 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	if err := writeDecree(args[0], d); err != nil {
 		return err
 	}
-	view := s.viewDecree(d)
+	view := s.viewDecree(d, nil)
 	return s.report(view, "%v\nAdded your signature to %s.", view, args[0])
 }
 
@@ -134,7 +146,7 @@ func showDecree(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	view := s.viewDecree(d)
+	view := s.viewDecree(d, nil)
 	if s.client == nil {
 		err = s.checkSignersOffline(d)
 	} else {
@@ -166,7 +178,7 @@ if validators with five sixths of the power are voting and have it.`,
 		if view.refusal != nil {
 			return view.refusal
 		}
-		if ready := view.Readiness; ready.Power < ready.Safe && !withoutMargin {
+		if ready := view.Readiness; ready != nil && ready.Power < ready.Safe && !withoutMargin {
 			return fmt.Errorf("%w: %v Those would stop, and few more faults would halt the chain. Wait for them, or use --without-margin", errNotReady, ready)
 		}
 		height, err := s.enact(ctx, d)

@@ -19,7 +19,8 @@ type decreeView struct {
 	Hash     string           `json:"hash"`
 	ChainID  string           `json:"chainId"`
 	Amends   charter.Number   `json:"amendsCharter"`
-	Protocol genesis.Protocol `json:"protocol"`
+	Protocol genesis.Protocol `json:"protocol,omitempty"`
+	Changes  []string         `json:"changes"`
 	Expires  time.Time        `json:"expires"`
 
 	Signers     []string `json:"signers"`
@@ -31,6 +32,7 @@ type decreeView struct {
 	Readiness *readiness  `json:"readiness,omitempty"`
 	Obstacle  string      `json:"obstacle,omitempty"` // the text of refusal
 
+	reviewed     bool  // against the network
 	refusal      error // why it cannot be sent now
 	noticeBlocks unit.Height
 	notice       time.Duration // the least time that those take
@@ -41,11 +43,12 @@ func protocolOf(d *charter.Decree) genesis.Protocol {
 	return t.Protocol()
 }
 
-func (s *session) viewDecree(d *charter.Decree) *decreeView {
-	validators, notice := s.genesis.Validators, s.genesis.Rules.Blocks(charter.Notice)
+// viewDecree is given the terms that d amends, or nil if they are not known.
+func (s *session) viewDecree(d *charter.Decree, before *genesis.Genesis) *decreeView {
+	validators, notice := s.genesis.Validators, charter.NoticeOf(&s.genesis.Rules)
 	v := &decreeView{
 		Hash: d.Hash().String(), ChainID: s.genesis.ChainID, Amends: d.Amends, Protocol: protocolOf(d), Expires: d.Expires.Clock(),
-		Signers: []string{}, QuorumPower: validators.Quorum(),
+		Changes: d.Changes.Describe(before), Signers: []string{}, QuorumPower: validators.Quorum(),
 		noticeBlocks: notice, notice: time.Duration(notice) * s.genesis.Rules.BlockInterval.Duration(),
 	}
 	for _, signed := range d.Signatures {
@@ -67,17 +70,20 @@ func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeV
 	if _, err := d.SignedPower(s.genesis, operators); err != nil {
 		return nil, err // so that nobody is shown as having signed who has not
 	}
-	network, err := s.client.Network(ctx)
-	if err != nil {
-		return nil, err
+	v := s.viewDecree(d, charters.Terms(min(d.Amends, charters.Last())))
+	v.reviewed = true
+	if v.Protocol != 0 {
+		network, err := s.client.Network(ctx)
+		if err != nil {
+			return nil, err
+		}
+		v.Readiness = new(readinessFor(v.Protocol, s.genesis.Validators, network))
 	}
-	v := s.viewDecree(d)
-	v.Readiness = new(readinessFor(v.Protocol, s.genesis.Validators, network))
 	if n, enacted := charters.MadeBy(d); enacted {
 		v.Begins = charters[n].Height
 	}
 	v.refusal = cmp.Or(charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time), d.CheckSignatures(s.genesis, operators))
-	if v.refusal == nil && v.Readiness.Power < v.Readiness.Quorum {
+	if v.refusal == nil && v.Readiness != nil && v.Readiness.Power < v.Readiness.Quorum {
 		v.refusal = fmt.Errorf("%w: the chain would halt. %v", errNotReady, v.Readiness)
 	}
 	if v.refusal != nil {
@@ -91,7 +97,8 @@ func (v *decreeView) String() string {
 	line := func(label, format string, args ...any) {
 		lines = append(lines, fmt.Sprintf("  %-10s%s", label, fmt.Sprintf(format, args...)))
 	}
-	line("Changes:", "charter %d, so that protocol %d begins. A node that lacks it stops until it is upgraded.", v.Amends, v.Protocol)
+	line("Amends:", "charter %d.", v.Amends)
+	line("Changes:", "%s", strings.Join(v.Changes, "\n"+strings.Repeat(" ", 12)))
 	if v.Begins != 0 {
 		line("When:", "at height %d.", v.Begins)
 	} else {
@@ -102,7 +109,7 @@ func (v *decreeView) String() string {
 	if v.Readiness != nil {
 		line("Ready:", "%v", v.Readiness)
 	}
-	if v.Readiness != nil && v.Begins == 0 {
+	if v.reviewed && v.Begins == 0 {
 		line("Sendable:", "%s", v.sendable())
 	}
 	return strings.Join(lines, "\n")
@@ -112,7 +119,7 @@ func (v *decreeView) sendable() string {
 	switch {
 	case v.refusal != nil:
 		return "no: " + v.Obstacle
-	case v.Readiness.Power < v.Readiness.Safe:
+	case v.Readiness != nil && v.Readiness.Power < v.Readiness.Safe:
 		return "only with --without-margin."
 	}
 	return "yes."
@@ -124,6 +131,7 @@ type charterView struct {
 	Protocol genesis.Protocol `json:"protocol"`
 	State    string           `json:"state"`
 	Decree   string           `json:"decree,omitempty"`
+	Changes  []string         `json:"changes"`
 }
 
 func listCharters(ctx context.Context, s *session, _ []string) error {
@@ -133,10 +141,11 @@ func listCharters(ctx context.Context, s *session, _ []string) error {
 	}
 	inForce := charters.At(asOf.Height + 1)
 	var views []charterView
-	t := newTable("CHARTER", "FROM HEIGHT", "PROTOCOL", "STATE", "DECREE")
+	t := newTable("CHARTER", "FROM HEIGHT", "PROTOCOL", "STATE", "CHANGES")
 	for i, c := range charters {
 		n := charter.Number(i)
 		view := charterView{Number: n, Height: c.Height, Protocol: charters.Protocol(n), Decree: when(c.Decree != unit.Hash{}, c.Decree.String())}
+		view.Changes = charters.Describe(n)
 		switch {
 		case n < inForce:
 			view.State = "past"
@@ -146,7 +155,7 @@ func listCharters(ctx context.Context, s *session, _ []string) error {
 			view.State = "pending"
 		}
 		views = append(views, view)
-		t.add(n, view.Height, view.Protocol, view.State, view.Decree)
+		t.add(n, view.Height, view.Protocol, view.State, strings.Join(view.Changes, " "))
 	}
 	return s.report(views, "%s", t.or(""))
 }

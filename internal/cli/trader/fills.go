@@ -62,21 +62,25 @@ func (f *fillView) part(account unit.Address) (side unit.Side, role string, own 
 	return f.takerSide, "taker", f.Taker
 }
 
-func (s *session) viewFills(blocks []*client.Fills, keep func(*client.Fill) bool) []fillView {
+func (s *session) viewFills(blocks []*client.Fills, keep func(*client.Fill) bool) ([]fillView, error) {
 	views := []fillView{}
 	for _, b := range blocks {
 		for _, f := range b.Fills {
-			if int(f.Market) < len(s.genesis.Markets) && keep(&f) {
-				m := &s.genesis.Markets[f.Market]
-				views = append(views, fillView{
-					f.Height, f.Sequence, b.Time, f.Kind.String(), m.Name, f.TakerSide.String(),
-					m.FormatPrice(f.Price), m.FormatSize(f.Size),
-					viewParty(f.Kind, f.Maker, false), viewParty(f.Kind, f.Taker, true), f.TakerSide,
-				})
+			if !keep(&f) {
+				continue
 			}
+			m, err := s.marketNumbered(f.Market)
+			if err != nil {
+				return nil, err
+			}
+			views = append(views, fillView{
+				f.Height, f.Sequence, b.Time, f.Kind.String(), m.Name, f.TakerSide.String(),
+				m.FormatPrice(f.Price), m.FormatSize(f.Size),
+				viewParty(f.Kind, f.Maker, false), viewParty(f.Kind, f.Taker, true), f.TakerSide,
+			})
 		}
 	}
-	return views
+	return views, nil
 }
 
 type fillsFlags struct {
@@ -171,7 +175,10 @@ func (f *fillsFlags) search(ctx context.Context, s *session) (fills []fillView, 
 	}
 	if f.from != 0 {
 		blocks, err := s.client.PastFills(ctx, unit.Height(f.from), head.Height, f.accounts...)
-		return s.viewFills(blocks, f.keep), unit.Height(f.from), err
+		if err == nil {
+			fills, err = s.viewFills(blocks, f.keep)
+		}
+		return fills, unit.Height(f.from), err
 	}
 	from, fills = head.Height+1, []fillView{}
 	for step := unit.Height(8); len(fills) < f.limit && from > 1 && step < s.genesis.Rules.Blocks(f.depth); step *= 2 {
@@ -181,7 +188,11 @@ func (f *fillsFlags) search(ctx context.Context, s *session) (fills []fillView, 
 		if err != nil {
 			return nil, 0, err
 		}
-		fills = slices.Insert(fills, 0, s.viewFills(blocks, f.keep)...)
+		earlier, err := s.viewFills(blocks, f.keep)
+		if err != nil {
+			return nil, 0, err
+		}
+		fills = slices.Insert(fills, 0, earlier...)
 	}
 	return fills[max(0, len(fills)-f.limit):], from, nil
 }
@@ -203,7 +214,11 @@ func (f *fillsFlags) tail(s *session) error {
 		} else if err != nil {
 			return err
 		}
-		for _, fill := range s.viewFills([]*client.Fills{b}, f.keep) {
+		fills, err := s.viewFills([]*client.Fills{b}, f.keep)
+		if err != nil {
+			return err
+		}
+		for _, fill := range fills {
 			if s.json {
 				err = json.NewEncoder(s.out).Encode(fill)
 			} else {

@@ -299,7 +299,7 @@ func (s *session) fillsOf(ctx context.Context, placed unit.Height, result *clien
 	}
 	isOwn := func(party block.Party) bool { return party.Account == result.Account && party.Order == result.ID }
 	viewAndAdd := func(blocks []*client.Fills) (views []fillView, total unit.Lots) {
-		views = s.viewFills(blocks, func(f *client.Fill) bool {
+		views, _ = s.viewFills(blocks, func(f *client.Fill) bool { // The order's market is known.
 			ofOrder := isOwn(f.Maker) || isOwn(f.Taker)
 			if ofOrder {
 				total += f.Size

@@ -47,7 +47,8 @@ func viewOutcome(r client.Result) outcomeView {
 }
 
 func (s *session) explain(a *envelope.Action, code refusal.Code) string {
-	text := explain.Refusal(s.client.Genesis(), a, code)
+	_ = s.learnTerms() // If that fails, the limits that it gives are those of the genesis.
+	text := explain.Refusal(s.genesis, a, code)
 	if command, ok := lookups[code]; ok {
 		text += " (see `halyard " + command + "`)"
 	}

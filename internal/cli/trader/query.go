@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,13 +35,33 @@ func marketsCommand() *cobra.Command {
 		}
 		t := newTable("MARKET", "INDEX", "OPEN INTEREST", "FUNDING", "TICK", "LOT", "LEVERAGE", "BAND", "MAKER FEE", "TAKER FEE")
 		for _, m := range response.Markets {
-			t.add(m.Name, m.IndexPrice+when(m.Stale, " (stale)"), m.OpenInterest, percent(m.FundingRate), m.Tick, m.Lot,
+			t.add(m.Name, m.IndexPrice+noteOnIndex(m), m.OpenInterest, percent(m.FundingRate), m.Tick, m.Lot,
 				fmt.Sprint(m.MaxLeverage, "x"), percent(m.Band), percent(m.MakerFee), percent(m.TakerFee))
 		}
 		paused := when(response.WithdrawalsPausedUntil != 0, "\nWithdrawals are paused for a few minutes, after a sharp move.")
-		return s.report(response, "%s\n\nInsurance fund: %s USD (height %d)%s",
-			t.or("No markets."), cents(response.InsuranceFund), response.Height, paused)
+		return s.report(response, "%s\n\nInsurance fund: %s USD (height %d)%s%s",
+			t.or("No markets."), cents(response.InsuranceFund), response.Height, paused, comingMargins(response.Markets))
 	})
+}
+
+func noteOnIndex(m *halyardv1.Market) string {
+	switch {
+	case m.Settled:
+		return " (settled)"
+	case m.SettlementPrice != "":
+		return " (settles at " + m.SettlementPrice + ")"
+	}
+	return when(m.Stale, " (stale)")
+}
+
+func comingMargins(markets []*halyardv1.Market) (lines string) {
+	for _, m := range markets {
+		for _, next := range m.ScheduledMargins {
+			lines += fmt.Sprintf("\n%s's margins become %s initial and %s maintenance at %s: see `halyard decree list`.",
+				m.Name, percent(next.InitialMargin), percent(next.MaintenanceMargin), unit.Time(next.From).Clock().Format(time.RFC3339))
+		}
+	}
+	return lines
 }
 
 func bookCommand() *cobra.Command {

@@ -240,16 +240,10 @@ func (s *session) namedAccount(text string) (unit.Address, error) {
 	if text == "" {
 		return unit.Address{}, fmt.Errorf("%w: an account or key was given as empty text", usage.Err)
 	}
-	return s.account(text)
-}
-
-func (s *session) market(name string) (unit.Market, *genesis.Market, error) {
-	for _, spelling := range []string{name, strings.ToUpper(name)} {
-		if m, ok := s.genesis.MarketNamed(spelling); ok {
-			return m, &s.genesis.Markets[m], nil
-		}
+	if text == insuranceName {
+		return genesis.InsuranceAddress, nil
 	}
-	return 0, nil, refusal.Errorf(refusal.UnknownMarket, "there is no market %q; `halyard markets` lists them", name)
+	return s.account(text)
 }
 
 func parseNumber[N ~uint8 | ~uint16 | ~uint64](text, what string) (N, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -53,7 +54,7 @@ func TestVerdictsDoNotDependOnThePool(t *testing.T) {
 	for _, c := range cases {
 		pool = append(pool, &lane.Checked{Batch: w.parse(c.batch)})
 	}
-	lane.Verify(w.genesis, nil, pool)
+	lane.Verify(charter.Founding(w.genesis), nil, pool)
 	for i, c := range cases {
 		if alone := w.check(c.batch); alone.Verdict != c.want || pool[i].Verdict != c.want {
 			t.Errorf("%s: verdict %d alone and %d pooled, want %d", c.name, alone.Verdict, pool[i].Verdict, c.want)
@@ -93,7 +94,7 @@ func FuzzBatch(f *testing.F) {
 			t.Fatal(err)
 		}
 		c := &lane.Checked{Batch: b}
-		if lane.Verify(w.genesis, nil, []*lane.Checked{c}); (c.Verdict == lane.Forged) != (b.Origin != 0) {
+		if lane.Verify(charter.Founding(w.genesis), nil, []*lane.Checked{c}); (c.Verdict == lane.Forged) != (b.Origin != 0) {
 			t.Fatalf("verdict %d on a batch of lane %d", c.Verdict, b.Origin)
 		}
 		if c.Verdict == lane.Sound && !bytes.Equal(lane.Seal(lanetest.ChainID, o.Key, b.Header, c.Contents).Raw, b.Raw) {
@@ -159,7 +160,7 @@ func BenchmarkVerify(b *testing.B) {
 					batch, _ := lane.Parse(raw)
 					pool[i] = &lane.Checked{Batch: batch}
 				}
-				lane.Verify(w.genesis, nil, pool)
+				lane.Verify(charter.Founding(w.genesis), nil, pool)
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size*2), "µs/signature")
 		})

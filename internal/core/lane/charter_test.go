@@ -2,11 +2,13 @@ package lane_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -22,7 +24,7 @@ func underCharter(t *testing.T, g *genesis.Genesis, origin int, n charter.Number
 		t.Fatalf("a batch of charter %d does not parse as one: %v", n, err)
 	}
 	checked := lane.Checked{Batch: b}
-	lane.Verify(g, nil, []*lane.Checked{&checked})
+	lane.Verify(charter.Founding(g), nil, []*lane.Checked{&checked})
 	return checked
 }
 
@@ -60,8 +62,8 @@ func TestABatchIsVoidBeforeItsCharterBegins(t *testing.T) {
 	}
 	shown := func(s lane.Span) []any { return []any{s.Reports, s.Envelopes, s.Origins, s.Work, s.Sound} }
 	whole := merge()
-	for n, want := range map[charter.Number]lane.Span{0: merge(1, 2), 1: merge(2), 1<<32 - 1: merge()} {
-		if got := whole.Under(n); !reflect.DeepEqual(shown(got), shown(want)) {
+	for n, want := range map[charter.Number]lane.Span{0: merge(1, 2), 1: merge(2)} {
+		if got, _ := whole.Under(charter.Founding(g), n); !reflect.DeepEqual(shown(got), shown(want)) {
 			t.Errorf("under charter %d the lanes read are %v, not %v", n, got.Origins, want.Origins)
 		}
 	}
@@ -76,7 +78,65 @@ func TestAWriterThatIsBehindItsGateSealsADecreeSoundly(t *testing.T) {
 		t.Fatal(err)
 	}
 	checked := &lane.Checked{Batch: b}
-	if lane.Verify(g, nil, []*lane.Checked{checked}); checked.Verdict != lane.Sound || len(checked.Contents.Envelopes) != 1 {
+	if lane.Verify(charter.Founding(g), nil, []*lane.Checked{checked}); checked.Verdict != lane.Sound || len(checked.Contents.Envelopes) != 1 {
 		t.Errorf("the verdict is %d", checked.Verdict)
+	}
+}
+
+// changed has a charter 2 that lists a market and replaces the custodians, and envelopes whose verdicts depend on that.
+func changed(t *testing.T) (charters charter.History, inNewMarket, oldDeposit, newDeposit *envelope.Envelope) {
+	charters = charter.Founding(testkit.WithOperators(testkit.Genesis(4, 1)))
+	charters = charters.Enact(testkit.Amend(charters, charter.Amendment{Listings: testkit.Listing("NEW"), Custodians: testkit.NewCustodians()}), 1, &charters.Newest().Rules)
+	wallet := testkit.Wallet("ana")
+	m := &eip712.Message{Type: eip712.Cancel, Domain: "b", Nonce: uint64(testkit.Start.UnixMilli()), Items: []eip712.Item{{Asset: 1}}}
+	inNewMarket, err := envelope.Wrap(charters.Newest(), m, wallet.Sign(m.Digest()), wallet.Address(), wallet.Address())
+	if err != nil {
+		t.Fatal(err)
+	}
+	ana := testkit.Key("ana")
+	return charters, inNewMarket, testkit.Sign(ana, 1, testkit.Deposit(1, wallet.Address(), 1)), testkit.Sign(ana, 2, testkit.NewDeposit(1, wallet.Address(), 1))
+}
+
+func TestABlockReadsTheSameWhetherOrNotANodeKnewTheCharterOfABatch(t *testing.T) {
+	charters, inNewMarket, oldDeposit, newDeposit := changed(t)
+	for name, c := range map[string]struct {
+		named, inForce charter.Number
+		envelope       *envelope.Envelope
+		isRead         bool
+	}{
+		"a request in the new market":      {2, 2, inNewMarket, true},
+		"the same under the old charter":   {1, 2, inNewMarket, false},
+		"the same before the charter":      {2, 1, inNewMarket, false},
+		"the new custodians' deposit":      {2, 2, newDeposit, true},
+		"the retired custodians' deposit":  {2, 2, oldDeposit, false},
+		"theirs under their own charter":   {1, 2, oldDeposit, true},
+		"a charter that has not been made": {3, 2, newDeposit, false},
+	} {
+		contents := &lane.Contents{Charter: c.named, Envelopes: []*envelope.Envelope{c.envelope}}
+		b := lane.Seal(testkit.ChainID, testkit.ValidatorKey(0), lane.Header{Number: 1}, contents)
+		for _, known := range []charter.History{charters, charters[:2]} {
+			checked := lane.Checked{Batch: b}
+			lane.Verify(known, nil, []*lane.Checked{&checked})
+			span, _ := lane.Merge([]lane.Checked{checked}, 4).Under(charters, c.inForce)
+			if isRead := len(span.Envelopes) == 1; isRead != c.isRead || span.Sound[0] != c.isRead {
+				t.Errorf("%s: a node that knew %d charters reads %d envelopes", name, len(known), len(span.Envelopes))
+			}
+		}
+	}
+}
+
+func TestAWriterSealsNothingThatItsCharterMakesVoid(t *testing.T) {
+	charters, inNewMarket, oldDeposit, newDeposit := changed(t)
+	for n, want := range map[charter.Number][]*envelope.Envelope{1: {oldDeposit}, 2: {inNewMarket, newDeposit}} {
+		w := lane.NewWriter(charters.Terms(0), 0, testkit.ValidatorKey(0), unit.Second)
+		for _, e := range []*envelope.Envelope{inNewMarket, oldDeposit, newDeposit} {
+			w.Add(e)
+		}
+		w.Follow(charters, n)
+		own := w.Seal(unit.Second)
+		peers := lane.Checked{Batch: own.Batch}
+		if lane.Verify(charters, nil, []*lane.Checked{&peers}); peers.Verdict != lane.Sound || !slices.Equal(own.Contents.Envelopes, want) {
+			t.Errorf("under charter %d it seals %d envelopes, with the verdict %d", n, len(own.Contents.Envelopes), peers.Verdict)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -19,29 +20,38 @@ type Span struct {
 	Origins   []unit.Validator     // of each envelope
 	Work      []Work               // of each lane's batches, the void ones included
 	Sound     []bool               // of each lane: none of its batches was void
-	Charter   charter.Number       // the newest that any batch names, unless it is void
+	Oldest    charter.Number       // of those that the batches name, unless they are void
 
 	batches []Checked // as Merge was given them
 }
 
-// Under is the span of a block that charter n governs. The batches that name a later one are void in it.
-func (s Span) Under(n charter.Number) Span {
-	if s.Charter <= n {
-		return s
+// Under is the span of a block that charter n governs, and reports whether that differs from s.
+//
+// The batches that name a later charter are void in it. Those that came before this node knew their charter
+// are verified now. So a block's input is the same everywhere, whatever each node knew when its batches came.
+func (s Span) Under(charters charter.History, n charter.Number) (Span, bool) {
+	isEarly := func(c Checked) bool { return c.Contents != nil && c.Contents.Charter > n }
+	isDecidable := func(c Checked) bool { return c.Undecided && c.Charter() <= n }
+	if !slices.ContainsFunc(s.batches, func(c Checked) bool { return isEarly(c) || isDecidable(c) }) {
+		return s, false
 	}
 	batches := slices.Clone(s.batches)
+	var decidable []*Checked
 	for i := range batches {
-		if batches[i].Charter() > n {
-			batches[i].Verdict = Void
+		if c := &batches[i]; isEarly(*c) {
+			c.Verdict = Void
+		} else if isDecidable(*c) {
+			decidable = append(decidable, c)
 		}
 	}
-	return Merge(batches, len(s.Work))
+	Verify(charters, nil, decidable)
+	return Merge(batches, len(s.Work)), true
 }
 
 // Merge makes a span of the batches that a Walk found, and keeps them. It touches no Store, so
 // it needs no lock.
 func Merge(batches []Checked, lanes int) Span {
-	span := Span{Work: make([]Work, lanes), Sound: slices.Repeat([]bool{true}, lanes)}
+	span := Span{Work: make([]Work, lanes), Sound: slices.Repeat([]bool{true}, lanes), Oldest: math.MaxUint32}
 	decodeMissing(batches)
 	isVoid := func(c Checked) bool { return c.Contents == nil }
 	for _, c := range batches {
@@ -55,7 +65,7 @@ func Merge(batches []Checked, lanes int) Span {
 	count := 0
 	for i := range batches {
 		c := &batches[i]
-		span.Charter = max(span.Charter, c.Contents.Charter)
+		span.Oldest = min(span.Oldest, c.Contents.Charter)
 		count += len(c.Contents.Envelopes)
 		if report := c.Contents.Report; report != nil {
 			if last := len(span.Reports) - 1; last >= 0 && span.Reports[last].Validator == c.Origin {

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -51,7 +52,7 @@ func (w *world) parse(b *lane.Batch) *lane.Batch {
 
 func (w *world) check(b *lane.Batch) lane.Checked {
 	c := &lane.Checked{Batch: w.parse(b)}
-	lane.Verify(w.genesis, nil, []*lane.Checked{c})
+	lane.Verify(charter.Founding(w.genesis), nil, []*lane.Checked{c})
 	return *c
 }
 

@@ -5,12 +5,11 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Verdict is what a batch's signatures show. Verify's depends on the batch alone.
+// Verdict is what a batch's signatures show. Verify's depends on the batch and the charter that it names.
 type Verdict uint8
 
 // The verdicts.
@@ -32,17 +31,19 @@ type Checked struct {
 	*Batch
 	Verdict  Verdict
 	Contents *Contents // of a sound batch; nil also once dropped to save memory
-	Waited   unit.Time // for the verdict, as far as that counts towards its age when a cut is judged
+	// Undecided is set if the batch is Void only because its charter was not known. See Span.Under.
+	Undecided bool
+	Waited    unit.Time // for the verdict, as far as that counts towards its age when a cut is judged
 }
 
 // Verify gives each batch its verdict, checking all their signatures as one
 // pool. A bad signature makes that several times slower, and changes no other
 // batch's verdict. Calls on different batches may run at once. Known may be nil.
-func Verify(g *genesis.Genesis, known *signature.Memory, batches []*Checked) {
+func Verify(charters charter.History, known *signature.Memory, batches []*Checked) {
 	pool := signature.Batch{Memory: known}
 	ends := make([]int, len(batches)) // of each batch's signatures in the pool
 	for i, c := range batches {
-		c.enlist(&pool, g)
+		c.enlist(&pool, charters)
 		ends[i] = pool.Len()
 	}
 	_, good := pool.Verify()
@@ -50,8 +51,8 @@ func Verify(g *genesis.Genesis, known *signature.Memory, batches []*Checked) {
 	for i, c := range batches {
 		switch own := good[start:ends[i]]; {
 		case len(own) == 0 || !own[0]:
-			c.Verdict, c.Contents = Forged, nil
-		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(g) || c.hasForgedDecree(g):
+			c.Verdict, c.Contents, c.Undecided = Forged, nil, false
+		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(charters) || c.hasForgedDecree(charters):
 			c.Verdict, c.Contents = Void, nil
 		default:
 			c.Verdict = Sound
@@ -60,21 +61,23 @@ func Verify(g *genesis.Genesis, known *signature.Memory, batches []*Checked) {
 	}
 }
 
-func (c *Checked) hasForgedDeposit(g *genesis.Genesis) bool {
+func (c *Checked) hasForgedDeposit(charters charter.History) bool {
+	g := charters.Terms(c.Contents.Charter)
 	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool { return !e.DepositsAttested(g) })
 }
 
-// hasForgedDecree goes by the operators of the batch's own charter. The genesis has none,
-// and every later charter has those of the upgrade, since no decree can change them.
-func (c *Checked) hasForgedDecree(g *genesis.Genesis) bool {
+// hasForgedDecree goes by the operators of the batch's own charter. The genesis has none.
+func (c *Checked) hasForgedDecree(charters charter.History) bool {
+	n := c.Contents.Charter
 	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool {
 		d := e.Decree()
-		return d != nil && (c.Contents.Charter == charter.OfGenesis || d.CheckSignatures(g, g.Upgrade.Operators) != nil)
+		return d != nil && (n == charter.OfGenesis || d.CheckSignatures(charters.Terms(n), charters.Operators(n)) != nil)
 	})
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first.
-func (c *Checked) enlist(pool *signature.Batch, g *genesis.Genesis) {
+func (c *Checked) enlist(pool *signature.Batch, charters charter.History) {
+	g := charters.Newest()
 	if int(c.Origin) >= len(g.Validators) {
 		return
 	}
@@ -83,6 +86,11 @@ func (c *Checked) enlist(pool *signature.Batch, g *genesis.Genesis) {
 	if c.Contents = c.decode(); c.Contents == nil {
 		return
 	}
+	if c.Undecided = c.Contents.Charter > charters.Last(); c.Undecided {
+		c.Contents = nil
+		return
+	}
+	g = charters.Terms(c.Contents.Charter)
 	if report := c.Contents.Report; report != nil {
 		pool.Add(key, report.Message(g.ChainID), report.Signature)
 	}

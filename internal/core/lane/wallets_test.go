@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -87,7 +88,7 @@ func TestAFalseRequestVoidsOnlyItsOwnBatch(t *testing.T) {
 			{Batch: w.origin.Next(1, honest[1], forged, lanetest.Orders(1, 3))},
 			{Batch: w.origin.Next(1, lanetest.Orders(1, 3), honest[0])},
 		}
-		lane.Verify(w.genesis, nil, pool)
+		lane.Verify(charter.Founding(w.genesis), nil, pool)
 		for i, want := range []lane.Verdict{lane.Sound, lane.Void, lane.Sound} {
 			if pool[i].Verdict != want {
 				t.Errorf("batch %d has verdict %d, want %d", i, pool[i].Verdict, want)
@@ -122,7 +123,7 @@ func BenchmarkVerifyWallets(b *testing.B) {
 					pool[i] = &lane.Checked{Batch: batch}
 					next++
 				}
-				lane.Verify(w.genesis, known, pool)
+				lane.Verify(charter.Founding(w.genesis), known, pool)
 				if slices.ContainsFunc(pool, func(c *lane.Checked) bool { return c.Verdict != lane.Sound }) {
 					b.Fatal("a sound batch failed")
 				}

@@ -2,10 +2,12 @@ package lane
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -38,8 +40,10 @@ const maxLeap = 1 << 24
 // A Writer makes this validator's lane, and keeps what has not committed within the lane's credit.
 type Writer struct {
 	Sealer Sealer // optional
-	// Charter is that of the next block, which is the first that could read a new batch.
-	Charter charter.Number
+
+	charters         charter.History
+	charter          charter.Number // of the next block, which is the first that could read a new batch
+	custodiansChange bool           // in some charter
 
 	genesis *genesis.Genesis
 	self    unit.Validator
@@ -71,9 +75,25 @@ type sealed struct {
 func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, now unit.Time) *Writer {
 	started := uint64(now / unit.Millisecond)
 	return &Writer{
-		genesis: g, self: self, key: key, limits: limitsFor(len(g.Validators)),
+		charters: charter.Founding(g), genesis: g, self: self, key: key, limits: limitsFor(len(g.Validators)),
 		tip: block.Tip{Incarnation: started}, leap: 1 + started%maxLeap,
 	}
+}
+
+// Follow gives the Writer the ledger's charters, and the number of the next block's.
+func (w *Writer) Follow(charters charter.History, next charter.Number) {
+	w.charters, w.charter = charters, max(w.charter, next)
+	w.custodiansChange = charters.ChangesCustodians(charter.OfGenesis, math.MaxUint64)
+}
+
+// isSound reports whether the Writer's charter allows an envelope, which was verified under one that may be a little older or newer.
+// If it sealed one that is not, peers would find the batch void while this validator took it for sound.
+func (w *Writer) isSound(e *envelope.Envelope) bool {
+	terms := w.charters.Terms(w.charter)
+	if e.Request != nil {
+		return !slices.ContainsFunc(e.Request.Items, func(item eip712.Item) bool { return int(item.Asset) >= len(terms.Markets) })
+	}
+	return !w.custodiansChange || e.DepositsAttested(terms)
 }
 
 // Incarnation is that of the next batch.
@@ -85,7 +105,7 @@ func (w *Writer) Room() Work { return w.credit - reportReserve - w.Backlog() }
 // Add puts a verified envelope into the next batch. The caller has seen that there is Room for it.
 func (w *Writer) Add(e *envelope.Envelope) {
 	if d := e.Decree(); d != nil {
-		w.Charter = max(w.Charter, d.Amends) // The gate may have seen that charter begin before the Writer is told.
+		w.charter = max(w.charter, min(d.Amends, w.charters.Last())) // The gate may have seen that charter begin before the Writer is told.
 	}
 	w.waiting = append(w.waiting, e)
 	w.waitingWork += envelopeWork(e)
@@ -118,7 +138,7 @@ func (w *Writer) Report(prices []unit.Ticks, load block.Load, now unit.Time) {
 	if w.Backlog() >= w.credit {
 		return
 	}
-	w.report = &block.Report{Validator: w.self, Time: now, Prices: make([]unit.Ticks, len(w.genesis.Markets)), Load: load}
+	w.report = &block.Report{Validator: w.self, Time: now, Prices: make([]unit.Ticks, len(w.charters.Newest().Markets)), Load: load}
 	copy(w.report.Prices, prices)
 	w.report.Signature = signature.Sign(w.key, w.report.Message(w.genesis.ChainID))
 }
@@ -133,13 +153,13 @@ func (w *Writer) Waiting() (some, full bool) {
 
 // Seal makes the next batch from as much as fits of what is waiting.
 func (w *Writer) Seal(now unit.Time) Checked {
-	contents := &Contents{Charter: w.Charter, Report: w.report}
+	contents := &Contents{Charter: w.charter, Report: w.report}
 	room, count := MaxBatchWork-workOf(contents.measure())-1, 0
 	for ; count < len(w.waiting) && envelopeWork(w.waiting[count]) <= room; count++ {
 		room -= envelopeWork(w.waiting[count])
 		w.waitingWork -= envelopeWork(w.waiting[count])
 	}
-	contents.Envelopes = slices.Clone(w.waiting[:count])
+	contents.Envelopes = slices.DeleteFunc(slices.Clone(w.waiting[:count]), func(e *envelope.Envelope) bool { return !w.isSound(e) })
 	clear(w.waiting[:count])
 	w.report, w.waiting = nil, w.waiting[count:]
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -49,6 +50,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		if code := authorize(account, &s.wallets, &e.Seal, a.Kind, now); code != refusal.None {
 			return explainSigner(code, e)
 		}
+		if s.isInSettledMarket(a) && slices.ContainsFunc(e.Actions, func(other envelope.Action) bool { return !s.isInSettledMarket(&other) }) {
+			continue // A block drops it. A bot that has not heard of the settlement keeps its orders in other markets.
+		}
 		if err := s.admitAction(a, height+1, now); err != nil {
 			return err
 		}
@@ -57,6 +61,10 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		return err
 	}
 	return s.admitFunding(account, e.Actions)
+}
+
+func (s *State) isInSettledMarket(a *envelope.Action) bool {
+	return a.Kind == envelope.Place && int(a.Order.Market) < len(s.markets) && s.markets[a.Order.Market].spec.IsSettled()
 }
 
 // admitTargets refuses a cancel of an ID so far ahead that the book might not remember it until its order comes.
@@ -90,7 +98,7 @@ func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Tim
 		if s.DepositCredited(a.Account.Number) {
 			return refusal.Errorf(refusal.Replayed, "deposit %d has been credited already", a.Account.Number)
 		}
-		if _, exists := s.Account(a.Account.Address); !exists && a.Account.Amount < s.genesis.Rules.MinDeposit {
+		if _, exists := s.Account(a.Account.Address); !exists && !s.isInsurance(a.Account.Address) && a.Account.Amount < s.genesis.Rules.MinDeposit {
 			return refusal.Errorf(refusal.BadAmount, "a deposit that opens an account must be at least %v", s.genesis.Rules.MinDeposit)
 		}
 		if !a.Account.Attested(s.genesis) {
@@ -154,11 +162,13 @@ func (s *State) explainID(code refusal.Code, id unit.ID, now unit.Time) error {
 }
 
 func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.Height, now unit.Time) string {
-	if code == refusal.UnknownMarket {
+	if int(o.Market) >= len(s.markets) {
 		return fmt.Sprintf("there is no market %d: they are 0 to %d", o.Market, len(s.markets)-1)
 	}
 	m, rules := s.markets[o.Market].spec, &s.genesis.Rules
 	switch code {
+	case refusal.UnknownMarket:
+		return fmt.Sprintf("%s was settled at %s, and takes no orders", m.Name, m.FormatPrice(m.Settlement))
 	case refusal.BadPrice:
 		return fmt.Sprintf("%s prices are from %s to %s", m.Name, m.FormatPrice(1), m.FormatPrice(m.MaxPrice()))
 	case refusal.BadSize:

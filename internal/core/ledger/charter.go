@@ -5,6 +5,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -16,17 +17,6 @@ import (
 
 // Charters is every charter so far, with any that is pending.
 func (h *head) Charters() charter.History { return h.charters }
-
-// Terms are the markets, rules and custodians of a Draft's block, or of the last block that changed a State.
-// Charters has those of any other height.
-func (h *head) Terms() *genesis.Genesis { return h.genesis }
-
-// enterCharter puts the head under the charter of the block at a height. Every block that is not empty begins with it.
-// A charter never goes back, so a trial that has no height stays under the state's own.
-func (h *head) enterCharter(height unit.Height) {
-	h.charter = max(h.charter, h.charters.At(height))
-	h.protocol, h.genesis = h.charters.Protocol(h.charter), h.charters.Terms(h.charter)
-}
 
 // recordsCharters reports whether the charters are among the state's records, and so beneath its root.
 // Under protocol 1 they are not: they come from the genesis and its upgrade, until the first block of protocol 2 records them.
@@ -73,7 +63,8 @@ func (h *head) load(g *genesis.Genesis, record, charters []byte) error {
 		if err != nil {
 			return fmt.Errorf("the ledger's record of charters: %w", err)
 		}
-		h.charters, h.charter = *recorded, wire.Uint[charter.Number](r)
+		h.charters = *recorded
+		h.progress.read(r)
 	}
 	terms, err := h.charters.Derive(g, h.charter)
 	if err != nil {
@@ -91,21 +82,48 @@ func (h *head) bindCharters() (err error) {
 	if h.charters, err = h.charters.Bind(h.genesis); err != nil {
 		return fmt.Errorf("the ledger's record of charters: %w", err)
 	}
-	h.genesis = h.charters.Terms(h.charter)
+	h.deriveTerms()
 	return nil
 }
 
 // admitDecree is Admit for a decree. It also turns away one whose protocol this binary lacks, since such a node
 // cannot tell a coming release from one that does not exist. A block may still enact it, through another's lane.
 func (s *State) admitDecree(decree *charter.Decree, height unit.Height, now unit.Time) error {
-	if err := s.charters.Admit(decree, s.genesisHash, height, now); err != nil {
+	if err := s.checkContents(decree, &s.wallets, height, now); err != nil {
 		return err
 	}
 	if err := s.checkDecreeSignatures(decree); err != nil {
 		return err
 	}
 	if t, _ := decree.Changes.Find(charter.KindProtocol); t.Protocol() > genesis.Newest {
-		return refusal.Errorf(refusal.BadRequest, "this node does not have %v: send the decree through one that does", t)
+		return refusal.Errorf(refusal.BadRequest, "this node does not have protocol %d: send the decree through one that does", t.Protocol())
+	}
+	return nil
+}
+
+// checkContents makes every test of a decree but that of its signatures: those of the charters, and then those that need the ledger.
+func (h *head) checkContents(decree *charter.Decree, wallets bindings, height unit.Height, now unit.Time) error {
+	if err := h.charters.Admit(decree, h.genesisHash, height, now); err != nil {
+		return err
+	}
+	a, _ := decree.Changes.Amendment() // Admit has read it.
+	if left := h.unpromised(); left.Less(wide.Of(a.Payouts.Total())) {
+		return refusal.Errorf(refusal.InsufficientFunds, "the decree pays out $%v, and the treasury has $%v", a.Payouts.Total(), left.Micros())
+	}
+	for _, p := range a.Payouts {
+		if _, isWallet := holderOf(p.To, wallets); isWallet {
+			return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet, which cannot spend a payout", p.To)
+		}
+	}
+	for _, s := range a.Settlements {
+		// A mistyped price would move money between traders for good. A stale market has no price to hold it to.
+		if id, listed := h.genesis.MarketNamed(s.Name); listed && !h.markets[id].stale {
+			m := &h.markets[id]
+			if gap := unit.Ticks(s.Price/m.spec.Tick) - m.index; max(gap, -gap) > m.band {
+				const text = "%s's index is %s, and %v is beyond its band: choose a nearer price, or stop reporting the market first"
+				return refusal.Errorf(refusal.OutsideBand, text, s.Name, m.spec.FormatPrice(m.index), s.Price)
+			}
+		}
 	}
 	return nil
 }
@@ -119,7 +137,7 @@ func (h *head) checkDecreeSignatures(decree *charter.Decree) error {
 func (d *Draft) Enactable(decree *charter.Decree) bool { return d.checkDecree(decree) == refusal.None }
 
 func (d *Draft) checkDecree(decree *charter.Decree) refusal.Code {
-	if err := d.charters.Admit(decree, d.genesisHash, d.height, d.time); err != nil {
+	if err := d.checkContents(decree, d.wallets, d.height, d.time); err != nil {
 		return refusal.CodeOf(err)
 	}
 	if !d.body.HasRoomForDecree() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -55,7 +56,7 @@ func (s *State) check(height unit.Height, b *block.Block, known *signature.Memor
 	}
 	// Every vote waits on this, so the two halves run side by side.
 	signed := make(chan error)
-	go func() { signed <- s.checkSignatures(&b.Body, known) }()
+	go func() { signed <- checkSignatures(s.charters.TermsAt(height), &b.Body, known) }()
 	r, err := execute(b)
 	if forged := <-signed; forged != nil {
 		return nil, forged
@@ -79,8 +80,7 @@ func (s *State) CheckCut(time unit.Time, cut block.Cut) error {
 	return nil
 }
 
-func (s *State) checkSignatures(body *block.Body, known *signature.Memory) error {
-	g := s.genesis
+func checkSignatures(g *genesis.Genesis, body *block.Body, known *signature.Memory) error {
 	var checks errgroup.Group
 	checks.SetLimit(signatureWorkers)
 	checks.Go(func() error {

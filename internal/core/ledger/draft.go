@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -63,11 +64,12 @@ type Draft struct {
 	anyStale     bool // some market is
 	marked       bool
 	liquidated   bool
-	openingFills int // those that closed bankrupt pools
+	openingFills int // those that closed bankrupt pools and the positions of settled markets
 
 	body     block.Body
 	fills    []block.Fill
 	receipts []block.Withdrawal
+	payouts  charter.Payouts
 
 	shadow *shadow // nil unless BeginShadow was called
 }
@@ -82,6 +84,7 @@ type Result struct {
 	Fills       []block.Fill
 	FillTree    merkle.Tree
 	Withdrawals []block.Withdrawal
+	Payouts     charter.Payouts
 	ProvenNotes []byte // see ProvesNotes
 
 	replayed *replayed // nil unless a shadow sealed it
@@ -91,7 +94,7 @@ type Result struct {
 // CheckCut does its time and cut.
 func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft {
 	d := &Draft{
-		head: s.head, parent: s, height: height,
+		head: s.head, height: height,
 		reports: s.reports.Edit(),
 		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
@@ -100,7 +103,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.enterCharter(height)
-	d.rules = &d.genesis.Rules
+	d.parent, d.rules = s.knowing(d.genesis), &d.genesis.Rules
 	d.body.Cut = d.cut
 	d.noteStaleness()
 	d.survey, d.watching = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.renewWatchlist)
@@ -116,12 +119,17 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	d.takeReports(reports)
 	d.chooseMode()
 	if !d.parent.unsettled {
+		d.amendMarkets()
 		d.movePrices()
 	}
 	go d.watching() // prices are set, so it can run beside the trading
 	d.renewInsurance()
 	d.renewWithdrawalLimit()
 	d.closeBankrupt()
+	if !d.settling() {
+		d.closeSettled()
+		d.payOut()
+	}
 	d.listEmptied()
 	d.forgetWallets()
 	d.forgetActions()
@@ -186,7 +194,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		d.fills = nil // whether or not some were rolled back
 	}
 	next := &State{head: d.head}
-	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
+	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts}
 	r.Header.CancelOnly = d.mode.CancelOnly
 	var hashing sync.WaitGroup
 	var notesHash unit.Hash

@@ -63,7 +63,7 @@ func (d *Draft) samplePremiums(impacts []block.Impact) {
 	next := 0
 	for _, impact := range impacts {
 		i := int(impact.Market)
-		if i < next || i >= len(d.markets) || d.markets[i].stale {
+		if i < next || i >= len(d.markets) || d.markets[i].stale || d.markets[i].spec.IsSettled() {
 			continue
 		}
 		if premium := d.markets[i].premium(impact, d.rules.MaxPremium); premium != 0 {

@@ -92,6 +92,7 @@ type Holding struct {
 
 // Notes describes r, which must be the effect of a block on parent.
 func (r *Result) Notes(parent *State) *Notes {
+	parent = parent.knowing(r.State.genesis)
 	n := &Notes{Fills: r.fillNotes(parent), Transfers: r.transfers()}
 	if r.State.time < parent.Market(0).NextFunding {
 		return n
@@ -153,7 +154,7 @@ func (r *Result) fillNotes(parent *State) []FillNote {
 		}
 		start := p.Size
 		p.Funding = wide.Zero // as is the mark's, so that none is settled
-		closed := p.Trade(new(margin.Mark), side.Signed(f.Size), margin.LotValue(&parent.genesis.Markets[f.Market], f.Price))
+		closed := p.Trade(new(margin.Mark), side.Signed(f.Size), margin.LotValue(r.State.markets[f.Market].spec, f.Price))
 		positions[key{address, f.Market}] = p
 		return Effect{StartPosition: start, ClosedPnL: closed.Micros()}
 	}
@@ -177,6 +178,9 @@ func (r *Result) fillNotes(parent *State) []FillNote {
 }
 
 func (r *Result) transfers() (transfers []Transfer) {
+	for _, p := range r.Payouts {
+		transfers = append(transfers, Transfer{Kind: envelope.Transfer, From: genesis.TreasuryAddress, To: p.To, Amount: p.Amount})
+	}
 	receipts := r.Withdrawals
 	for i := range r.Body.Actions {
 		x := &r.Body.Actions[i]
@@ -226,7 +230,7 @@ func (n *Notes) Append(b []byte) []byte {
 
 // Read decodes n.
 func (n *Notes) Read(r *wire.Reader) {
-	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, block.MaxActions)
+	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, len(r.Rest()))
 	n.Funding, n.Holders = wire.List[FundingPaid](r, genesis.MaxMarkets), wire.List[Holder](r, math.MaxInt32)
 	n.Digests = nil
 	if len(r.Rest()) > 0 {

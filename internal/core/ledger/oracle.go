@@ -32,7 +32,9 @@ func (d *Draft) usable(p *block.Report) bool {
 	if last, ok := d.reports.Get(numberKey(uint64(p.Validator))); ok && p.Time <= last.Time {
 		return false
 	}
-	return len(p.Prices) == len(d.markets) && d.recent(p) && p.Time <= d.time+d.rules.NonceAhead
+	// A validator may not yet have heard of a listing, or may price one that is still pending.
+	isOfSomeCharter := len(p.Prices) >= len(d.Genesis().Markets) && len(p.Prices) <= len(d.charters.Newest().Markets)
+	return isOfSomeCharter && d.recent(p) && p.Time <= d.time+d.rules.NonceAhead
 }
 
 func (d *Draft) recent(p *block.Report) bool { return p.Time >= d.time-d.rules.ReportLife }
@@ -49,14 +51,16 @@ func (d *Draft) updateIndexes() {
 	for i := range d.markets {
 		votes = votes[:0]
 		for _, p := range recent {
-			if p.Prices[i] > 0 {
+			if i < len(p.Prices) && p.Prices[i] > 0 {
 				votes = append(votes, vote{p.Prices[i], d.genesis.Validators[p.Validator].Power})
 			}
 		}
 		m := &d.markets[i]
 		index, ok := median(votes, quorum)
-		m.stale = !ok
-		if ok {
+		m.stale = !ok || d.awaitsSettlement(i)
+		if m.spec.IsSettled() {
+			m.fixIndex()
+		} else if !m.stale {
 			m.opened = true
 			m.setIndex(index)
 		}

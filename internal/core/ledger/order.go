@@ -94,7 +94,7 @@ func (h *head) checkID(id unit.ID, now unit.Time, arriving bool) refusal.Code {
 
 // checkForm makes the tests that depend on neither the account nor the index.
 func (h *head) checkForm(o *envelope.Order, height unit.Height, now unit.Time) refusal.Code {
-	if int(o.Market) >= len(h.markets) {
+	if int(o.Market) >= len(h.markets) || h.markets[o.Market].spec.IsSettled() {
 		return refusal.UnknownMarket
 	}
 	m, rules := &h.markets[o.Market], &h.genesis.Rules

@@ -50,11 +50,12 @@ type State struct {
 
 // head is the small part of a State, which every block rewrites.
 type head struct {
-	genesis     *genesis.Genesis // as amended: the terms of charter
+	genesis     *genesis.Genesis // as amended; see Terms
 	genesisHash unit.Hash
 	protocol    genesis.Protocol
 	charters    charter.History
-	charter     charter.Number // of a Draft's block, or of the last block that changed a State
+	progress
+	nextMargins unit.Time // the NextMargins of genesis
 
 	time     unit.Time
 	cut      block.Cut
@@ -105,15 +106,10 @@ func New(g *genesis.Genesis) *State {
 		time:    unit.TimeOf(g.Time),
 		cut:     make(block.Cut, len(g.Validators)),
 		budget:  budget.New(len(g.Validators)),
-		markets: make([]market, len(g.Markets)),
+		markets: withListings(nil, g),
 		funds:   funds{custody: g.Insurance, insurance: wide.Of(g.Insurance)},
 	}}
 	s.enterCharter(1)
-	for i := range s.markets {
-		start := g.Markets[i].StartPrice()
-		s.markets[i] = market{spec: &g.Markets[i], stale: true, thisRange: rangeAt(start), lastRange: rangeAt(start)}
-		s.markets[i].setIndex(start)
-	}
 	accounts := make([]addressedAccount, 0, len(g.Accounts))
 	for _, opening := range g.Accounts {
 		a := &Account{plainFields: plainFields{balance: wide.Of(opening.Collateral)}}

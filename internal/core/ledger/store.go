@@ -206,7 +206,7 @@ func checkKey(key []byte) error {
 func (h *head) append(b []byte) []byte {
 	b = appendProtocol(b, h.protocol)
 	if h.recordsCharters() {
-		b = wire.AppendUint(b, h.charter)
+		b = h.progress.append(b)
 	}
 	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)

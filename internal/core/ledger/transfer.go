@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -21,9 +20,7 @@ func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
 	}
 	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))
 	d.changeCustody(a.Amount)
-	t := d.receiver(a.Address)
-	t.credit(wide.Of(a.Amount))
-	if a.Amount >= d.rules.MinDeposit {
+	if t := d.pay(a.Address, a.Amount); t != nil && a.Amount >= d.rules.MinDeposit {
 		t.topUpAllowance()
 	}
 	return refusal.None
@@ -46,7 +43,7 @@ func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
 }
 
 // Creditable reports whether Act would credit a deposit now, if its signatures are good.
-// They are in any envelope that gossip has verified.
+// They are in any envelope that gossip has verified under the same custodians.
 func (d *Draft) Creditable(a *envelope.AccountAction) bool { return d.checkDeposit(a) == refusal.None }
 
 // A run is consecutive deposit numbers that have been credited. Keeping runs
@@ -106,8 +103,17 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 	return refusal.None
 }
 
-func (h *head) allStale() bool {
-	return !slices.ContainsFunc(h.markets, func(m market) bool { return !m.stale })
+// allStale reports whether markets are open and none of them has a price. A settled market's says nothing of the validators' sources.
+func (h *head) allStale() (anyOpen bool) {
+	for i := range h.markets {
+		if m := &h.markets[i]; !m.spec.IsSettled() {
+			if !m.stale {
+				return false
+			}
+			anyOpen = true
+		}
+	}
+	return anyOpen
 }
 
 func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros) refusal.Code {
@@ -121,7 +127,7 @@ func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros) refu
 		return code
 	}
 	d.debit(from, amount)
-	d.receiver(to).credit(wide.Of(amount))
+	d.pay(to, amount)
 	return refusal.None
 }
 
@@ -163,7 +169,26 @@ func (d *Draft) debit(t *Trader, amount unit.Micros) {
 }
 
 func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
+	if d.isInsurance(address) {
+		return amount > 0
+	}
 	return amount >= d.rules.MinDeposit || amount > 0 && d.Trader(address) != nil && d.Trader(address).equity() != wide.Zero
+}
+
+// isInsurance reports whether money that is sent to an address goes to the insurance fund.
+func (h *head) isInsurance(address unit.Address) bool {
+	return address == genesis.InsuranceAddress && h.protocol >= genesis.Protocol2
+}
+
+// pay credits an account and returns it, or else credits the insurance fund.
+func (d *Draft) pay(to unit.Address, amount unit.Micros) *Trader {
+	if d.isInsurance(to) {
+		d.insurance = d.insurance.Add(wide.Of(amount))
+		return nil
+	}
+	t := d.receiver(to)
+	t.credit(wide.Of(amount))
+	return t
 }
 
 // receiver finds an account that is about to be paid, or opens it.

@@ -56,7 +56,7 @@ func (t Trial) Fill(account, signer unit.Address, o *envelope.Order, lots unit.L
 func (s *State) LargestOrder(address unit.Address, id unit.Market, side unit.Side) unit.Lots {
 	d := s.Begin(0, s.time, nil)
 	t, m := d.Trader(address), &d.markets[id]
-	if t == nil || !m.opened {
+	if t == nil || !m.opened || m.spec.IsSettled() {
 		return 0
 	}
 	held := max(-side.Signed(t.Position(id)), 0) // the lots that the order would close first

@@ -12,8 +12,9 @@ type accountActor struct {
 	*frame
 	ids *idKeeper
 
-	actionsRation  ration // of the room for them
-	walletsLeftOut bool   // more API wallets have signed for the first time than a block can note
+	actionsRation     ration // of the room for them
+	walletsLeftOut    bool   // more API wallets have signed for the first time than a block can note
+	custodiansChanged bool   // since the charter of some batch: see isCreditable
 }
 
 // An accountAction is one in an envelope, which waits for room in the block.
@@ -84,7 +85,7 @@ func (r *accountActor) assignShares(queue []accountAction) {
 func (r *accountActor) claimantOf(e *envelope.Envelope, i int) (who claimant, stake int64) {
 	x, t := e.Excerpt(i), r.sender(e)
 	switch a := x.Action.Account; {
-	case x.Action.Kind == envelope.Deposit && r.draft.Creditable(a):
+	case x.Action.Kind == envelope.Deposit && r.isCreditable(a):
 		return claimant{deposit: a.Number}, stakeOf(a.Amount) + r.stakeAt(a.Address)
 	case x.Action.Kind == envelope.Deposit || t == nil:
 		return claimant{}, 0
@@ -95,6 +96,12 @@ func (r *accountActor) claimantOf(e *envelope.Envelope, i int) (who claimant, st
 	default:
 		return claimant{account: e.Account}, r.stakeAt(e.Account)
 	}
+}
+
+// isCreditable reports whether the ledger would credit a deposit now. Gossip has verified its attestations, but by the
+// custodians of its batch's charter. Those that have since retired must not be able to take room from real deposits.
+func (r *accountActor) isCreditable(a *envelope.AccountAction) bool {
+	return r.draft.Creditable(a) && (!r.custodiansChanged || a.Attested(r.genesis))
 }
 
 // actWithinShare is act, if the ration leaves room for it. Only a success uses any.
@@ -143,7 +150,7 @@ func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 // Anyone may bring the custodians' or the operators' word. But senders without accounts cost
 // nothing, so the block remembers only so many whose deposits and decrees it refuses.
 func (r *accountActor) messenger(e *envelope.Envelope, a *envelope.Action) *trader {
-	succeeds := a.Kind == envelope.Deposit && r.draft.Creditable(a.Account) ||
+	succeeds := a.Kind == envelope.Deposit && r.isCreditable(a.Account) ||
 		a.Kind == envelope.Decree && r.draft.Enactable(a.Account.Decree)
 	if r.room.actions == 0 || !succeeds {
 		if r.room.strangers == 0 {

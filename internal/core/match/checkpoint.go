@@ -37,7 +37,7 @@ func RestoreListing(g *genesis.Genesis, r io.Reader, list func(unit.Address, uni
 		switch err := readEvidence(evidence, x); {
 		case err != nil:
 			return book.Ends{}, err
-		case int(o.Market) >= len(g.Markets):
+		case int(o.Market) >= genesis.MaxMarkets: // A decree may have listed more than g has.
 			return book.Ends{}, errors.New("its market is unknown")
 		case x.Account != account || !describes(x, o):
 			return book.Ends{}, errors.New("it is not the order that was signed")

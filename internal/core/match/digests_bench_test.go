@@ -6,7 +6,7 @@ import "testing"
 func BenchmarkDigests(b *testing.B) {
 	f := newFloor(b).open(b, false)
 	result, _ := f.follow(f.second())
-	r := newRun(&frame{crew: 1, buffers: newBuffers(0)})
+	r := newRun(&frame{crew: 1, buffers: newBuffers()})
 	for b.Loop() {
 		if r.digestsOf(result) != result.Body.Digests {
 			b.Fatal("the block has other digests")

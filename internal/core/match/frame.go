@@ -16,7 +16,7 @@ import (
 
 // A frame is what all parts of a run share: the book, the ledger's draft, and the block's traders and outcomes.
 type frame struct {
-	genesis *genesis.Genesis
+	genesis *genesis.Genesis // the block's terms
 	book    *book.Book
 	draft   *ledger.Draft
 	height  unit.Height
@@ -103,16 +103,26 @@ type scratch struct {
 	prefetched uint32 // see prefetch.go
 }
 
-func newBuffers(markets int) *buffers {
-	b := &buffers{forecasts: make([]forecast, 2*markets)}
+func newBuffers() *buffers {
+	b := new(buffers)
 	for i := range b.desks {
 		b.desks[i].shard = i
 		b.desks[i].traders = map[unit.Address]*trader{}
 		b.desks[i].makers = map[book.Handle]maker{}
-		b.desks[i].demands = make([]demand, 2*markets)
 		b.desks[i].empty()
 	}
 	return b
+}
+
+// fit sizes the buffers for so many markets.
+func (b *buffers) fit(markets int) {
+	if len(b.forecasts) == 2*markets {
+		return
+	}
+	b.forecasts = make([]forecast, 2*markets)
+	for i := range b.desks {
+		b.desks[i].demands = make([]demand, 2*markets)
+	}
 }
 
 // empty readies a desk for the next block.

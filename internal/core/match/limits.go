@@ -38,6 +38,8 @@ type limits struct {
 	// stranded is how many orders are dropped because the index has left them
 	// beyond the band. Their side of a market trades again when all are gone.
 	stranded int
+	// settled is how many orders of settled markets are dropped.
+	settled int
 	// evictions is how many resting orders the liquidations may evict before the rest
 	// wait for the next block. A smaller cut would not lessen that work, as it does
 	// a placement's.
@@ -73,6 +75,7 @@ var blockLimits = limits{
 	namesakes:    64,
 	reviews:      1 << 17,
 	stranded:     1 << 17,
+	settled:      1 << 17,
 	evictions:    4096,
 	dueTriggers:  1 << 18,
 	triggerSteps: 1 << 14,

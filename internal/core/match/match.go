@@ -35,22 +35,23 @@ type Input struct {
 	Work    []unit.Work      // of each lane's batches
 	Sound   []bool           // of each lane: none of its batches was void
 
-	// Charter is the newest that any of the batches names. Unless it is 0, Under must give
-	// the input in which the batches that name a later charter than its argument are void.
-	Charter charter.Number
-	Under   func(charter.Number) Input
+	// Oldest is a charter that none of the batches is older than.
+	Oldest charter.Number
+	// Under, unless it is nil, gives the input that counts in a block of the given charter, and reports whether that differs.
+	Under func(charter.History, charter.Number) (Input, bool)
 
 	// Shadowed has the block checked as a voter would while it is matched. Set it if the result will go to
 	// ledger.State.CheckMatched, which then has little left to do. It changes nothing but speed.
 	Shadowed bool
 }
 
-// After is the input that counts in a block which follows state. A batch is void in a block before its charter begins.
+// After is the input that counts in a block which follows state: see lane.Span.Under.
 func (in Input) After(state *ledger.State) Input {
-	if inForce := state.Charters().At(in.Height); in.Charter > inForce {
-		under := in.Under(inForce)
-		under.Shadowed = in.Shadowed
-		return under
+	if in.Under != nil {
+		if judged, differs := in.Under(state.Charters(), state.Charters().At(in.Height)); differs {
+			judged.Shadowed = in.Shadowed
+			return judged
+		}
 	}
 	return in
 }
@@ -88,7 +89,7 @@ func New(g *genesis.Genesis) *Matcher {
 		b.EnterProtocol(genesis.Protocol1)
 		b.Commit()
 	}
-	return &Matcher{genesis: g, book: b, limits: blockLimits, crew: crewFor, spare: newBuffers(len(g.Markets))}
+	return &Matcher{genesis: g, book: b, limits: blockLimits, crew: crewFor, spare: newBuffers()}
 }
 
 // A block gets another goroutine for so many envelopes, up to a bound: waking

@@ -41,8 +41,10 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 		armSwitches(m.book, state)
 	}
 	m.book.Forget(max(unit.ID(max(in.Time-rules.NonceBehind, 0)), state.Floor()+1))
+	draft := state.Begin(in.Height, in.Time, in.Cut)
+	m.spare.fit(len(draft.Terms().Markets))
 	return newRun(&frame{
-		genesis: m.genesis, book: m.book, draft: state.Begin(in.Height, in.Time, in.Cut),
+		genesis: draft.Terms(), book: m.book, draft: draft,
 		height: in.Height, time: in.Time, newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
 		crew: m.book.Crew, crewFor: m.crew, excerpts: newExcerptReader(m.book), buffers: m.spare,
 	})
@@ -84,12 +86,14 @@ func (r *run) openBlock(in Input) {
 	r.lapsed, _ = expiringLots(r.book, 0, r.height)
 	r.resumeDeferredWork()
 	r.draft.Open(in.Reports, r.impact.impacts())
+	r.genesis = r.draft.Terms()
 	r.draft.Fold(r.closedSpans())
 	r.exits.settleExits() // opening a block can close bankrupt positions
 }
 
 // applyAccountActions deals the envelopes to the desks, and carries out those that move money or change keys and settings.
 func (r *run) applyAccountActions(in Input) {
+	r.accounts.custodiansChanged = r.draft.Charters().ChangesCustodians(in.Oldest, r.height)
 	r.accounts.actOnAccounts(r.route(in.Envelopes))
 }
 
@@ -99,6 +103,7 @@ func (r *run) expireAndCancel(in Input) {
 	r.sweeper.listExpiries()
 	r.prepare(in)
 	r.draft.Charge(r.cancels.usage(in))
+	r.liquidator.dropSettled()
 	r.liquidator.dropStranded()
 }
 

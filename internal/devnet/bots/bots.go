@@ -113,7 +113,7 @@ func indexPrices(ctx context.Context, c *client.Client) ([]unit.Ticks, error) {
 		return nil, err
 	}
 	markets := c.Genesis().Markets
-	if len(response.Markets) != len(markets) {
+	if len(response.Markets) < len(markets) {
 		return nil, fmt.Errorf("the validator lists %d markets, and genesis %d", len(response.Markets), len(markets))
 	}
 	index := make([]unit.Ticks, len(markets))

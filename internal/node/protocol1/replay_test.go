@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -133,7 +134,7 @@ func (r *replay) match(time unit.Time, raw [][]byte) *ledger.Result {
 		b, err := lane.Parse(raw[i])
 		r.must(err)
 		batches[i].Batch, cut[b.Origin] = b, b.Tip()
-		lane.Verify(r.genesis, nil, []*lane.Checked{&batches[i]})
+		lane.Verify(charter.Founding(r.genesis), nil, []*lane.Checked{&batches[i]})
 	}
 	span := lane.Merge(batches, len(cut))
 	result := r.matcher.Run(r.state(), match.Input{

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -28,10 +29,12 @@ import (
 
 // Settings say where prices come from, and when they are believed.
 type Settings struct {
-	MinSources int      `toml:"min_sources" comment:"A price is reported only if so many sources agree, and they are most of those that have one.\nLower it only for a source that itself combines several venues."`
-	Tolerance  float64  `toml:"tolerance" comment:"A source agrees if it is within this share of the sources' median."`
-	MaxSpread  float64  `toml:"max_spread" comment:"A source has no price while its ask is above its bid by more than this share."`
-	Sources    []Source `toml:"sources,omitempty" comment:"docs/operating.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
+	MinSources int     `toml:"min_sources" comment:"A price is reported only if so many sources agree, and they are most of those that have one.\nLower it only for a source that itself combines several venues."`
+	Tolerance  float64 `toml:"tolerance" comment:"A source agrees if it is within this share of the sources' median."`
+	MaxSpread  float64 `toml:"max_spread" comment:"A source has no price while its ask is above its bid by more than this share."`
+	// MoreMarkets lets a mistyped name in Symbols stay an error, though the genesis does not have every market.
+	MoreMarkets []string `toml:"more_markets,omitempty" comment:"Markets that a decree has listed or will list, for 'symbols' to name and 'halyard prices check' to try.\nA listed market is priced even if it is not here."`
+	Sources     []Source `toml:"sources,omitempty" comment:"docs/operating.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
 }
 
 // DefaultSettings has no sources.
@@ -58,7 +61,7 @@ func (s Settings) Validate(g *genesis.Genesis) error {
 	var withUSDT int
 	urls := map[string]bool{}
 	for i, source := range s.Sources {
-		f, err := source.resolve(g)
+		f, err := source.resolve(s.withMore(g))
 		if err != nil {
 			return fmt.Errorf("sources[%d]: %w", i, err)
 		}
@@ -80,6 +83,17 @@ func (s Settings) Validate(g *genesis.Genesis) error {
 	return nil
 }
 
+// withMore is g with a market for each of MoreMarkets that it lacks. Those have only names.
+func (s Settings) withMore(g *genesis.Genesis) *genesis.Genesis {
+	more := g.Amendable()
+	for _, name := range s.MoreMarkets {
+		if _, listed := more.MarketNamed(name); !listed {
+			more.Markets = append(more.Markets, genesis.Market{Name: name})
+		}
+	}
+	return more
+}
+
 // Config is what Run needs.
 type Config struct {
 	Settings Settings
@@ -88,6 +102,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Reload, if set, is asked for the settings every few intervals.
 	Reload func() (Settings, error)
+	// Terms, if set, gives the newest, so that a market is priced from the moment that its listing commits.
+	Terms func() *genesis.Genesis
 }
 
 // reloadEvery is in intervals.
@@ -112,8 +128,9 @@ func Run(ctx context.Context, c Config, report func([]unit.Ticks)) error {
 	begun := false
 	warning := rate.Sometimes{Interval: time.Minute}
 	for watch.Sleep(ctx, c.Interval) == nil {
-		survey := f.survey()
-		prices := survey.ticks(c.Genesis)
+		terms := f.followTerms(ctx)
+		survey := f.survey(terms)
+		prices := survey.ticks(terms)
 		warmedUp := len(survey.Sources) > 0 && time.Since(started) > MaxAge
 		begun = begun || warmedUp || slices.Max(prices) > 0
 		if begun {
@@ -135,7 +152,7 @@ func Check(ctx context.Context, c Config, listen time.Duration) (*Survey, error)
 		return nil, err
 	}
 	err = watch.Sleep(ctx, listen)
-	survey := f.survey()
+	survey := f.survey(c.Settings.withMore(c.Genesis))
 	cancel()
 	f.running.Wait()
 	return survey, err
@@ -148,11 +165,12 @@ type feed struct {
 
 	mu       sync.Mutex
 	settings Settings
+	terms    *genesis.Genesis
 	readers  []*reader // one for each of settings.Sources
 }
 
 func start(ctx context.Context, c Config) (*feed, error) {
-	f := &feed{config: c}
+	f := &feed{config: c, terms: c.Genesis}
 	if _, err := f.apply(ctx, c.Settings); err != nil {
 		return nil, fmt.Errorf("prices: %w", err)
 	}
@@ -162,18 +180,43 @@ func start(ctx context.Context, c Config) (*feed, error) {
 // apply puts settings in force, and reports whether they are new. A source that has not
 // changed keeps its connection and its quotes, so that adding another leaves no gap.
 func (f *feed) apply(ctx context.Context, settings Settings) (changed bool, err error) {
-	if err := settings.Validate(f.config.Genesis); err != nil {
-		return false, err
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.applyLocked(ctx, settings)
+}
+
+// followTerms has the sources quote any new markets, and returns the terms.
+func (f *feed) followTerms(ctx context.Context) *genesis.Genesis {
+	if f.config.Terms == nil {
+		return f.config.Genesis
+	}
+	terms := f.config.Terms()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(terms.Markets) > len(f.terms.Markets) {
+		f.terms = terms
+		if _, err := f.applyLocked(ctx, f.settings); err != nil {
+			f.config.Logger.Warn("the price settings do not suit a new market, which has no price until they are mended", "err", err)
+		}
+	}
+	return terms
+}
+
+func (f *feed) applyLocked(ctx context.Context, settings Settings) (changed bool, err error) {
+	if err := settings.Validate(f.terms); err != nil {
+		return false, err
+	}
 	var readers []*reader
 	for _, source := range settings.Sources {
-		same := func(old Source) bool { return reflect.DeepEqual(old, source) }
-		if i := slices.IndexFunc(f.settings.Sources, same); i >= 0 {
+		format, _ := source.resolve(settings.withMore(f.terms)) // Validate has passed it
+		i := slices.IndexFunc(f.settings.Sources, func(old Source) bool { return reflect.DeepEqual(old, source) })
+		switch {
+		case i < 0:
+			readers = append(readers, f.startReader(ctx, format, map[string]quote{}))
+		case maps.Equal(f.readers[i].coins, format.coins):
 			readers = append(readers, f.readers[i])
-		} else {
-			readers = append(readers, f.startReader(ctx, source))
+		default: // All validators subscribe again at once, so a gap in their quotes would make every market stale.
+			readers = append(readers, f.startReader(ctx, format, f.readers[i].heard().quotes))
 		}
 	}
 	for _, old := range f.readers {
@@ -187,11 +230,10 @@ func (f *feed) apply(ctx context.Context, settings Settings) (changed bool, err 
 	return changed, nil
 }
 
-func (f *feed) startReader(ctx context.Context, source Source) *reader {
-	format, _ := source.resolve(f.config.Genesis) // Validate has passed it
+func (f *feed) startReader(ctx context.Context, format *format, quotes map[string]quote) *reader {
 	ctx, stop := context.WithCancel(ctx)
 	r := newReader(format, f.config.Interval, f.config.Logger)
-	r.stop = stop
+	r.stop, r.quotes = stop, quotes
 	f.running.Go(func() { r.run(ctx) })
 	return r
 }
@@ -216,12 +258,12 @@ func (f *feed) followSettings(ctx context.Context) {
 	}
 }
 
-func (f *feed) survey() *Survey {
+func (f *feed) survey(terms *genesis.Genesis) *Survey {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	heard := make([]Heard, len(f.readers))
 	for i, r := range f.readers {
 		heard[i] = r.heard()
 	}
-	return judge(heard, f.settings, f.config.Genesis, time.Now())
+	return judge(heard, f.settings, terms, time.Now())
 }

@@ -46,14 +46,17 @@ func StartingPrices(g *genesis.Genesis) http.Handler {
 
 // Set replaces the prices, which are by market. A price of 0 is left out. Call
 // it well within every MaxAge, changed or not, or the prices grow too old to count.
-func (s *Server) Set(prices []unit.Ticks) {
+func (s *Server) Set(prices []unit.Ticks) { s.SetUnder(s.genesis, prices) }
+
+// SetUnder is Set for terms that may list more markets than the genesis.
+func (s *Server) SetUnder(terms *genesis.Genesis, prices []unit.Ticks) {
 	type ticker struct {
 		Symbol string `json:"symbol"`
 		Price  string `json:"price"`
 	}
 	tickers := make([]ticker, 0, len(prices))
 	for i, price := range prices {
-		if m := &s.genesis.Markets[i]; price > 0 {
+		if m := &terms.Markets[i]; price > 0 {
 			tickers = append(tickers, ticker{m.Name, m.FormatPrice(price)})
 		}
 	}

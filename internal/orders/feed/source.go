@@ -149,7 +149,7 @@ func (f *format) nameCoins(g *genesis.Genesis) error {
 	}
 	for name := range f.Symbols {
 		if !slices.Contains(names, name) {
-			return fmt.Errorf("symbols names %q, which is not a market", name)
+			return fmt.Errorf("symbols names %q, which is not a market of the genesis or of more_markets", name)
 		}
 	}
 	f.coins = map[string]string{}

@@ -48,6 +48,8 @@ type Verdict struct {
 	Name     string
 	Price    float64
 	Opinions []Opinion // by source
+
+	settled bool // so it needs no price
 }
 
 // An Opinion is one source's price in dollars.
@@ -86,7 +88,9 @@ func judge(sources []Heard, s Settings, g *genesis.Genesis, now time.Time) *Surv
 	}
 	survey.USDT = verdict(usdt, maxUSDTAge)
 	for i := range g.Markets {
-		survey.Markets = append(survey.Markets, verdict(g.Markets[i].Name, MaxAge))
+		v := verdict(g.Markets[i].Name, MaxAge)
+		v.settled = g.Markets[i].IsSettled()
+		survey.Markets = append(survey.Markets, v)
 	}
 	return survey
 }
@@ -155,7 +159,7 @@ func median(prices []float64) float64 {
 // Unpriced names the markets that have no price.
 func (s *Survey) Unpriced() (names []string) {
 	for _, v := range s.Markets {
-		if v.Price == 0 {
+		if v.Price == 0 && !v.settled {
 			names = append(names, v.Name)
 		}
 	}

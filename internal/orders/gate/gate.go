@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -79,7 +80,6 @@ type Gate struct {
 
 // New returns a Gate to node's lane. node.Ledger must already work.
 func New(node Node) *Gate {
-	state, _ := node.Ledger()
 	forwarder, _ := node.(Forwarder)
 	keeper, _ := node.(Keeper)
 	appraiser, _ := node.(Appraiser)
@@ -92,7 +92,7 @@ func New(node Node) *Gate {
 
 		endOfGrace: sync.OnceValue(func() time.Time { return time.Now().Add(startGrace) }),
 
-		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
+		node: node, verifier: newVerifier(), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
 		limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
@@ -101,6 +101,7 @@ func New(node Node) *Gate {
 // candidate is an envelope on its way through the gate.
 type candidate struct {
 	*envelope.Envelope
+	terms       *genesis.Genesis // by which it is judged
 	fingerprint fingerprint
 	cancels     int  // how much of its Weight
 	late        bool // older than the nonce window, which only a cancel survives
@@ -114,7 +115,7 @@ type candidate struct {
 func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
 	return candidate{
 		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), onlyCloses: onlyCloses(e, state), verdict: verdict,
-		late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
+		terms: state.Terms(), late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
 	}
 }
 
@@ -239,7 +240,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 				return nil
 			}
 			// The ledger lets a cancel carry anything past it, but a forged deposit would void our batch.
-			if attested && c.cancels > 0 && !c.DepositsAttested(state.Genesis()) {
+			if attested && c.cancels > 0 && !c.DepositsAttested(state.Terms()) {
 				return errForgedDeposit
 			}
 			return v.check(c, now)

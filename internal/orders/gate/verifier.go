@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/contain"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -31,7 +30,6 @@ var errCheckFailed = refusal.Errorf(refusal.Overloaded, "this validator could no
 // verifier checks the signatures of all connections in shared batches, which
 // cost less than half as much. It has no goroutine of its own to stop.
 type verifier struct {
-	genesis *genesis.Genesis
 	linger  time.Duration
 	limit   int
 	batches chan *signature.Batch // those not in use; half the cores are left to consensus
@@ -49,8 +47,8 @@ type pool struct {
 	checked    chan struct{}
 }
 
-func newVerifier(g *genesis.Genesis) *verifier {
-	v := &verifier{genesis: g, linger: poolLinger, limit: maxUnverified, open: map[bool]*pool{}}
+func newVerifier() *verifier {
+	v := &verifier{linger: poolLinger, limit: maxUnverified, open: map[bool]*pool{}}
 	v.batches = make(chan *signature.Batch, max(1, runtime.GOMAXPROCS(0)/2))
 	for range cap(v.batches) {
 		v.batches <- new(signature.Batch)
@@ -129,7 +127,7 @@ func (v *verifier) check(p *pool) {
 
 func (v *verifier) refuseForged(candidates []candidate, batch *signature.Batch) {
 	for _, c := range candidates {
-		c.Enlist(batch, v.genesis)
+		c.Enlist(batch, c.terms)
 	}
 	if all, each := batch.Verify(); !all {
 		for i, c := range candidates {

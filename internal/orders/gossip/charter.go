@@ -9,13 +9,24 @@ import (
 // followCharter moves on to the charter of the next block, unless this binary lacks its protocol. It needs the writer's lock.
 func (g *Gossip) followCharter(charters charter.History, next unit.Height) {
 	if charters.CheckProtocol(next) == nil {
-		g.writer.Charter = max(g.writer.Charter, charters.At(next))
-		g.knownCharter.Store(uint32(g.writer.Charter))
+		known := *g.charters.Load()
+		if charters.Last() > known.Last() {
+			known.History = charters
+		}
+		known.next = max(known.next, charters.At(next))
+		g.writer.Follow(known.History, known.next)
+		g.charters.Store(&known)
 	}
 }
 
-// knowsRulesOf reports whether this validator has reached the charter that a batch names. If it has not, the batch may
+// knownCharters are the ledger's, and the number of the next block's.
+type knownCharters struct {
+	charter.History
+	next charter.Number
+}
+
+// knowsRulesOf reports whether this validator has judged a batch by a charter that it has reached. If it has not, the batch may
 // look void only because it uses what that charter adds, and so proves no lie.
-func (g *Gossip) knowsRulesOf(b *lane.Batch) bool {
-	return b.Charter() <= charter.Number(g.knownCharter.Load())
+func (g *Gossip) knowsRulesOf(c *lane.Checked) bool {
+	return !c.Undecided && c.Charter() <= g.charters.Load().next
 }

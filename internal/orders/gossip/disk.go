@@ -75,7 +75,7 @@ func (g *Gossip) reload(height unit.Height) {
 	}
 	g.mu.Unlock()
 
-	lane.Verify(g.cfg.Genesis, nil, unvouched)
+	lane.Verify(g.charters.Load().History, nil, unvouched)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -114,7 +114,7 @@ type Stats struct {
 
 // Gossip is one validator's end of all lanes. Any goroutine may call its methods.
 type Gossip struct {
-	knownCharter atomic.Uint32 // see followCharter
+	charters atomic.Pointer[knownCharters] // see followCharter
 
 	cfg       Config
 	started   time.Time
@@ -194,6 +194,7 @@ func New(cfg Config) *Gossip {
 		forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
 	}
 	g.writer.Sealer = cfg.Seal
+	g.charters.Store(&knownCharters{History: charter.Founding(cfg.Genesis)})
 	g.runIsReached = watch.New(false)
 	cfg.Orders.Handle(mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })

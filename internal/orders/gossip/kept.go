@@ -38,7 +38,7 @@ func (g *Gossip) checkDueLoop(ctx context.Context) {
 func (g *Gossip) checkDue(due []admission.Due) {
 	var batch signature.Batch
 	for _, d := range due {
-		d.Enlist(&batch, g.cfg.Genesis)
+		d.Enlist(&batch, g.charters.Load().Newest())
 	}
 	allGood, good := batch.Verify()
 	g.write(func(now unit.Time) {

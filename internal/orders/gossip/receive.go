@@ -211,7 +211,7 @@ type pool struct {
 	work    lane.Work
 }
 
-func (g *Gossip) verify(p *pool) { lane.Verify(g.cfg.Genesis, g.cfg.Known, p.batches) }
+func (g *Gossip) verify(p *pool) { lane.Verify(g.charters.Load().History, g.cfg.Known, p.batches) }
 
 // pool divides the batches into about as many pools as there is work for cores. The suspects all share one.
 func (g *Gossip) pool(deliveries []*delivery, cores int) (pools []*pool) {
@@ -319,7 +319,7 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 	case lane.Void:
 		g.stats.Void++
 		g.peers[d.checked.Origin].suspectUntil = now + penalty
-		if g.knowsRulesOf(d.checked.Batch) {
+		if g.knowsRulesOf(&d.checked) {
 			g.accuse(conduct.VoidBatch, &d.checked.Header, d.checked.Raw)
 		}
 	}

@@ -32,8 +32,11 @@ func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.S
 		Height: height, Time: cutTime, Cut: cut,
 		Reports: span.Reports, Envelopes: span.Envelopes,
 		Origins: span.Origins, Work: span.Work, Sound: span.Sound,
-		Charter: span.Charter,
-		Under:   func(n charter.Number) match.Input { return InputOf(height, cutTime, cut, span.Under(n)) },
+		Oldest: span.Oldest,
+		Under: func(charters charter.History, n charter.Number) (match.Input, bool) {
+			judged, differs := span.Under(charters, n)
+			return InputOf(height, cutTime, cut, judged), differs
+		},
 	}
 }
 

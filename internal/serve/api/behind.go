@@ -37,7 +37,7 @@ func (x *exchange) describeSigned(signed *envelope.Excerpt) *pb.SignedOrder {
 		return nil
 	}
 	order := match.OpenOrder{ID: signed.ID(), Order: signed.Action.Order}
-	terms := describeOrder(&x.genesis.Markets[order.Order.Market], &order)
+	terms := describeOrder(&x.terms().Markets[order.Order.Market], &order)
 	terms.Filled = "" // it is not part of what was signed
 	return &pb.SignedOrder{Terms: terms, Signer: signed.Signer.String(), Excerpt: signed.Append(nil)}
 }
@@ -54,14 +54,14 @@ func (x *exchange) GetIndex(
 		if err != nil {
 			return nil, err
 		}
-		render := renderer{genesis: x.genesis, leaves: true, proofs: true}
+		render := renderer{terms: x.terms, leaves: true, proofs: true}
 		response := &pb.GetIndexResponse{Block: render.block(record)}
 		if record.Empty() {
 			return response, nil
 		}
 		response.Index = record.Index.Append(nil)
 		for i, p := range record.Index.Prices {
-			m := &x.genesis.Markets[i]
+			m := &x.terms().Markets[i]
 			described := &pb.IndexPrice{Market: m.Name, Price: m.FormatPrice(p.Price), Stale: p.Stale}
 			response.Prices = append(response.Prices, described)
 		}

@@ -32,7 +32,7 @@ var (
 )
 
 func (x *exchange) GetDepth(ctx context.Context, request *connect.Request[pb.GetDepthRequest]) (*connect.Response[pb.GetDepthResponse], error) {
-	market, err := parseMarket(x.genesis, request.Msg.Market)
+	market, err := parseMarket(x.terms(), request.Msg.Market)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (x *exchange) GetDepth(ctx context.Context, request *connect.Request[pb.Get
 	}
 	return queryBook(ctx, x, func() (*pb.GetDepthResponse, error) {
 		bids, asks, height, err := x.node.Depth(market, int(levels))
-		m := &x.genesis.Markets[market]
+		m := &x.terms().Markets[market]
 		return &pb.GetDepthResponse{Height: uint64(height), Bids: describeLevels(m, bids), Asks: describeLevels(m, asks)}, err
 	})
 }
@@ -64,7 +64,7 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 	if request.Msg.Market != "" {
 		markets = append(markets, request.Msg.Market)
 	}
-	wanted, err := parseFilter(x.genesis, nil, markets)
+	wanted, err := parseFilter(x.terms(), nil, markets)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 				page.NextAfterId = page.Orders[limit-1].Id
 				break
 			}
-			page.Orders = append(page.Orders, describeOrder(&x.genesis.Markets[o.Order.Market], o))
+			page.Orders = append(page.Orders, describeOrder(&x.terms().Markets[o.Order.Market], o))
 		}
 		return page, err
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,8 +35,8 @@ func (x *exchange) GetCharters(ctx context.Context, _ *connect.Request[pb.GetCha
 			return nil, err
 		}
 		return &pb.GetChartersResponse{
-			Height: uint64(height), Charters: describeCharters(proof.Charters), Proof: proof.Append(nil),
-			Block: renderer{genesis: x.genesis, leaves: true, proofs: true}.block(record),
+			Height: uint64(height), Charters: describeCharters(state.Charters()), Proof: proof.Append(nil),
+			Block: renderer{terms: x.terms, leaves: true, proofs: true}.block(record),
 		}, nil
 	})
 }
@@ -53,10 +54,34 @@ func (x *exchange) lastWithHeader(height unit.Height) (*archive.Record, error) {
 func describeCharters(charters charter.History) (all []*pb.Charter) {
 	for n, c := range charters {
 		described := &pb.Charter{Number: uint32(n), Height: uint64(c.Height), Protocol: uint32(charters.Protocol(charter.Number(n)))}
+		described.Changes = charters.Describe(charter.Number(n))
 		if c.Decree != (unit.Hash{}) {
 			described.Decree = c.Decree.String()
 		}
 		all = append(all, described)
+	}
+	return all
+}
+
+// terms are the newest, whose markets' names, ticks and lots are right for every height.
+func (x *exchange) terms() *genesis.Genesis {
+	state, _ := x.node.Ledger()
+	return state.Charters().Newest()
+}
+
+func settlementPrice(m *genesis.Market) string {
+	if !m.IsSettled() {
+		return ""
+	}
+	return m.FormatPrice(m.Settlement)
+}
+
+func describeScheduled(m *genesis.Market, now unit.Time) (all []*pb.ScheduledMargins) {
+	for _, ms := range m.AsOf(now).Scheduled {
+		all = append(all, &pb.ScheduledMargins{
+			From: int64(ms.From), InitialMargin: ms.InitialMargin.String(), MaintenanceMargin: ms.MaintenanceMargin.String(),
+			MinMargin: ms.MinMargin.String(), Tiers: describeTiers(new(m.With(ms))),
+		})
 	}
 	return all
 }

@@ -66,7 +66,7 @@ func (x *exchange) ListAccountFills(ctx context.Context, request *connect.Reques
 }
 
 func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
-	m := &x.genesis.Markets[f.Market]
+	m := &x.terms().Markets[f.Market]
 	fill := &pb.AccountFill{
 		Height: uint64(f.Height), Sequence: f.Sequence, Time: int64(f.Time), Kind: f.Kind.String(), Market: m.Name,
 		Side: f.Side().String(), Taker: f.Taker, Price: m.FormatPrice(f.Price), Size: m.FormatSize(f.Size),
@@ -80,11 +80,11 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 }
 
 func (x *exchange) ListTrades(ctx context.Context, request *connect.Request[pb.MarketHistoryRequest]) (*connect.Response[pb.ListTradesResponse], error) {
-	market, err := parseMarket(x.genesis, request.Msg.Market)
+	market, err := parseMarket(x.terms(), request.Msg.Market)
 	if err != nil {
 		return nil, err
 	}
-	m := &x.genesis.Markets[market]
+	m := &x.terms().Markets[market]
 	return queryNow(ctx, x, func() (*pb.ListTradesResponse, error) {
 		trades, coverage, err := listHistory(ctx, market, request.Msg.Range, x.node.History().Trades, func(t *history.Trade) *pb.Trade {
 			return &pb.Trade{
@@ -145,7 +145,7 @@ func (x *exchange) describePastOrder(o *history.Order) *pb.Order {
 		Id: uint64(o.ID), ClientId: clientID(o.ClientID), Status: o.Status.String(), Reason: o.Reason.String(),
 		Height: uint64(o.Height), Sequence: o.Sequence, Time: int64(o.Time),
 	}
-	if m := &x.genesis.Markets[o.Market]; o.Known {
+	if m := &x.terms().Markets[o.Market]; o.Known {
 		order.Market, order.Side, order.TimeInForce, order.ReduceOnly = m.Name, o.Side.String(), timeInForceNames[o.TimeInForce], o.ReduceOnly
 		order.Price, order.Size, order.Filled = describeLimit(m, &o.Terms), m.FormatSize(o.ShownSize()), m.FormatSize(o.Filled)
 		order.Link = linkNames[o.Link]
@@ -157,7 +157,7 @@ func (x *exchange) describePastOrder(o *history.Order) *pb.Order {
 }
 
 func (x *exchange) ListCandles(ctx context.Context, request *connect.Request[pb.ListCandlesRequest]) (*connect.Response[pb.ListCandlesResponse], error) {
-	market, err := parseMarket(x.genesis, request.Msg.Market)
+	market, err := parseMarket(x.terms(), request.Msg.Market)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +166,7 @@ func (x *exchange) ListCandles(ctx context.Context, request *connect.Request[pb.
 	}
 	return queryNow(ctx, x, func() (*pb.ListCandlesResponse, error) {
 		candles, coverage, err := listHistory(ctx, market, request.Msg.Range, read, func(c *history.Candle) *pb.Candle {
-			return describeCandle(&x.genesis.Markets[market], c)
+			return describeCandle(&x.terms().Markets[market], c)
 		})
 		return &pb.ListCandlesResponse{Candles: candles, Coverage: coverage}, err
 	})
@@ -176,8 +176,9 @@ func (x *exchange) GetDay(ctx context.Context, _ *connect.Request[pb.GetDayReque
 	return queryNow(ctx, x, func() (*pb.GetDayResponse, error) {
 		days, err := x.node.History().Days(ctx)
 		response := &pb.GetDayResponse{Coverage: &pb.Coverage{Height: uint64(days.Height), Gaps: describeGaps(days.Gaps)}}
-		for i := range days.Items {
-			response.Markets = append(response.Markets, describeCandle(&x.genesis.Markets[i], &days.Items[i]))
+		state, _ := x.node.Ledger()
+		for i := range min(len(days.Items), len(state.Terms().Markets)) {
+			response.Markets = append(response.Markets, describeCandle(&x.terms().Markets[i], &days.Items[i]))
 		}
 		return response, err
 	})
@@ -202,7 +203,7 @@ func (x *exchange) listFunding(ctx context.Context, request *pb.ListFundingReque
 		return nil, nil, refusal.Errorf(refusal.BadRequest, "name either a market, for its rates, or an account, for its payments")
 	}
 	if request.Account == "" {
-		market, err := parseMarket(x.genesis, request.Market)
+		market, err := parseMarket(x.terms(), request.Market)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -214,13 +215,13 @@ func (x *exchange) listFunding(ctx context.Context, request *pb.ListFundingReque
 	}
 	return listHistory(ctx, account, request.Range, x.node.History().FundingPayments, func(p *history.FundingPayment) *pb.Funding {
 		funding := x.describeFunding(&p.FundingRate)
-		funding.Position, funding.Amount = x.genesis.Markets[p.Market].FormatSize(p.Position), p.Amount.String()
+		funding.Position, funding.Amount = x.terms().Markets[p.Market].FormatSize(p.Position), p.Amount.String()
 		return funding
 	})
 }
 
 func (x *exchange) describeFunding(f *history.FundingRate) *pb.Funding {
-	m := &x.genesis.Markets[f.Market]
+	m := &x.terms().Markets[f.Market]
 	return &pb.Funding{
 		Height: uint64(f.Height), Time: int64(f.Time), Market: m.Name, Rate: f.Rate.String(), Premium: f.Premium.String(), IndexPrice: m.FormatPrice(f.Price),
 	}

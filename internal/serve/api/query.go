@@ -77,7 +77,7 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 		return nil, err
 	}
 	state, height := x.node.Ledger()
-	funds := state.Funds()
+	funds, newest := state.Funds(), state.Charters().Newest()
 	response := &pb.GetMarketsResponse{
 		Height: uint64(height), InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(),
 		WithdrawalRoom: funds.WithdrawalRoom.String(), Settling: funds.Settling,
@@ -85,8 +85,8 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 	if state.Time() < funds.WithdrawalsResume {
 		response.WithdrawalsPausedUntil = int64(funds.WithdrawalsResume)
 	}
-	for i := range x.genesis.Markets {
-		m, view := &x.genesis.Markets[i], state.Market(unit.Market(i))
+	for i := range state.Terms().Markets {
+		m, view := state.Spec(unit.Market(i)), state.Market(unit.Market(i))
 		response.Markets = append(response.Markets, &pb.Market{
 			Index: uint32(i), Name: m.Name, Tick: m.Tick.String(), Lot: m.Lot.String(),
 			IndexPrice: m.FormatPrice(view.Price), Stale: view.Stale, OpenInterest: m.FormatSize(view.OpenInterest),
@@ -97,6 +97,7 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 			OpenInterestCap: m.OpenInterestCap.String(), Tiers: describeTiers(m), MinMargin: m.MinMargin.String(),
 			InsuranceAvailable:   view.Insured.String(),
 			LongVolatilityMargin: view.LongVolatility.String(), ShortVolatilityMargin: view.ShortVolatility.String(),
+			Settled: m.IsSettled(), SettlementPrice: settlementPrice(&newest.Markets[i]), ScheduledMargins: describeScheduled(&newest.Markets[i], state.Time()),
 		})
 	}
 	return connect.NewResponse(response), nil
@@ -137,7 +138,7 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 		MaxOpenOrders:        uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
 	}
 	for _, p := range v.Positions {
-		m := &state.Genesis().Markets[p.Market]
+		m := state.Spec(p.Market)
 		response.Positions = append(response.Positions, &pb.Position{
 			Market: m.Name, Size: m.FormatSize(p.Size), Cost: p.Cost.String(),
 			EntryPrice: priceIfAny(m, p.EntryPrice), IndexPrice: m.FormatPrice(state.Price(p.Market)),

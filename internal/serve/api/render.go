@@ -15,22 +15,22 @@ import (
 
 // renderer writes a block's contents in the format that a client asked for.
 type renderer struct {
-	genesis *genesis.Genesis
-	decoded bool // readable fields
-	leaves  bool // canonical bytes
-	proofs  bool // paths and the commit
+	terms   func() *genesis.Genesis // A stream may outlast a listing.
+	decoded bool                    // readable fields
+	leaves  bool                    // canonical bytes
+	proofs  bool                    // paths and the commit
 }
 
-func newRenderer(g *genesis.Genesis, format pb.Format) (renderer, error) {
+func newRenderer(terms func() *genesis.Genesis, format pb.Format) (renderer, error) {
 	switch format {
 	case pb.Format_FORMAT_DECODED:
-		return renderer{genesis: g, decoded: true}, nil
+		return renderer{terms: terms, decoded: true}, nil
 	case pb.Format_FORMAT_PROVED:
-		return renderer{genesis: g, leaves: true, proofs: true}, nil
+		return renderer{terms: terms, leaves: true, proofs: true}, nil
 	case pb.Format_FORMAT_BOTH:
-		return renderer{genesis: g, decoded: true, leaves: true, proofs: true}, nil
+		return renderer{terms: terms, decoded: true, leaves: true, proofs: true}, nil
 	case pb.Format_FORMAT_CANONICAL:
-		return renderer{genesis: g, leaves: true}, nil
+		return renderer{terms: terms, leaves: true}, nil
 	}
 	return renderer{}, refusal.Errorf(refusal.BadRequest, "unknown format %d", format)
 }
@@ -82,7 +82,7 @@ func (r renderer) fills(record *archive.Record, sequences []uint32) (fills []*pb
 	for _, sequence := range sequences {
 		f := &record.Fills[sequence]
 		if r.decoded {
-			market := &r.genesis.Markets[f.Market]
+			market := &r.terms().Markets[f.Market]
 			fills = append(fills, &pb.Fill{
 				Height: uint64(record.Height), Sequence: sequence,
 				Kind: f.Kind.String(), Market: market.Name, TakerSide: f.TakerSide.String(),
@@ -143,7 +143,7 @@ func outcome(height unit.Height, sequence uint32, account string, o *block.Outco
 }
 
 func (r renderer) depthChange(sequence uint32, l *block.Level) *pb.DepthChange {
-	market := &r.genesis.Markets[l.Market]
+	market := &r.terms().Markets[l.Market]
 	return &pb.DepthChange{
 		Sequence: sequence, Market: market.Name, Side: l.Side.String(),
 		Price: market.FormatPrice(l.Price), Size: market.FormatSize(l.Size),

@@ -110,8 +110,8 @@ func (x *exchange) awaitOutcomes(ctx context.Context, height unit.Height) error 
 
 func (x *exchange) subscribe(accounts, markets []string, format pb.Format) (s subscription, err error) {
 	s.archive = x.archive
-	if s.filter, err = parseFilter(x.genesis, accounts, markets); err == nil {
-		s.render, err = newRenderer(x.genesis, format)
+	if s.filter, err = parseFilter(x.terms(), accounts, markets); err == nil {
+		s.render, err = newRenderer(x.terms, format)
 	}
 	return s, err
 }

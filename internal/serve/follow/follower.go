@@ -384,7 +384,8 @@ func (f *Follower) match(ctx context.Context, g *guess) effort {
 	began := time.Now()
 	span := f.cfg.Lanes.merge(g.batches, g.unsound)
 	e := effort{took: time.Since(began), ended: time.Now()}
-	span = span.Under(f.cfg.Head.Load().State.Charters().At(g.height))
+	charters := f.cfg.Head.Load().State.Charters()
+	span, _ = span.Under(charters, charters.At(g.height))
 	if !fullyJudged(span.Sound, g.unsound) {
 		return e
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -305,7 +306,7 @@ func (l *Lanes) merge(batches []*lane.Batch, unsound block.Bits) lane.Span {
 		}
 	}
 	if len(doubted) > 0 {
-		lane.Verify(l.cfg.Genesis, nil, doubted)
+		lane.Verify(charter.Founding(l.cfg.Genesis), nil, doubted) // Span.Under verifies those of later charters.
 	}
 	return lane.Merge(checked, len(l.cfg.Genesis.Validators))
 }

@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -111,7 +112,7 @@ func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 }
 
 func (s *Server) describePosition(v *ledger.PositionView) position {
-	m := &s.genesis.Markets[v.Market]
+	m := s.spec(v.Market)
 	p := position{
 		Coin: s.coin(v.Market), Szi: sz(m, v.Size), Leverage: leverageOf(m, v), MaxLeverage: m.MaxLeverage(),
 		EntryPx: averagePrice(m, wide.Of(v.Cost).Abs(), abs(v.Size)),
@@ -135,7 +136,7 @@ func (s *Server) describePosition(v *ledger.PositionView) position {
 // the value of that over the leverage, so that a client which multiplies gets the same size.
 func (s *Server) activeAssetData(p present, user unit.Address, market unit.Market) object {
 	view, _ := p.state.View(user)
-	m, index, v := &s.genesis.Markets[market], p.state.Price(market), ledger.PositionView{}
+	m, index, v := s.spec(market), p.state.Price(market), ledger.PositionView{}
 	for _, held := range view.Positions {
 		if held.Market == market {
 			v = held
@@ -191,8 +192,12 @@ func hasKey(p present, account, key unit.Address) bool {
 
 // userFees gives the highest fees of any market: the clients know one rate for all.
 func (s *Server) userFees() object {
-	maker, taker := s.genesis.Markets[0].MakerFee, s.genesis.Markets[0].TakerFee
-	for _, m := range s.genesis.Markets {
+	markets := s.terms().Markets
+	if live := slices.DeleteFunc(slices.Clone(markets), func(m genesis.Market) bool { return m.IsSettled() }); len(live) > 0 {
+		markets = live
+	}
+	maker, taker := markets[0].MakerFee, markets[0].TakerFee
+	for _, m := range markets {
 		maker, taker = max(maker, m.MakerFee), max(taker, m.TakerFee)
 	}
 	return object{

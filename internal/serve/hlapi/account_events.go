@@ -99,7 +99,7 @@ func (s *Server) notices(h *happenings, t topic) ([]any, error) {
 }
 
 func (s *Server) forcedFillNotice(f *history.Fill) string {
-	m := &s.genesis.Markets[f.Market]
+	m := s.spec(f.Market)
 	what, verb := "Liquidated", "bought"
 	if !f.Taker {
 		what = "Auto-deleveraged"

@@ -50,7 +50,7 @@ func (s *Server) describeGroup(group *fillGroup) fill {
 	}
 	sum := slices.MinFunc(fills, func(f, g history.Fill) int { return int(f.Sequence) - int(g.Sequence) })
 	sum.Size, sum.Fee, sum.ClosedPnL = 0, 0, 0
-	m := &s.genesis.Markets[sum.Market]
+	m := s.spec(sum.Market)
 	var value wide.Int
 	for i := range fills {
 		f := &fills[i]

@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -220,7 +221,7 @@ func (a *answers) read(ctx context.Context, r *reader, height unit.Height) error
 	a.mu.Unlock()
 	for _, account := range accounts {
 		if s := statementOf(outcomes, account); s != nil {
-			a.settle(r, newNews(a.genesis, record, s, terms))
+			a.settle(r, newNews(cmp.Or(a.archive.Terms(), a.genesis), record, s, terms))
 		}
 	}
 	return nil

@@ -84,7 +84,7 @@ func (s *Server) l2Book(p present, t topic) (json.RawMessage, error) {
 		return nil, err
 	}
 	return remember(p.memo, t, func() (json.RawMessage, error) {
-		m := &s.genesis.Markets[t.market]
+		m := s.spec(t.market)
 		book := object{
 			"coin": s.coin(t.market), "time": millis(d.time), "height": d.height,
 			"levels": [2][]level{describeLevels(m, d.bids), describeLevels(m, d.asks)},
@@ -109,7 +109,7 @@ func (s *Server) shownDepth(p present, t topic, prices int) (*depth, bool, error
 	}
 	key := topic{kind: "merged", market: t.market, rounding: t.rounding, levels: prices}
 	v, err := remember(p.memo, key, func() (view, error) {
-		m := &s.genesis.Markets[t.market]
+		m := s.spec(t.market)
 		bids, hasAllBids := t.rounding.mergeWhole(m, d.bids, len(d.bids) == prices)
 		asks, hasAllAsks := t.rounding.mergeWhole(m, d.asks, len(d.asks) == prices)
 		return view{&depth{bids, asks, d.height, d.time}, hasAllBids && hasAllAsks}, nil

@@ -128,7 +128,7 @@ func (s *Server) bbo(p present, t topic) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bbo{s.coin(t.market), millis(d.time), d.best(&s.genesis.Markets[t.market])}, nil
+	return &bbo{s.coin(t.market), millis(d.time), d.best(s.spec(t.market))}, nil
 }
 
 // happenings is one block, ready for the channels of events.

@@ -44,7 +44,7 @@ func (s *Server) webData2(p present, t topic) (any, error) {
 	data["clearinghouseState"] = s.clearinghouse(p, t.user)
 	data["openOrders"] = each(open, s.describeOpen)
 	data["twapStates"] = twaps
-	data["meta"] = s.encodedMeta()
+	data["meta"] = s.listingOf(p.state.Terms()).meta
 	data["assetCtxs"] = contexts
 	data["perpsAtOpenInterestCap"] = s.atOpenInterestCap(p)
 	data["spotAssetCtxs"] = json.RawMessage(spotContexts)

@@ -125,7 +125,7 @@ func (s *Server) admit(
 	}
 	ruling := s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
 		state, _ := s.Node.Ledger()
-		e, err = r.Envelope(s.genesis, signers.recording(state))
+		e, err = r.Envelope(state.Terms(), signers.recording(state))
 		if err != nil {
 			return e, err
 		}

@@ -62,12 +62,10 @@ const maxRequestBytes = 64 << 10
 // Server is safe for concurrent use.
 type Server struct {
 	Config
-	genesis *genesis.Genesis
-	markets map[string]unit.Market // by coin
+	genesis *genesis.Genesis // as founded; see terms
 	times   timeouts
 
-	encodedMeta func() json.RawMessage
-
+	listing atomic.Pointer[listing]
 	memo    atomic.Pointer[memo]
 	answers *answers
 	feed    *feed
@@ -99,16 +97,12 @@ var defaultTimeouts = timeouts{
 func New(cfg Config) *Server {
 	state, _ := cfg.Node.Ledger()
 	s := &Server{
-		Config: cfg, genesis: state.Genesis(), markets: map[string]unit.Market{}, times: defaultTimeouts,
+		Config: cfg, genesis: state.Genesis(), times: defaultTimeouts,
 		answers: newAnswers(cfg.Archive, state.Genesis()), lookups: rate.NewLimiter(lookupRate, lookupRate),
 		sockets: semaphore.NewWeighted(api.UpgradeLimit()), queued: api.NewBound(maxQueuedBytes),
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.feed = newFeed(s)
-	s.encodedMeta = sync.OnceValue(func() json.RawMessage { return encode(s.meta()) })
-	for i := range s.genesis.Markets {
-		s.markets[s.coin(unit.Market(i))] = unit.Market(i)
-	}
 	for prefix, early := range map[string]bool{"": false, "/early": true} {
 		cfg.Port.Handle("POST "+prefix+"/info", s.post(s.info, statusOfInfo))
 		cfg.Port.Handle("POST "+prefix+"/exchange", s.post(s.exchange(early), statusOfAction))

@@ -13,24 +13,63 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func (s *Server) coin(m unit.Market) string { return s.genesis.Markets[m].Name }
+// terms are those in force.
+func (s *Server) terms() *genesis.Genesis {
+	state, _ := s.Node.Ledger()
+	return state.Terms()
+}
+
+func (s *Server) spec(m unit.Market) *genesis.Market {
+	state, _ := s.Node.Ledger()
+	return state.Spec(m)
+}
+
+func (s *Server) wasSettled(m unit.Market, height unit.Height) bool {
+	state, _ := s.Node.Ledger()
+	markets := state.Charters().TermsAt(height).Markets
+	return int(m) < len(markets) && markets[m].IsSettled()
+}
+
+func (s *Server) coin(m unit.Market) string { return s.spec(m).Name }
+
+// A listing is what follows from one edition of the terms.
+type listing struct {
+	terms   *genesis.Genesis
+	meta    json.RawMessage
+	markets map[string]unit.Market // by coin
+}
+
+func (s *Server) listingOf(terms *genesis.Genesis) *listing {
+	if last := s.listing.Load(); last != nil && last.terms == terms {
+		return last
+	}
+	l := &listing{terms: terms, meta: encode(meta(terms)), markets: map[string]unit.Market{}}
+	for i := range terms.Markets {
+		l.markets[terms.Markets[i].Name] = unit.Market(i)
+	}
+	s.listing.Store(l)
+	return l
+}
+
+func (s *Server) encodedMeta() json.RawMessage { return s.listingOf(s.terms()).meta }
 
 // firstTieredTable is the lowest id of a margin table with tiers. Clients take an id
 // below 50 to mean one tier with that leverage.
 const firstTieredTable = 1000
 
-// meta lists the markets; an asset's id is its index.
-func (s *Server) meta() object {
+// meta lists the markets; an asset's id is its index. So one that is settled stays in the list, as on Hyperliquid.
+func meta(terms *genesis.Genesis) object {
 	var universe []object
 	var tables [][2]any
 	listed := map[int64]bool{}
-	for i := range s.genesis.Markets {
-		m := &s.genesis.Markets[i]
-		table := s.marginTableID(unit.Market(i))
-		universe = append(universe, object{
-			"name": s.coin(unit.Market(i)), "szDecimals": hyperliquid.SizeDecimals(m),
-			"maxLeverage": m.MaxLeverage(), "marginTableId": table,
-		})
+	for i := range terms.Markets {
+		m := &terms.Markets[i]
+		table := marginTableID(m, i)
+		asset := object{"name": m.Name, "szDecimals": hyperliquid.SizeDecimals(m), "maxLeverage": m.MaxLeverage(), "marginTableId": table}
+		if m.IsSettled() {
+			asset["isDelisted"] = true
+		}
+		universe = append(universe, asset)
 		if !listed[table] {
 			listed[table] = true
 			tables = append(tables, [2]any{table, marginTableOf(m)})
@@ -39,18 +78,18 @@ func (s *Server) meta() object {
 	return object{"universe": universe, "marginTables": tables, "collateralToken": 0}
 }
 
-func (s *Server) marginTableID(market unit.Market) int64 {
-	m := &s.genesis.Markets[market]
+func marginTableID(m *genesis.Market, asset int) int64 {
 	if len(m.Tiers) > 0 {
-		return firstTieredTable + int64(market)
+		return firstTieredTable + int64(asset)
 	}
 	return m.MaxLeverage()
 }
 
 func (s *Server) marginTable(_ context.Context, r request) (any, error) {
-	for i := range s.genesis.Markets {
-		if s.marginTableID(unit.Market(i)) == r.ID {
-			return marginTableOf(&s.genesis.Markets[i]), nil
+	markets := s.terms().Markets
+	for i := range markets {
+		if marginTableID(&markets[i], i) == r.ID {
+			return marginTableOf(&markets[i]), nil
 		}
 	}
 	return nil, refusal.Errorf(refusal.BadRequest, "there is no margin table %d: meta gives each market's marginTableId", r.ID)
@@ -84,7 +123,7 @@ func (s *Server) assetContext(p present, market unit.Market) (*assetContext, err
 		return nil, err
 	}
 	return remember(p.memo, topic{kind: "assetContext", market: market}, func() (*assetContext, error) {
-		m, view := &s.genesis.Markets[market], p.state.Market(market)
+		m, view := s.spec(market), p.state.Market(market)
 		c := &assetContext{
 			MarkPx: px(m, view.Price), OraclePx: px(m, view.Price), MidPx: d.mid(m),
 			Funding: ratio(view.FundingRate), Premium: ratio(view.Premium),
@@ -103,7 +142,7 @@ func (s *Server) assetContexts(p present) (json.RawMessage, error) {
 		return nil, err
 	}
 	return remember(p.memo, topic{kind: "assetContexts"}, func() (_ json.RawMessage, err error) {
-		contexts := make([]*assetContext, len(s.genesis.Markets))
+		contexts := make([]*assetContext, len(p.state.Terms().Markets))
 		for i := range contexts {
 			if contexts[i], err = s.assetContext(p, unit.Market(i)); err != nil {
 				return nil, err
@@ -119,13 +158,13 @@ func (s *Server) fastAssetContexts(p present, t topic) (json.RawMessage, error) 
 		return nil, err
 	}
 	return remember(p.memo, t, func() (json.RawMessage, error) {
-		prices := make(object, len(s.markets))
-		for coin, market := range s.markets {
+		prices := object{}
+		for coin, market := range s.listingOf(p.state.Terms()).markets {
 			d, err := s.depth(p, market, shownLevels)
 			if err != nil {
 				return nil, err
 			}
-			m := &s.genesis.Markets[market]
+			m := s.spec(market)
 			prices[coin] = object{"markPx": px(m, p.state.Price(market)), "midPx": d.mid(m)}
 		}
 		compressed, err := deflate(encode(prices))
@@ -150,7 +189,7 @@ func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, erro
 		return nil, err
 	}
 	return remember(p.memo, topic{kind: "metaAndAssetCtxs"}, func() (json.RawMessage, error) {
-		return encode([]any{s.encodedMeta(), contexts}), nil
+		return encode([]any{s.listingOf(p.state.Terms()).meta, contexts}), nil
 	})
 }
 
@@ -158,7 +197,7 @@ func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, erro
 func (s *Server) predictedFundings(p present, t topic) (json.RawMessage, error) {
 	return remember(p.memo, t, func() (json.RawMessage, error) {
 		var markets [][2]any
-		for i := range s.genesis.Markets {
+		for i := range p.state.Terms().Markets {
 			view := p.state.Market(unit.Market(i))
 			next := object{"fundingRate": ratio(view.FundingRate), "nextFundingTime": millis(view.NextFunding)}
 			if interval := s.genesis.Rules.FundingInterval; interval%hour == 0 {
@@ -172,7 +211,7 @@ func (s *Server) predictedFundings(p present, t topic) (json.RawMessage, error) 
 
 func (s *Server) atOpenInterestCap(p present) []string {
 	coins := []string{}
-	for i := range s.genesis.Markets {
+	for i := range p.state.Terms().Markets {
 		if p.state.Market(unit.Market(i)).AtCap {
 			coins = append(coins, s.coin(unit.Market(i)))
 		}
@@ -186,13 +225,13 @@ func (s *Server) allMids(p present, _ topic) (json.RawMessage, error) {
 		return nil, err
 	}
 	return remember(p.memo, topic{kind: "allMids"}, func() (json.RawMessage, error) {
-		mids := make(map[string]string, len(s.markets))
-		for coin, market := range s.markets {
+		mids := map[string]string{}
+		for coin, market := range s.listingOf(p.state.Terms()).markets {
 			d, err := s.depth(p, market, shownLevels)
 			if err != nil {
 				return nil, err
 			}
-			m := &s.genesis.Markets[market]
+			m := s.spec(market)
 			if mid := d.mid(m); mid != nil {
 				mids[coin] = *mid
 			} else {

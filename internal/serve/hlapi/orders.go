@@ -90,7 +90,7 @@ func (s *Server) describeOrder(o *history.Order) order {
 		plain.Trigger, plain.TriggerPrice, plain.Price = envelope.NoTrigger, 0, 0
 		return s.describeOrder(&plain)
 	}
-	m, kind := &s.genesis.Markets[o.Market], "Limit"
+	m, kind := s.spec(o.Market), "Limit"
 	if o.Trigger != envelope.NoTrigger && !o.TimeInForce.Rests() {
 		kind = "Market"
 	}

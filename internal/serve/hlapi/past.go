@@ -58,7 +58,7 @@ type trade struct {
 }
 
 func (s *Server) describeDeal(at history.Place, d *history.Deal, of unit.Side) trade {
-	m := &s.genesis.Markets[d.Market]
+	m := s.spec(d.Market)
 	return trade{
 		Coin: s.coin(d.Market), Side: side(of), Px: px(m, d.Price), Sz: sz(m, d.Size), Time: millis(at.Time),
 		Tid: tradeID(at.Height, at.Sequence), Hash: place(at.Height, uint64(at.Sequence)), Height: at.Height, Sequence: at.Sequence,
@@ -102,7 +102,7 @@ type liquidation struct {
 }
 
 func (s *Server) describeFill(f *history.Fill) fill {
-	m := &s.genesis.Markets[f.Market]
+	m := s.spec(f.Market)
 	fee, haircut := f.Kind.SplitFee(f.Fee, f.Taker)
 	described := fill{
 		trade: s.describeDeal(f.Place, &f.Deal, f.Side()),
@@ -118,7 +118,9 @@ func (s *Server) describeFill(f *history.Fill) fill {
 		described.StartPosition = sz(m, f.StartPosition)
 		described.ClosedPnl = dollars(f.ClosedPnL - haircut).String()
 	}
-	if f.Taker && f.Kind != block.Trade {
+	if f.Kind == block.Deleverage && s.wasSettled(f.Market, f.Height) && f.Fee == 0 {
+		described.Dir, described.Haircut = "Settlement", nil
+	} else if f.Taker && f.Kind != block.Trade {
 		described.Liquidation = describeLiquidation(m, f)
 	}
 	return described
@@ -177,7 +179,7 @@ type candle struct {
 }
 
 func (s *Server) describeCandle(t topic, c *history.Candle) candle {
-	m := &s.genesis.Markets[t.market]
+	m := s.spec(t.market)
 	return candle{
 		millis(c.Start), millis(c.Start+intervals[t.interval]) - 1, s.coin(t.market), t.interval,
 		px(m, c.Open), px(m, c.High), px(m, c.Low), px(m, c.Close), sz(m, c.Volume), c.Trades,
@@ -209,10 +211,10 @@ func (s *Server) day(p present, market unit.Market) day {
 		return s.History.Days(ctx)
 	})
 	var sum history.Candle
-	if err == nil {
+	if err == nil && int(market) < len(days.Items) {
 		sum = days.Items[market]
 	}
-	m := &s.genesis.Markets[market]
+	m := s.spec(market)
 	recentEnough := p.height - min(p.height, s.genesis.Rules.Blocks(maxTrailingBlocks))
 	return day{
 		PrevDayPx: px(m, cmp.Or(sum.Open, p.state.Price(market))), DayNtlVlm: dollars(sum.Value), DayBaseVlm: sz(m, sum.Volume),
@@ -233,7 +235,7 @@ func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
 func (s *Server) describeFunding(f *history.FundingPayment) object {
 	return object{
 		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount),
-		"szi":         sz(&s.genesis.Markets[f.Market], f.Position),
+		"szi":         sz(s.spec(f.Market), f.Position),
 		"fundingRate": ratio(f.Rate), "nSamples": nil, "time": millis(f.Time),
 	}
 }

@@ -32,7 +32,7 @@ func (s *Server) explainerOf(e *envelope.Envelope) *explainer {
 // refusal is that of action i by the block of a height.
 func (x *explainer) refusal(i int, code refusal.Code, height unit.Height) *failure {
 	a := &x.request.Actions[i]
-	text := withStockText(code, fmt.Sprintf("in block %d: %s%s", height, explain.Refusal(x.genesis, a, code), x.figureFor(a, code)))
+	text := withStockText(code, fmt.Sprintf("in block %d: %s%s", height, explain.Refusal(x.terms(), a, code), x.figureFor(a, code)))
 	switch {
 	case code == refusal.InsufficientFunds && a.Kind == envelope.Withdraw:
 		text = "Insufficient balance for withdrawal. (" + text + ")"
@@ -53,7 +53,7 @@ func (x *explainer) figureFor(a *envelope.Action, code refusal.Code) string {
 		return ""
 	}
 	text := x.accountFigure(p, a, code)
-	if _, exists := explain.MarketOf(x.genesis, a); text == "" && exists && a.Kind == envelope.Place {
+	if _, exists := explain.MarketOf(p.state.Terms(), a); text == "" && exists && a.Kind == envelope.Place {
 		text = x.orderFigure(p, &a.Order, code)
 	}
 	if text != "" {
@@ -92,7 +92,7 @@ func (x *explainer) accountFigure(p present, a *envelope.Action, code refusal.Co
 }
 
 func (x *explainer) orderFigure(p present, o *envelope.Order, code refusal.Code) string {
-	m := &x.genesis.Markets[o.Market]
+	m := x.spec(o.Market)
 	switch code {
 	case refusal.InsufficientMargin:
 		largest := p.state.LargestOrder(x.request.Account, o.Market, o.Side)
@@ -116,5 +116,5 @@ func (x *explainer) orderFigure(p present, o *envelope.Order, code refusal.Code)
 // whyEnded explains the Reason of an order that a rule ended.
 func (s *Server) whyEnded(o *history.Order) string {
 	placed := envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: o.Market, Side: o.Side, Trigger: o.Trigger}}
-	return explain.Refusal(s.genesis, &placed, o.Reason)
+	return explain.Refusal(s.terms(), &placed, o.Reason)
 }

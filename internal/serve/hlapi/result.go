@@ -296,7 +296,7 @@ func (r *result) status(x *explainer, i int) any {
 	if !r.Status.Ends() {
 		return itemStatus{Resting: p}
 	}
-	m := &x.genesis.Markets[a.Order.Market]
+	m := x.spec(a.Order.Market)
 	p.TotalSz, p.AvgPx = sz(m, r.traded.size), averagePrice(m, r.traded.value, r.traded.size)
 	return itemStatus{Filled: p}
 }

@@ -50,7 +50,7 @@ func (s *Server) topicOf(q *query, takes arguments) (t topic, err error) {
 	}
 	var ok bool
 	if takes&aCoin != 0 {
-		if t.market, ok = s.markets[q.Coin]; !ok {
+		if t.market, ok = s.listingOf(s.terms()).markets[q.Coin]; !ok {
 			return t, refusal.Errorf(refusal.UnknownMarket, "no coin is named %.40q; meta lists them", q.Coin)
 		}
 	}

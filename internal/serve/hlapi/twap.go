@@ -49,7 +49,7 @@ func (r *result) twapProblem(x *explainer) *failure {
 	if f := r.problem(x, 0); f != nil || e.Request.Type == eip712.TWAPCancel || !r.Status.Ends() {
 		return f
 	}
-	m, code := &x.genesis.Markets[e.Actions[0].Order.Market], cmp.Or(r.Reason, refusal.OrderClosed)
+	m, code := x.spec(e.Actions[0].Order.Market), cmp.Or(r.Reason, refusal.OrderClosed)
 	const text = "TWAP %d filled %s at %s in block %d, and ended there (%v). That trade stands, and no more will follow."
 	return refuse(code, fmt.Sprintf(text, e.ID(0), sz(m, r.traded.size), averagePrice(m, r.traded.value, r.traded.size), r.height, code))
 }
@@ -68,7 +68,7 @@ type twapState struct {
 }
 
 func (s *Server) describeTWAP(o *history.Order, value *dollars) twapState {
-	m, schedule := &s.genesis.Markets[o.Market], o.Schedule()
+	m, schedule := s.spec(o.Market), o.Schedule()
 	return twapState{
 		Coin: s.coin(o.Market), User: o.Account, Side: side(o.Side), Sz: sz(m, o.Size),
 		ExecutedSz: sz(m, o.Filled), ExecutedNtl: value,
@@ -108,7 +108,7 @@ func (s *Server) executedValue(twap *history.Order, own []history.Fill, list *hi
 	var summedUpTo unit.Time
 	for i := 0; i < len(own) && sum.size < twap.Filled; i++ { // the history may be ahead of the book
 		f := &own[i]
-		sum = traded{sum.size + f.Size, sum.value.Add(valueOf(&s.genesis.Markets[f.Market], f.Price, f.Size))}
+		sum = traded{sum.size + f.Size, sum.value.Add(valueOf(s.spec(f.Market), f.Price, f.Size))}
 		summedUpTo = f.Time
 	}
 	if sum.size != twap.Filled {

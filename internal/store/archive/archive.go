@@ -29,6 +29,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -81,6 +82,8 @@ type Options struct {
 
 // Archive is one validator's records.
 type Archive struct {
+	terms atomic.Pointer[genesis.Genesis] // see Terms
+
 	keepOutcomes time.Duration
 	keepBlocks   unit.Height
 	keepTxs      bool

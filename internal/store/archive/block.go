@@ -66,6 +66,9 @@ func (a *Archive) PublishBlock(b Block) {
 			record.fillTree.get(func() merkle.Tree { return tree }) // so that no reader builds it again
 		}
 		record.notes = b.Result.ProvenNotes
+		if state := b.Result.State; state != nil {
+			a.terms.Store(state.Charters().Newest())
+		}
 	}
 	err := a.dropOutcomesOfAnother(record)
 	a.mu.Lock()

@@ -48,8 +48,13 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 	if err := state.Charters().CheckProtocol(a.Height() + 1); err != nil {
 		return nil, 0, err
 	}
+	a.terms.Store(state.Charters().Newest())
 	return state, a.Height(), a.reviewRetention()
 }
+
+// Terms are the newest of the latest ledger, or nil if there has been none. A listing is known
+// many blocks before it begins, so they have every market of every block and outcome in the archive.
+func (a *Archive) Terms() *genesis.Genesis { return a.terms.Load() }
 
 func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error) {
 	scanErr := a.ledgerStore.scan(stateSpace, func(it *pebble.Iterator) {
@@ -85,6 +90,9 @@ func (a *Archive) Save(prev, next *ledger.State) error {
 func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 	if err := a.fault(); err != nil {
 		return err
+	}
+	if prev == nil { // PublishBlock has told of any other ledger, and perhaps of a later one.
+		a.terms.Store(next.Charters().Newest())
 	}
 	records := a.unsavedThrough(height)
 	err := a.ledgerStore.write(func(b *batch) {

@@ -106,7 +106,7 @@ func (x *Index) Days(ctx context.Context) (l List[Candle], err error) {
 		return *last, nil
 	}
 	var wanted []series
-	for m := range x.genesis.Markets {
+	for m := range x.markets() {
 		wanted = append(wanted, inMarket(minuteCandles, unit.Market(m)))
 	}
 	err = x.fills.read(ctx, endOfTime, wanted, func(v *view) (err error) {
@@ -159,7 +159,7 @@ func (x *Index) tradesAsCandles(v *view) func(series, window, func(Candle) bool)
 		going := true
 		err := v.scan(s, w, func(e entry) bool {
 			deal := readDeal(wire.NewReader(e.payload))
-			c := candleOf(e.Time, &deal, &x.genesis.Markets[s.market()])
+			c := candleOf(e.Time, &deal, &x.markets()[s.market()])
 			switch {
 			case block.Trades == 0:
 				block = c

@@ -82,7 +82,7 @@ func (x *Index) readFills(r *archive.Record) (func(*segment), error) {
 			g.addTrade(&t)
 			g.addFill(&maker)
 			g.addFill(&taker)
-			g.addToCandle(&t, &x.genesis.Markets[t.Market])
+			g.addToCandle(&t, &x.markets()[t.Market])
 		}
 	}, err
 }

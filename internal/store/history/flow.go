@@ -55,7 +55,7 @@ func (s *sampler) addFlowsOf(ctx context.Context, h unit.Height, flows map[unit.
 	}
 	for i := range b.record.Fills {
 		f := &b.record.Fills[i]
-		traded := flow{volume: wide.Product(f.Size, margin.LotValue(&s.index.genesis.Markets[f.Market], f.Price))}
+		traded := flow{volume: wide.Product(f.Size, margin.LotValue(&s.index.markets()[f.Market], f.Price))}
 		addFlow(flows, f.Maker.Account, traded)
 		addFlow(flows, f.Taker.Account, traded)
 	}

@@ -125,6 +125,9 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 	return x
 }
 
+// markets are all that have been listed, for their ticks and lots.
+func (x *Index) markets() []genesis.Market { return cmp.Or(x.archive.Terms(), x.genesis).Markets }
+
 func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
 
 // formatVersion rises with any change after which an older index would be misread.

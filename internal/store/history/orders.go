@@ -327,7 +327,7 @@ func (x *Index) readOrder(account unit.Address, at Place, r *wire.Reader) Order 
 }
 
 func (x *Index) order(account unit.Address, at Place, outcome block.Outcome, terms match.Terms) Order {
-	if int(terms.Market) >= len(x.genesis.Markets) { // its price and size mean nothing
+	if int(terms.Market) >= len(x.markets()) { // its price and size mean nothing
 		terms = match.Terms{IsVoidReplacement: terms.IsVoidReplacement}
 	}
 	return Order{Place: at, Account: account, Outcome: outcome, Terms: terms}

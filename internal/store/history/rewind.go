@@ -214,7 +214,7 @@ func (x *Index) deleteEndsOfSeries(b *kv.Batch, k kind, epoch, cut unit.Time) er
 
 // restartCandles makes each market's candles of the hour and of the day of cut from the shorter ones before it.
 func (x *Index) restartCandles(b *kv.Batch, cut unit.Time) error {
-	for m := range x.genesis.Markets {
+	for m := range x.markets() {
 		var sum Candle
 		for i := len(grains) - 1; i > 0; i-- {
 			shorter, longer := grains[i], grains[i-1]

@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -235,7 +236,7 @@ func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
 	now := max(unit.TimeOf(time.Now())+c.skew, c.state.Time()+1)
 	r := c.matcher.Run(c.state, match.Input{
 		Height: c.height + 1, Time: now, Cut: c.state.Cut(),
-		Reports: testkit.Reports(c.Genesis, now, c.prices...), Envelopes: append(c.lane, others...),
+		Reports: testkit.Reports(c.state.Charters().Newest(), now, c.prices...), Envelopes: append(c.lane, others...),
 	})
 	c.matcher.Commit()
 	c.lane = nil
@@ -299,4 +300,17 @@ func (c *Chain) unfinishedOrders(account unit.Address) ([]match.OpenOrder, unit.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.matcher.UnfinishedOrders(account), c.height, nil
+}
+
+// Enact commits a decree, and then blocks up to the first of its charter. The genesis must be testkit.WithOperators.
+func (c *Chain) Enact(a charter.Amendment) {
+	state, _ := c.Ledger()
+	decree := testkit.Enact(testkit.Amend(state.Charters(), a))
+	if c.Commit(testkit.Sign(testkit.Key("clerk"), unit.ID(unit.TimeOf(time.Now())+c.skew), decree)).Body.Decree == nil {
+		c.t.Fatal("the decree is refused")
+	}
+	for range charter.NoticeOf(&c.Genesis.Rules) - 1 {
+		c.CommitEmpty()
+	}
+	c.Commit()
 }

@@ -31,7 +31,7 @@ func (c *Checker) readCut(h *block.Header, from, to block.Cut) {
 			batches = append(batches, &lane.Checked{Batch: c.batches[hash]})
 		}
 	}
-	lane.Verify(c.genesis, nil, batches)
+	lane.Verify(c.Top().State.Charters(), nil, batches)
 	inForce := c.Top().State.Charters().At(h.Height)
 	for _, b := range batches {
 		if b.Verdict == lane.Sound && b.Charter() <= inForce {

@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -77,7 +78,7 @@ func TestAChainOfFullBatchesIsSound(t *testing.T) {
 			t.Fatal(err)
 		}
 		checked := &lane.Checked{Batch: b}
-		lane.Verify(f.genesis, new(signature.Memory), []*lane.Checked{checked})
+		lane.Verify(charter.Founding(f.genesis), new(signature.Memory), []*lane.Checked{checked})
 		full := b.Work() >= lane.MaxBatchWork*9/10
 		if checked.Verdict != lane.Sound || b.Origin != liar || b.Previous != previous || !full {
 			t.Fatalf("batch %+v has verdict %v and work %d", b.Header, checked.Verdict, b.Work())

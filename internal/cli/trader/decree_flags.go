@@ -1,0 +1,231 @@
+package trader
+
+// This file turns the flags of `halyard decree draft` into the changes of a decree.
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+type changeFlags struct {
+	file     string
+	protocol uint32
+
+	list        string
+	tick, price *unit.Micros
+	lot         *unit.Decimal
+
+	markets              []string
+	market               charter.MarketChange // with no name
+	initial, maintenance *unit.Decimal
+	minMargin            *unit.Micros
+	tiers                []string
+
+	rules                   charter.RuleChanges
+	settle, pay, custodians []string
+	threshold               int
+}
+
+func (f *changeFlags) define(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	dollars := func(into **unit.Micros, name, help string) { flags.Func(name, help, setTo(into, unit.ParseMicros)) }
+	share := func(into **unit.Decimal, name, help string) { flags.Func(name, help, setTo(into, parseShare)) }
+	flags.Uint32Var(&f.protocol, "protocol", 0, "begin the protocol of this `NUMBER`, which must be the next")
+
+	flags.StringVar(&f.list, "list", "", "list a market of this `NAME`; it needs --tick, --lot, --price and --open-interest-cap")
+	dollars(&f.tick, "tick", "the new market's price step, in `DOLLARS`")
+	share(&f.lot, "lot", "its size step, in `CONTRACTS`")
+	dollars(&f.price, "price", "its price in `DOLLARS` until validators report one")
+
+	flags.StringSliceVar(&f.markets, "market", nil, "change the markets of these `NAMES` by the next nine flags, which also serve --list")
+	share(&f.market.MakerFee, "maker-fee", "a `SHARE` such as 0.0001 or 0.01%; negative for a rebate")
+	share(&f.market.TakerFee, "taker-fee", "a `SHARE` of a trade's value")
+	share(&f.market.Band, "band", "how far from the index a trade may be, as a `SHARE` of it")
+	dollars(&f.market.OpenInterestCap, "open-interest-cap", "the most that all long positions may be worth, in `DOLLARS`")
+	dollars(&f.market.InsurancePerDay, "insurance-per-day", "the most that the fund pays in a day, in `DOLLARS`")
+	share(&f.initial, "initial-margin", "a `SHARE` of a position's value; higher margins begin a day after the decree would expire")
+	share(&f.maintenance, "maintenance-margin", "a `SHARE` of a position's value")
+	dollars(&f.minMargin, "min-margin", "a position's least maintenance margin, in `DOLLARS`")
+	flags.StringSliceVar(&f.tiers, "tiers", nil, "all the tiers, each as `ABOVE:INITIAL:MAINTENANCE`, or none")
+
+	flags.StringSliceVar(&f.settle, "settle", nil, "end a market, and close its positions at a price: `NAME=PRICE`")
+	share(&f.rules.InsuranceShare, "insurance-share", "the insurance fund's `SHARE` of fees")
+	share(&f.rules.LiquidationFee, "liquidation-fee", "a `SHARE` of the value that is liquidated")
+	share(&f.rules.MaxPremium, "max-premium", "the highest premium that funding counts, as a `SHARE`")
+	share(&f.rules.WithdrawalShare, "withdrawal-share", "the `SHARE` of custody that may leave in an hour")
+	dollars(&f.rules.WithdrawalFloor, "withdrawal-floor", "the `DOLLARS` that may always leave in an hour")
+	flags.StringSliceVar(&f.pay, "pay", nil, "pay from the treasury to an address, or to insurance: `TO=DOLLARS`")
+	flags.StringSliceVar(&f.custodians, "custodians", nil, "replace all custodians by these public `KEYS`")
+	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half)")
+	flags.StringVar(&f.file, "changes", "", "start from a JSON `FILE` that is like the \"changes\" of a decree")
+}
+
+func setTo[N any](into **N, parse func(string) (N, error)) func(string) error {
+	return func(text string) error {
+		n, err := parse(text)
+		*into = &n
+		return err
+	}
+}
+
+// parseShare reads a fraction or a percentage.
+func parseShare(text string) (unit.Decimal, error) {
+	step := int64(1)
+	if number, isPercent := strings.CutSuffix(text, "%"); isPercent {
+		text, step = number, 100
+	}
+	n, err := unit.ParseSteps(text, step)
+	return unit.Decimal(n), err
+}
+
+// amendment is what the flags order of those terms. Any margins that rise, and have no time of their own, get raisesFrom.
+func (f *changeFlags) amendment(terms *genesis.Genesis, now, raisesFrom unit.Time) (*charter.Amendment, error) {
+	a := new(charter.Amendment)
+	if f.file != "" {
+		text, err := os.ReadFile(f.file)
+		if err == nil {
+			err = textfile.UnmarshalJSON(text, a, textfile.Complete)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: --changes: %w", usage.Err, err)
+		}
+	}
+	a.Protocol = cmp.Or(genesis.Protocol(f.protocol), a.Protocol)
+	if a.Rules != (charter.RuleChanges{}) && f.rules != (charter.RuleChanges{}) {
+		return nil, fmt.Errorf("%w: give the rules in --changes or by flags, and not both", usage.Err)
+	}
+	a.Rules = cmp.Or(f.rules, a.Rules)
+	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.addCustodians(a)); err != nil {
+		return nil, err
+	}
+	for i := range a.Margins {
+		if c := &a.Margins[i]; c.From.IsZero() && c.Raises(terms, now) {
+			c.From = raisesFrom.Clock()
+		}
+	}
+	return a, nil
+}
+
+func (f *changeFlags) addMarkets(a *charter.Amendment, terms *genesis.Genesis) error {
+	changesTerms := f.market != charter.MarketChange{}
+	changesMargins := f.initial != nil || f.maintenance != nil || f.minMargin != nil || f.tiers != nil
+	switch {
+	case f.list != "" && f.markets == nil:
+		return f.addListing(a)
+	case f.list != "":
+		return fmt.Errorf("%w: --list and --market share their flags: give one, and the rest in --changes", usage.Err)
+	case f.tick != nil || f.lot != nil || f.price != nil:
+		return fmt.Errorf("%w: --tick, --lot and --price are for --list; a market's tick and lot never change", usage.Err)
+	case (f.markets != nil) != (changesTerms || changesMargins):
+		return fmt.Errorf("%w: --market and the fees, margins, band or caps to set go together", usage.Err)
+	}
+	for _, name := range f.markets {
+		m, found := terms.MarketNamed(name)
+		if !found {
+			return refusal.Errorf(refusal.UnknownMarket, "there is no market %q; `halyard markets` lists them", name)
+		}
+		if change := f.market; changesTerms {
+			change.Name = name
+			a.Markets = append(a.Markets, change)
+		}
+		if changesMargins {
+			margins, err := f.marginsOf(terms.Markets[m].AsOf(unit.MaxID.Time()))
+			if err != nil {
+				return err
+			}
+			a.Margins = append(a.Margins, charter.ChangeMargins(name, margins))
+		}
+	}
+	return nil
+}
+
+func (f *changeFlags) addListing(a *charter.Amendment) error {
+	if f.tick == nil || f.lot == nil || f.price == nil || f.market.OpenInterestCap == nil {
+		return fmt.Errorf("%w: --list needs --tick, --lot, --price and --open-interest-cap", usage.Err)
+	}
+	m := genesis.NewMarket(f.list, *f.tick, *f.lot, *f.price)
+	f.market.Apply(&m)
+	margins, err := f.marginsOf(m)
+	a.Listings = append(a.Listings, charter.Listing(m.With(margins)))
+	return err
+}
+
+// marginsOf gives those of the flags, and m's for the rest.
+func (f *changeFlags) marginsOf(m genesis.Market) (genesis.Margins, error) {
+	ms := genesis.Margins{
+		InitialMargin: *cmp.Or(f.initial, &m.InitialMargin), MaintenanceMargin: *cmp.Or(f.maintenance, &m.MaintenanceMargin),
+		MinMargin: *cmp.Or(f.minMargin, &m.MinMargin),
+	}
+	if f.tiers == nil {
+		ms.Tiers = m.Tiers
+	}
+	for _, text := range f.tiers {
+		if text == "none" {
+			continue
+		}
+		parts := append(strings.SplitN(text, ":", 3), "", "")
+		above, errAbove := unit.ParseMicros(parts[0])
+		initial, errInitial := parseShare(parts[1])
+		maintenance, errMaintenance := parseShare(parts[2])
+		if cmp.Or(errAbove, errInitial, errMaintenance) != nil {
+			return ms, fmt.Errorf("%w: --tiers: %q is not like 1000000:10%%:5%%", usage.Err, text)
+		}
+		ms.Tiers = append(ms.Tiers, genesis.Tier{Above: above, InitialMargin: initial, MaintenanceMargin: maintenance})
+	}
+	return ms, nil
+}
+
+func (f *changeFlags) addSettlements(a *charter.Amendment) error {
+	for _, text := range f.settle {
+		name, number, _ := strings.Cut(text, "=")
+		price, err := unit.ParseMicros(number)
+		if err != nil {
+			return fmt.Errorf("%w: --settle: %q is not like ETH=3140", usage.Err, text)
+		}
+		a.Settlements = append(a.Settlements, charter.Settlement{Name: name, Price: price})
+	}
+	return nil
+}
+
+func (f *changeFlags) addPayouts(a *charter.Amendment) error {
+	for _, text := range f.pay {
+		name, number, _ := strings.Cut(text, "=")
+		amount, errAmount := unit.ParseMicros(number)
+		to, errAddress := unit.ParseAddress(name)
+		if name == insuranceName {
+			to, errAddress = genesis.InsuranceAddress, nil
+		}
+		if cmp.Or(errAmount, errAddress) != nil {
+			return fmt.Errorf("%w: --pay: %q is not an address or %s, then = and an amount", usage.Err, text, insuranceName)
+		}
+		a.Payouts = append(a.Payouts, charter.Payout{To: to, Amount: amount})
+	}
+	return nil
+}
+
+func (f *changeFlags) addCustodians(a *charter.Amendment) error {
+	if f.custodians == nil && f.threshold == 0 {
+		return nil
+	}
+	if f.custodians == nil || f.threshold < 0 {
+		return fmt.Errorf("%w: --threshold is a positive number, and needs --custodians", usage.Err)
+	}
+	a.Custodians = charter.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: cmp.Or(f.threshold, len(f.custodians)/2+1)}
+	for i, text := range f.custodians {
+		if err := a.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {
+			return fmt.Errorf("%w: --custodians: %w", usage.Err, err)
+		}
+	}
+	return nil
+}

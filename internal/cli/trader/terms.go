@@ -1,0 +1,60 @@
+package trader
+
+// A command starts from the genesis, and asks for the charters only if it meets a market that the genesis lacks.
+
+import (
+	"context"
+	"strings"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// insuranceName stands for genesis.InsuranceAddress wherever a payee is named.
+const insuranceName = "insurance"
+
+// learnTerms replaces the session's genesis by the newest terms that a validator can prove.
+func (s *session) learnTerms() error {
+	if s.client == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.cmd.Context(), s.timeout)
+	defer cancel()
+	charters, asOf, err := s.client.Charters(ctx)
+	if err == nil {
+		s.genesis = charters.Newest().AsOf(asOf.Time)
+	}
+	return err
+}
+
+func (s *session) market(name string) (unit.Market, *genesis.Market, error) {
+	find := func() (unit.Market, bool) {
+		if m, ok := s.genesis.MarketNamed(name); ok {
+			return m, true
+		}
+		return s.genesis.MarketNamed(strings.ToUpper(name))
+	}
+	if _, known := find(); !known {
+		if err := s.learnTerms(); err != nil && refusal.CodeOf(err) != refusal.NotKept {
+			return 0, nil, err
+		}
+	}
+	if m, known := find(); known {
+		return m, &s.genesis.Markets[m], nil
+	}
+	return 0, nil, refusal.Errorf(refusal.UnknownMarket, "there is no market %q; `halyard markets` lists them", name)
+}
+
+// marketNumbered finds the market of a proved fill.
+func (s *session) marketNumbered(m unit.Market) (*genesis.Market, error) {
+	if int(m) >= len(s.genesis.Markets) {
+		if err := s.learnTerms(); err != nil {
+			return nil, err
+		}
+	}
+	if int(m) >= len(s.genesis.Markets) {
+		return nil, refusal.Errorf(refusal.UnknownMarket, "a fill is in market %d, and the validator has proved only %d", m, len(s.genesis.Markets))
+	}
+	return &s.genesis.Markets[m], nil
+}

@@ -1,0 +1,133 @@
+package ledger
+
+// This file puts a charter's terms into effect.
+//
+// Its rules, custodians and new markets hold from its height. But the plan of a bankruptcy assumes that no margin,
+// price or balance changes until it is carried out. So changes to the other markets, and payouts, wait for its end.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// progress says how far the charters have taken effect.
+type progress struct {
+	charter   charter.Number // of a Draft's block, or of the last block that changed a State
+	ofMarkets charter.Number // whose terms the markets have
+	marginsAt unit.Time      // the markets have the margins of that time
+	paid      charter.Number // the last whose payouts have been made
+}
+
+func (p *progress) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(b, p.charter), p.ofMarkets)
+	return wire.AppendUint(wire.AppendInt(b, p.marginsAt), p.paid)
+}
+
+func (p *progress) read(r *wire.Reader) {
+	p.charter = wire.Uint[charter.Number](r)
+	p.ofMarkets = wire.UpTo(r, p.charter)
+	p.marginsAt = wire.Int[unit.Time](r)
+	p.paid = wire.UpTo(r, p.charter)
+}
+
+// Terms are the markets, rules and custodians of a Draft's block, or of the last block that changed a State.
+// Charters has those of any other height.
+func (h *head) Terms() *genesis.Genesis { return h.genesis }
+
+// Spec gives the terms of a market, even if its listing is still pending.
+func (h *head) Spec(m unit.Market) *genesis.Market {
+	if int(m) < len(h.markets) {
+		return h.markets[m].spec
+	}
+	return &h.charters.Newest().Markets[m]
+}
+
+// enterCharter puts the head under the charter of the block at a height. Every block that is not empty begins with it.
+// A charter never goes back, so a trial that has no height stays under the state's own.
+func (h *head) enterCharter(height unit.Height) {
+	n := max(h.charter, h.charters.At(height))
+	h.protocol = h.charters.Protocol(n)
+	if n != h.charter {
+		h.charter = n
+		h.deriveTerms()
+	}
+}
+
+// deriveTerms sets the terms from the progress. It leaves the head with markets of its own, one for each of the terms'.
+func (h *head) deriveTerms() {
+	h.genesis = h.charters.Terms(h.charter)
+	if held := h.charters.Terms(h.ofMarkets).AsOf(h.marginsAt); held != h.genesis {
+		h.genesis = h.genesis.Amendable()
+		copy(h.genesis.Markets, held.Markets)
+	}
+	h.nextMargins = h.genesis.NextMargins()
+	h.markets = withListings(h.markets, h.genesis)
+	for i := range h.markets {
+		m := &h.markets[i]
+		m.spec = &h.genesis.Markets[i]
+		m.insuranceUsed = min(m.insuranceUsed, m.spec.InsurancePerDay)
+		m.setIndex(m.index)
+		m.setVolatilityMargins()
+	}
+}
+
+// withListings is a copy of markets, and then those of the terms that it lacks.
+func withListings(markets []market, terms *genesis.Genesis) []market {
+	all := slices.Clone(markets)
+	for i := len(markets); i < len(terms.Markets); i++ {
+		start := terms.Markets[i].StartPrice()
+		m := market{spec: &terms.Markets[i], stale: true, thisRange: rangeAt(start), lastRange: rangeAt(start)}
+		m.setIndex(start)
+		all = append(all, m)
+	}
+	return all
+}
+
+// knowing is s as if it had had the markets that those terms list, so that a block can compare each with its parent's.
+func (s *State) knowing(terms *genesis.Genesis) *State {
+	if len(s.markets) == len(terms.Markets) {
+		return s
+	}
+	extended := *s
+	extended.markets = withListings(s.markets, terms)
+	return &extended
+}
+
+// amendMarkets gives the markets the terms of the block's charter and time. No bankruptcy may be under way.
+func (d *Draft) amendMarkets() {
+	marginsAreDue := d.nextMargins != 0 && d.nextMargins <= d.time
+	if d.ofMarkets != d.charter || marginsAreDue {
+		d.ofMarkets, d.marginsAt = d.charter, d.time
+		d.deriveTerms()
+		d.rules = &d.genesis.Rules
+	}
+}
+
+// payOut makes the payouts of the charters that have begun. The treasury covers them, since only they lower it.
+func (d *Draft) payOut() {
+	for d.paid < d.charter {
+		d.paid++
+		for _, p := range d.charters.Payouts(d.paid) {
+			if _, isWallet := holderOf(p.To, d.wallets); isWallet {
+				continue // It has become one since the decree committed, and could not spend the money.
+			}
+			d.treasury = d.treasury.Sub(wide.Of(p.Amount))
+			d.pay(p.To, p.Amount)
+			d.payouts = append(d.payouts, p)
+		}
+	}
+}
+
+// unpromised is the part of the treasury that no charter is yet to pay out.
+func (h *head) unpromised() wide.Int {
+	left := h.treasury
+	for n := h.paid + 1; n <= h.charters.Last(); n++ {
+		left = left.Sub(wide.Of(h.charters.Payouts(n).Total()))
+	}
+	return left
+}

@@ -1,0 +1,155 @@
+package charter
+
+// Higher margins can liquidate people, so they need a day's notice. A charter that waited so long would hold up
+// every other decree. So the charter begins as usual, and only schedules the margins for a time that the decree names.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// MarginChanges set markets' margins.
+type MarginChanges []MarginChange
+
+// A MarginChange replaces all of a market's margins. From its time on, it overrides what earlier decrees have scheduled.
+type MarginChange struct {
+	Name              string         `json:"name"`
+	From              time.Time      `json:"from,omitzero"` // or else with the charter
+	InitialMargin     unit.Decimal   `json:"initial_margin"`
+	MaintenanceMargin unit.Decimal   `json:"maintenance_margin"`
+	MinMargin         unit.Micros    `json:"min_margin"`
+	Tiers             []genesis.Tier `json:"tiers,omitempty"`
+}
+
+// ChangeMargins gives a market those margins.
+func ChangeMargins(name string, ms genesis.Margins) MarginChange {
+	c := MarginChange{Name: name, InitialMargin: ms.InitialMargin, MaintenanceMargin: ms.MaintenanceMargin, MinMargin: ms.MinMargin, Tiers: ms.Tiers}
+	if ms.From != 0 {
+		c.From = ms.From.Clock()
+	}
+	return c
+}
+
+func (c *MarginChange) margins() genesis.Margins {
+	ms := genesis.Margins{InitialMargin: c.InitialMargin, MaintenanceMargin: c.MaintenanceMargin, MinMargin: c.MinMargin, Tiers: c.Tiers}
+	if !c.From.IsZero() {
+		ms.From = unit.TimeOf(c.From)
+	}
+	return ms
+}
+
+// Raises reports whether c asks more than any margins that a market has now, or has been promised.
+func (c *MarginChange) Raises(terms *genesis.Genesis, now unit.Time) bool {
+	i, found := terms.MarketNamed(c.Name)
+	if !found {
+		return false
+	}
+	m := terms.Markets[i].AsOf(now)
+	return c.margins().Exceed(m.Margins()) || slices.ContainsFunc(m.Scheduled, c.margins().Exceed)
+}
+
+// checkNotice is for a decree that commits now.
+func (cs MarginChanges) checkNotice(before *genesis.Genesis, now unit.Time) error {
+	notice := before.Rules.NoticeOfMargins()
+	for _, c := range cs {
+		if earliest := now + notice; c.margins().From < earliest && c.Raises(before, now) {
+			const text = "%s's margins rise, which needs %v of notice: they cannot begin before %s"
+			return fmt.Errorf(text, c.Name, notice.Duration(), earliest.Clock().Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
+func (cs *MarginChanges) isEmpty() bool { return len(*cs) == 0 }
+
+func (cs *MarginChanges) amend(terms *genesis.Genesis) error {
+	for _, c := range *cs {
+		m, err := liveMarket(terms, c.Name)
+		if err != nil {
+			return err
+		}
+		ms := c.margins()
+		changed := m.With(ms)
+		if err := changed.Check(); err != nil {
+			return err
+		}
+		kept := slices.DeleteFunc(slices.Clone(m.Scheduled), func(old genesis.Margins) bool { return old.From >= ms.From })
+		if m.Scheduled = append(kept, ms); ms.From == 0 {
+			*m = m.AsOf(0)
+		}
+	}
+	return nil
+}
+
+func (cs *MarginChanges) describe(before *genesis.Genesis) (sentences []string) {
+	for _, c := range *cs {
+		sentence := fmt.Sprintf("%s's margins become %s", c.Name, showMargins(c.margins()))
+		if !c.From.IsZero() {
+			sentence += ", from " + c.From.Format(time.RFC3339)
+		}
+		if m, known := marketBefore(before, c.Name); known {
+			m = m.AsOf(unit.MaxID.Time())
+			sentence += ". They were last set to " + showMargins(m.Margins())
+		}
+		sentences = append(sentences, sentence+".")
+	}
+	return sentences
+}
+
+func showMargins(ms genesis.Margins) string {
+	text := fmt.Sprintf("%s initial and %s maintenance (at least %s)", show(ms.InitialMargin), show(ms.MaintenanceMargin), show(ms.MinMargin))
+	for _, tier := range ms.Tiers {
+		text += fmt.Sprintf(", %s and %s above %s", show(tier.InitialMargin), show(tier.MaintenanceMargin), show(tier.Above))
+	}
+	return text
+}
+
+// Append encodes cs.
+func (cs *MarginChanges) Append(b []byte) []byte { return wire.AppendList(b, *cs) }
+
+// Read decodes cs.
+func (cs *MarginChanges) Read(r *wire.Reader) {
+	*cs = readByName(r, func(c *MarginChange) string { return c.Name })
+}
+
+// Append encodes c.
+func (c *MarginChange) Append(b []byte) []byte {
+	ms := c.margins()
+	return appendMargins(wire.AppendInt(wire.AppendBytes(b, c.Name), ms.From), ms)
+}
+
+// Read decodes c.
+func (c *MarginChange) Read(r *wire.Reader) {
+	name, from := string(r.Bytes(maxNameBytes)), wire.Int[unit.Time](r)
+	if from < 0 || from > unit.MaxID.Time() {
+		r.Fail("the time of %q's margins is out of range", name)
+	}
+	ms := readMargins(r)
+	ms.From = from
+	*c = ChangeMargins(name, ms)
+}
+
+// appendMargins leaves out their time.
+func appendMargins(b []byte, ms genesis.Margins) []byte {
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, ms.InitialMargin), ms.MaintenanceMargin), ms.MinMargin)
+	b = wire.AppendUint(b, uint64(len(ms.Tiers)))
+	for _, tier := range ms.Tiers {
+		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, tier.Above), tier.InitialMargin), tier.MaintenanceMargin)
+	}
+	return b
+}
+
+func readMargins(r *wire.Reader) (ms genesis.Margins) {
+	ms.InitialMargin, ms.MaintenanceMargin, ms.MinMargin = wire.Int[unit.Decimal](r), wire.Int[unit.Decimal](r), wire.Int[unit.Micros](r)
+	for range r.Count(genesis.MaxTiers) {
+		tier := genesis.Tier{Above: wire.Int[unit.Micros](r)}
+		tier.InitialMargin, tier.MaintenanceMargin = wire.Int[unit.Decimal](r), wire.Int[unit.Decimal](r)
+		ms.Tiers = append(ms.Tiers, tier)
+	}
+	return ms
+}

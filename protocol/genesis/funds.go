@@ -1,0 +1,11 @@
+package genesis
+
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
+// The addresses of the two funds are their names in ASCII, padded with zeros, so nobody has their keys.
+var (
+	// InsuranceAddress is where anyone can pay into the insurance fund, from protocol 2 on. It has no account.
+	InsuranceAddress = unit.Address([]byte("halyard/insurance\x00\x00\x00"))
+	// TreasuryAddress is the sender that a history gives for a payout of the treasury.
+	TreasuryAddress = unit.Address([]byte("halyard/treasury\x00\x00\x00\x00"))
+)
