@@ -30,6 +30,7 @@ type run struct {
 	patience  time.Duration
 	keepHomes bool
 	coresEach int
+	restLiars bool
 	overrides workload.Overrides
 	seed      int64
 	settings  []string
@@ -87,6 +88,9 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	// after a change to the trading rules. See journal/lab-variety.md.
 	flags.IntVar(&r.overrides.VarietyTeams, "variety", 0,
 		"mix in so many teams of accounts that use every other order type (default: the file's)")
+	// This shows what lies cost a small network. It is off because a few liars could then tell only one lie each. Turn it
+	// on to measure latency under lies. See journal/the-rota.md.
+	flags.BoolVar(&r.restLiars, "rest-liars", false, "let liars lose their turns as in a real network, even if they are too few to tell all their lies then")
 	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
 	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")
 	flags.StringArrayVar(&r.settings, "set", nil, "a line for every validator's config.toml, such as 'gossip.seal_interval=\"10ms\"'; may be repeated")
@@ -181,7 +185,7 @@ func (r *run) networkConfig() (cfg network.Config, err error) {
 	}
 	cfg = network.Config{
 		Workload: w, Dir: r.dir, Relay: []string{self, relayName}, Liar: []string{self, liarName},
-		Patience: r.patience, Say: r.console.say, ProfileAt: r.profileAt,
+		Patience: r.patience, Say: r.console.say, ProfileAt: r.profileAt, RestLiars: r.restLiars,
 		Settings: append(network.SettingsForClients(w), r.settings...),
 	}
 	cfg.Node, err = validatorBinary(r.node)

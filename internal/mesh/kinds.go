@@ -25,14 +25,14 @@ const (
 	KindMissed  // control: word to an origin that its batch had to be pulled
 
 	// Package witness runs the round before a proposal.
-	KindBorrow   // control: a proposer's request for a cut
-	KindLoan     // control: the answer to a borrow
-	KindRequest  // control: a proposer's request to match a cut and sign the result
-	KindVerdict  // control: the answer to a request
-	KindFetch    // control: a proposer's request for the block that a witness signed
-	KindResult   // control: the answer to a fetch
-	KindPresence // control: a proposer's notice that it is there for its turn
-	KindProgress // control: for how long a witness has been matching a cut
+	KindBorrow  // control: a proposer's request for a cut
+	KindLoan    // control: the answer to a borrow
+	KindRequest // control: a proposer's request to match a cut and sign the result
+	KindVerdict // control: the answer to a request
+	KindFetch   // control: a proposer's request for the block that a witness signed
+	KindResult  // control: the answer to a fetch
+	_           // not used
+	_           // not used
 
 	// Package recovery fetches a book, a ledger, and the records of past blocks.
 	KindWant         // control: a request for checkpoints of the book
@@ -54,8 +54,8 @@ const (
 	KindCopyGet      // control: as KindGet, for a copy of that book
 	KindCopyChunk    // orders: as KindChunk, for a copy of that book
 
-	// Packages conduct and census report on validators.
-	KindSuspects // control: the proposers that the sender would skip
+	// Package census reports on validators.
+	_            // not used
 	KindBulletin // control: how the sender is doing
 
 	// Package outcomes serves a validator whose book trails.
@@ -91,8 +91,6 @@ var kindNames = [kindsEnd]string{
 	KindVerdict:       "verdict",
 	KindFetch:         "fetch",
 	KindResult:        "result",
-	KindPresence:      "presence",
-	KindProgress:      "progress",
 	KindWant:          "want",
 	KindOffer:         "offer",
 	KindGet:           "get",
@@ -111,7 +109,6 @@ var kindNames = [kindsEnd]string{
 	KindCopyOffer:     "copy-offer",
 	KindCopyGet:       "copy-get",
 	KindCopyChunk:     "copy-chunk",
-	KindSuspects:      "suspects",
 	KindBulletin:      "bulletin",
 	KindAskStatements: "ask-statements",
 	KindNoStatements:  "no-statements",
@@ -127,7 +124,9 @@ var kindNames = [kindsEnd]string{
 func Kinds() []Kind {
 	var kinds []Kind
 	for kind := KindNone + 1; kind < kindsEnd; kind++ {
-		kinds = append(kinds, kind)
+		if kindNames[kind] != "" {
+			kinds = append(kinds, kind)
+		}
 	}
 	return kinds
 }

@@ -13,11 +13,11 @@ func TestKindsKeepTheirNumbers(t *testing.T) {
 		1: KindPush, 2: KindRelay, 3: KindServed, 4: KindAdvert, 5: KindPull,
 		6: KindForks, 7: KindEntrust, 8: KindForward, 9: KindMissed, 10: KindBorrow,
 		11: KindLoan, 12: KindRequest, 13: KindVerdict, 14: KindFetch, 15: KindResult,
-		16: KindPresence, 17: KindProgress, 18: KindWant, 19: KindOffer, 20: KindGet,
+		18: KindWant, 19: KindOffer, 20: KindGet,
 		21: KindChunk, 22: KindBookless, 23: KindLedgerWant, 24: KindLedgerOffer, 25: KindLedgerGet,
 		26: KindLedgerChunk, 27: KindGetPage, 28: KindPage, 29: KindObserverWant, 30: KindAttestation,
 		31: KindCertified, 32: KindAnchor, 33: KindCopyOffer, 34: KindCopyGet, 35: KindCopyChunk,
-		36: KindSuspects, 37: KindBulletin, 38: KindAskStatements, 39: KindNoStatements, 40: KindStatements,
+		37: KindBulletin, 38: KindAskStatements, 39: KindNoStatements, 40: KindStatements,
 		41: KindAskPrecommitted, 42: KindPrecommitted, 43: KindGetHashes, 44: KindHashes,
 	} {
 		if byte(kind) != number {

@@ -8,9 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
-	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
@@ -103,7 +101,7 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 	}
 	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitSigned(ctx, header.Hash())
 	isDue := witnessed && n.witness.AwaitDate(ctx, header.Time)
-	if isDue && !n.witness.IsOutdated(header.Time, header.Height, monitor{n}.deadline()) {
+	if isDue && !n.witness.IsOutdated(header.Time, header.Height, monitor{n}.turn().Timeout) {
 		return true
 	}
 	<-ctx.Done()
@@ -118,7 +116,6 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
 	}
-	parent := a.voter.Head.Load()
 	a.witness.Committing(proposer, d.Txs, time.Now())
 	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State
@@ -126,35 +123,9 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
 	a.note(d, result)
-	a.standing.Decided(a.decision(d, parent, result), time.Now())
 	a.gossip.Committed(height, state, result.Witnessed(), int(headerOf(d.Txs).Fills.Count))
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
-}
-
-// decision describes a committed block to package conduct, which judges whether its turn was well used.
-func (a *app) decision(d engine.Decided, parent voter.Head, result *ledger.Result) conduct.Decision {
-	decision := conduct.Decision{Height: unit.Height(d.Height), Maker: unit.Validator(d.Proposer), Empty: result == nil}
-	decision.IsFromEarlierRound = d.IsFromEarlierRound
-	if a.Genesis.IsProtocol1(decision.Height) {
-		decision.Empty = false // It had to be, so its proposer has wasted nothing.
-		return decision
-	}
-	if result == nil || result.Header.Reset {
-		return decision
-	}
-	decision.CutTime = result.Header.Time.Clock()
-	decision.Asked = a.witness.AskedAt(result.Header.Hash())
-	decision.Renews = witness.IsDueForRenewal(parent)
-	var work lane.Work
-	for _, usage := range result.Witnessed() {
-		work += usage.Work
-	}
-	hadRoom := work < a.gossip.CutWork(parent.State.Budget())/2
-	if hadRoom && !a.witness.WaitsForLaggards() {
-		decision.LeftWaiting = a.gossip.LeftWaiting(result.State.Cut())
-	}
-	return decision
 }
 
 // note counts a block, and logs it if it missed the pace of one a second.

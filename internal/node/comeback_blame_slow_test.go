@@ -3,7 +3,6 @@ package node
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -15,26 +14,26 @@ func TestTheWaitForWitnessesAfterARestartIsNotHeldAgainstProposers(t *testing.T)
 	n := newComebackNetwork(t)
 	haltGap := genesis.DefaultRules().HaltGap
 	n.configs[0].Genesis.Rules.HaltGap = haltGap
+	var judge atomic.Pointer[node]
+	n.configs[0].Taps.App = func(inner engine.App, _ Parts) engine.App {
+		judge.Store(inner.(*app).node)
+		return inner
+	}
 	all := []int{0, 1, 2, 3}
 	n.start(all...)
 	n.ready(all...)
 	n.pass(0, 8)
 	waitEnds := (unit.Time(n.status(0).GetTime()) + haltGap).Clock()
 	n.stop(all...)
+	before := monitor{judge.Swap(nil)}.turn().Rota
 
-	var judge atomic.Pointer[node]
-	n.configs[0].Taps.App = func(inner engine.App, _ Parts) engine.App {
-		judge.Store(inner.(*app).node)
-		return inner
-	}
 	n.start(all...)
 	n.setUp("the restart", func() bool { return judge.Load() != nil })
-	for ; time.Now().Before(waitEnds); time.Sleep(50 * time.Millisecond) {
-		for v := range unit.Validator(len(all)) {
-			isSuspected := judge.Load().jury.Tally(v, nil, time.Now()).Suspecting > 0
-			if isSuspected && time.Now().Before(waitEnds) {
-				t.Fatalf("validator %d is suspected, though nobody could have witnessed its block", v)
-			}
+	n.setUp("a cut after the wait", func() bool { return judge.Load().voter.Head.Load().State.Time().Clock().After(waitEnds) })
+	n.setUp("the next turn", func() bool { return monitor{judge.Load()}.turn().Rota.Failed(0) == 0 })
+	for v := range all {
+		if got := (monitor{judge.Load()}).turn().Rota.Strikes(v); got > 0 && before.Strikes(v) == 0 {
+			t.Errorf("validator %d has %d strikes, though nobody could have witnessed its block", v, got)
 		}
 	}
 	n.ready(all...)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -134,18 +135,18 @@ func (m dripMesh) denyBook(to int) {
 	m.Network.Send(to, mesh.KindBookless, append(root[:], consent[:]...))
 }
 
-// A patientMonitor sets the lying proposer no deadline until its block has committed. On a busy machine its witnesses
+// A patientMonitor stops the clock for the lying proposer until its block has committed. On a busy machine its witnesses
 // would miss that, and it would then be passed over for minutes.
 type patientMonitor struct {
 	engine.Monitor
 	*dripPlot
 }
 
-func (m patientMonitor) Awaiting(proposer int, height uint64, waited time.Duration) time.Duration {
+func (m patientMonitor) Activity(proposer int) rota.Activity {
 	if proposer == m.proposer && !m.committed() {
-		return time.Minute
+		return rota.Matching
 	}
-	return m.Monitor.Awaiting(proposer, height, waited)
+	return m.Monitor.Activity(proposer)
 }
 
 // dripLanes has the lying proposer name the secret batches in one cut.
@@ -234,6 +235,7 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 		} else {
 			honest = append(honest, v)
 		}
+		cfg.Taps.Pardoned = []int{p.proposer}
 		cfg.Taps.Monitor = func(m engine.Monitor) engine.Monitor { return patientMonitor{m, p} }
 		if v == p.mute {
 			cfg.Taps.Orders = func(m mesh.Network) mesh.Network { return stingyMesh{m, []mesh.Kind{mesh.KindRelay}} }

@@ -106,8 +106,7 @@ type node struct {
 	outcomes *outcomes.Service
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
-	standing *conduct.Standing
-	jury     *conduct.Jury
+	outlook  atomic.Pointer[outlook]
 	census   *census.Census
 
 	readIndex *readindex.Poller
@@ -276,6 +275,5 @@ func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witn
 	group.Go(func() error { return n.recovery.Run(ctx, syncing) })
 	group.Go(func() error { return n.outcomes.Run(ctx, syncing) })
 	group.Go(func() error { return n.evidence.Run(ctx) })
-	group.Go(func() error { return n.jury.Run(ctx) })
 	group.Go(func() error { return n.saver.Run(ctx) })
 }

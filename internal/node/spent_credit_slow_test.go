@@ -111,6 +111,7 @@ func spendCredit(t *testing.T, split bool) {
 	var honest []int
 	var heads atomic.Pointer[watch.Value[voter.Head]]
 	for v, cfg := range configs[:n-traps-1] {
+		cfg.Taps.Pardoned = nil // These liars run no engine, and have no use for turns.
 		cfg.Taps.App = func(app engine.App, parts Parts) engine.App {
 			if v == 0 {
 				heads.Store(parts.Head)

@@ -65,7 +65,7 @@ func (f farMesh) Broadcast(kind mesh.Kind, msg []byte) {
 }
 
 // One liar of seven gives 7 MiB of its lane to the next proposer alone. Witnesses must pull that, 2 MiB for each round
-// trip, and the deadline ends the turn before the proposer tries its fallback. It is the honest proposer that is passed over.
+// trip, and the timeout ends the turn before the proposer tries its fallback. It is the honest proposer that would rest.
 func TestALiarsBatchesDoNotCostAnHonestProposerItsTurn(t *testing.T) {
 	t.Run("control: everyone is given the batches", func(t *testing.T) { spoilCuts(t, false) })
 	t.Run("only the next proposer is", func(t *testing.T) { spoilCuts(t, true) })
@@ -136,10 +136,14 @@ func spoilCuts(t *testing.T, proposerAlone bool) {
 		}
 		// The first batch comes last, as the turn before the victim's ends. Until then nobody advertises or reads the rest.
 		give(batches[1:]...)
-		turn := status(func(s *pb.GetStatusResponse) bool {
-			return turns[s.Height%n] != victim && turns[(s.Height+1)%n] != victim
-		}).Height
-		turn = status(func(s *pb.GetStatusResponse) bool { return s.Height > turn && turns[(s.Height+1)%n] == victim }).Height + 2
+		var turn uint64
+		opensNext := func(*pb.GetStatusResponse) bool {
+			open := parts.Load().Turn()
+			turn = open.Height + 1
+			return open.Rota.Opener(1) == victim
+		}
+		status(func(s *pb.GetStatusResponse) bool { return !opensNext(s) })
+		status(opensNext)
 		time.Sleep(100 * time.Millisecond)
 		give(batches[0])
 		if proposerOf(turn) != victim {

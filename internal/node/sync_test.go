@@ -44,6 +44,7 @@ func localNetwork(t *testing.T, n int) []Config {
 		s.Listen = config.Listen{API: port(), Admin: port(), Consensus: peers[v].Consensus, Control: peers[v].Control, Orders: peers[v].Orders}
 		s.Peers, s.StateSyncAfter = peers, 8
 		configs[v] = Config{Genesis: g, Key: testkit.ValidatorKey(v), Settings: s, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", v)}
+		configs[v].Taps.Pardoned = g.Turns() // Many tests wait for one validator's turn, which a busy machine must not take away.
 		if err := signrecord.Create(configs[v].RecordPath()); err != nil {
 			t.Fatal(err)
 		}
@@ -153,11 +154,15 @@ func TestTurnsFollowTheDrawAfterAJumpAndARestart(t *testing.T) {
 	launch(t, configs[1])
 
 	// A slow proposer may lose its turn, but in the end each has its own, all in a row.
-	for height, inOrder := pass(1), 0; inOrder < 2*n; height++ {
-		b := await(t, "a block", observer.GetBlock, &pb.GetBlockRequest{Height: height}, nil)
-		if inOrder++; int(b.Block.Proposer) != order[(height-1)%n] {
-			inOrder = 0
+	var makers []int
+	for height := pass(1); len(makers) < 2*n; height++ {
+		maker := int(await(t, "a block", observer.GetBlock, &pb.GetBlockRequest{Height: height}, nil).Block.Proposer)
+		if len(makers) > 0 {
+			if next := (slices.Index(order, makers[len(makers)-1]) + 1) % n; maker != order[next] {
+				makers = nil
+			}
 		}
+		makers = append(makers, maker)
 		if height > 500 {
 			t.Fatalf("the turns do not go in the order %v", order)
 		}

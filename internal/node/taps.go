@@ -2,7 +2,6 @@ package node
 
 import (
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -31,6 +30,8 @@ type Taps struct {
 	Follow          func(follow.Source) follow.Source // as its observers see it
 	API             []connect.Interceptor
 	Admin           func(http.Handler) http.Handler
+	// Pardoned lists validators that never rest. It must be the same on every validator, for the life of the chain.
+	Pardoned []int
 }
 
 // Parts is the state behind an App.
@@ -39,8 +40,8 @@ type Parts struct {
 	Replica *replica.Replica
 	Gossip  *gossip.Gossip
 	Archive *archive.Archive
-	// Deadline is how long this validator would now wait for another's block.
-	Deadline func() time.Duration
+	// Turn is the one whose block this validator now awaits.
+	Turn func() engine.Turn
 }
 
 func tapped[T any](tap func(T) T, part T) T {
@@ -54,5 +55,5 @@ func (n *node) tappedApp() engine.App {
 	if n.Taps.App == nil {
 		return n.newApp()
 	}
-	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip, n.archive, monitor{n}.deadline})
+	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip, n.archive, monitor{n}.turn})
 }

@@ -88,9 +88,7 @@ func (w *rowOfTurns) showUp(idlers []int) {
 		w.t.Cleanup(func() { _ = control.Close() })
 		go func() {
 			for watch.Sleep(w.t.Context(), 300*time.Millisecond) == nil {
-				var presence witness.Borrow // which has the same form
-				presence.Height = w.parts[w.turns[0]].Load().Head.Load().Height + 1
-				control.Broadcast(mesh.KindPresence, presence.Append(nil))
+				control.Broadcast(mesh.KindFetch, make([]byte, len(unit.Hash{})))
 			}
 		}()
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -13,13 +15,14 @@ import (
 // other has checked it, and is otherwise as awkward as CometBFT may be.
 type chain struct {
 	*world
-	decided []*proposal // by height, from 1
-	round   *round
+	decided     []*proposal // by height, from 1
+	lastDecided time.Time
+	round       *round
 	// earlier had a quorum's votes in a round of this height that then failed.
 	earlier *proposal
 
-	rotation []unit.Validator // the proposers, each as often as its power
-	mishaps  float64          // how often a round fails for no reason, until the calm
+	rotas   []*rota.Rota // by height, from 1
+	mishaps float64      // how often a round fails for no reason, until the calm
 }
 
 type proposal struct {
@@ -34,6 +37,7 @@ type round struct {
 	height, number  int
 	proposal        *proposal
 	votes           map[unit.Validator]bool // for the proposal, or else for nil
+	done            map[unit.Validator]bool // who is done waiting, or has the block
 	closing, closed bool
 }
 
@@ -41,24 +45,18 @@ type round struct {
 const stragglerWait = 400 * time.Millisecond
 
 func newChain(w *world) *chain {
-	c := &chain{world: w, mishaps: dice.OneOf(0, 0.05, 0.3)}
-	for turn := int64(0); int64(len(c.rotation)) < w.genesis.Validators.Power(); turn++ {
-		for v, validator := range w.genesis.Validators {
-			if turn < validator.Power {
-				c.rotation = append(c.rotation, unit.Validator(v))
-			}
-		}
-	}
+	c := &chain{world: w, lastDecided: w.genesis.Time, mishaps: dice.OneOf(0, 0.05, 0.3)}
+	c.rotas = append(c.rotas, rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1))
 	c.open(0)
 	return c
 }
 
 func (c *chain) proposer(height, round int) *machine {
-	return c.machines[c.rotation[(height+round)%len(c.rotation)]]
+	return c.machines[c.rotas[height-1].Proposer(int32(round))]
 }
 
 func (c *chain) open(number int) {
-	c.round = &round{height: len(c.decided) + 1, number: number, votes: map[unit.Validator]bool{}}
+	c.round = &round{height: len(c.decided) + 1, number: number, votes: map[unit.Validator]bool{}, done: map[unit.Validator]bool{}}
 	c.change()
 }
 
@@ -120,6 +118,11 @@ func (c *chain) close(r *round, winner *proposal) {
 		c.count("blocks from an earlier round")
 	}
 	c.judge.decided(unit.Height(r.height), winner) // others run meanwhile, and must not see the block yet
+	c.rotas = append(c.rotas, c.rotas[r.height-1].After(rota.Block{
+		Height: unit.Height(r.height), Maker: int(winner.author), Time: unit.TimeOf(c.lastDecided),
+		IsEmpty: len(winner.txs) == 0, Ledger: node.RotaLedger(c.judge.Top().State),
+	}))
+	c.lastDecided = now()
 	c.decided, c.earlier = append(c.decided, winner), nil
 	c.open(0)
 }

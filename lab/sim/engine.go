@@ -6,7 +6,7 @@ import (
 	"time"
 
 	consensus "github.com/halyard-exchange/halyard/internal/consensus/engine"
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -44,12 +44,9 @@ func newEngine(p *process) *engine {
 func (e *engine) Round() (uint64, int32) { return uint64(e.applied + 1), int32(e.round) }
 
 func (e *engine) MayPropose(validator int, height uint64) bool {
-	for round := range e.awaited(e.applied+1, e.round+1) + 1 {
-		if int(e.chain.proposer(e.applied+1, round).id) == validator {
-			return height == uint64(e.applied+1)
-		}
-	}
-	return false
+	r := e.rota()
+	isNear := r.Proposer(int32(e.round)) == validator || r.Proposer(int32(e.round+1)) == validator
+	return isNear && height == uint64(e.applied+1)
 }
 
 func (e *engine) OpensNext(validator int, height uint64) bool {
@@ -57,29 +54,22 @@ func (e *engine) OpensNext(validator int, height uint64) bool {
 }
 
 func (e *engine) Opens(validator int, height uint64) bool {
-	at := int(height)
-	return int(e.chain.proposer(at, e.awaited(at, 0)).id) == validator
+	ahead := int(height) - (e.applied + 1)
+	return 0 <= ahead && ahead < rota.Lookahead && e.rota().Opener(ahead) == validator
 }
 
-func (e *engine) Skips(validator int) bool {
-	return skip.Decide(e.facts(validator, e.round)).Skips()
+// rota is that of the height which is open here.
+func (e *engine) rota() *rota.Rota { return e.chain.rotas[e.applied] }
+
+// timeoutLimit is the longest timeout of a round.
+func (e *engine) timeoutLimit(round int) time.Duration {
+	return e.settings.ProposeTimeout.Duration + time.Duration(round)*proposeDelta
 }
 
-// facts leaves out what only the real engine can know: its connections, the status poll and who has voted.
-func (e *engine) facts(proposer, round int) skip.Facts {
-	return skip.Facts{
-		Round:      int32(round),
-		Validators: len(e.machines),
-		Own:        proposer == int(e.id),
-		Silent:     e.Absent(proposer),
-		Tally:      e.Monitor.Tally(proposer, func(int) bool { return false }),
-	}
-}
-
-// awaited is the first round of a height, from that one on, that is not skipped.
-func (e *engine) awaited(height, from int) int {
-	facts := func(round int32) skip.Facts { return e.facts(int(e.chain.proposer(height, int(round)).id), int(round)) }
-	return int(skip.FirstAwaited(int32(from), facts))
+// turn describes a round of the height which is open here.
+func (e *engine) turn(round int) consensus.Turn {
+	timeout := min(e.rota().Timeout(int32(round)), e.timeoutLimit(round))
+	return consensus.Turn{Rota: e.rota(), Height: uint64(e.applied + 1), Round: int32(round), Timeout: timeout}
 }
 
 func (e *engine) run() {
@@ -136,17 +126,16 @@ func (e *engine) play(r *round) {
 	}
 	e.yield()
 	e.round = r.number
-	proposer, timeout := c.proposer(r.height, r.number), e.settings.ProposeTimeout.Duration+time.Duration(r.number)*proposeDelta
+	e.Monitor.Expect(e.turn(r.number))
+	proposer := c.proposer(r.height, r.number)
 	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
-		if e.liar == nil && e.Skips(int(e.id)) {
-			e.Monitor.OwnTurnSkipped()
-		} else {
-			r.proposal = e.propose(r, timeout)
-			e.change()
-		}
+		r.proposal = e.propose(r, e.timeoutLimit(r.number))
+		e.change()
 	}
 	yes := false
-	if e.awaitProposal(r, proposer, timeout) {
+	hasBlock := e.awaitProposal(r, proposer)
+	r.done[e.id] = true
+	if hasBlock {
 		time.Sleep(e.latency(proposer))
 		e.yield()
 		err := e.App.Check(uint64(r.height), r.proposal.txs)
@@ -215,31 +204,33 @@ func (e *engine) watchSaving(ctx context.Context, r *round) (isSafe func() bool)
 }
 
 // awaitProposal reports whether the round's block came while it was worth waiting for.
-func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duration) bool {
+func (e *engine) awaitProposal(r *round, proposer *machine) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	isSafe := e.watchSaving(ctx, r)
 	arrived := func() bool {
 		return r.proposal != nil && proposer.side == e.side && e.mayVoteFor(r.proposal) && isSafe()
 	}
-	for began := time.Now(); e.chain.round == r && !arrived(); {
-		waited, other := time.Since(began), proposer != e.machine
-		facts := e.facts(int(proposer.id), r.number)
-		facts.TimedOut = waited >= timeout+e.Monitor.Overtime(int(proposer.id), uint64(r.height))
-		if other && skip.Decide(facts) == skip.None {
-			facts.PastDeadline = e.Monitor.Awaiting(int(proposer.id), uint64(r.height), waited) <= 0
+	wait := rota.Wait{Timeout: e.turn(r.number).Timeout, MaxUnable: e.settings.ProposeTimeout.Duration}
+	validators := e.genesis.Validators
+	done := func() int64 { return e.world.power(func(m *machine) bool { return r.done[m.id] && m.side == e.side }) }
+	for e.chain.round == r && !arrived() {
+		if wait.Left(3*done() > validators.Power()) == 0 {
+			r.done[e.id] = true
 		}
-		reason := skip.Decide(facts)
-		if reason == skip.Overdue && other {
-			e.Monitor.Overdue(int(proposer.id))
+		quorumIsDone := r.done[e.id] && done() >= validators.Quorum()
+		if quorumIsDone {
+			time.Sleep(e.latency(dice.OneOf(e.machines...))) // The last notice is on its way.
 		}
-		if reason != skip.None && e.chain.proposer(r.height, e.awaited(r.height, r.number+1)) == e.machine {
-			e.Monitor.NextUp()
-		}
-		if reason != skip.None {
+		if (quorumIsDone || e.Absent(int(proposer.id))) && !arrived() {
+			e.Monitor.Expect(e.turn(r.number + 1))
+			if e.chain.proposer(r.height, r.number+1) == e.machine {
+				e.Monitor.NextUp()
+			}
 			return false
 		}
 		time.Sleep(proposalPoll)
+		wait.Pass(proposalPoll, e.Monitor.Activity(int(proposer.id)))
 	}
 	return arrived()
 }

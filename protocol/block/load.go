@@ -8,7 +8,7 @@ import (
 // Load is a validator's word on what it can do and what its traders ask of it.
 // The ledger draws the budget of work from these. Each figure is work a second.
 type Load struct {
-	// Capacity is the most that the validator could verify and match, or 0 if it does not know.
+	// Capacity is the most that the validator could verify and match, or 0 if it does not know. See also IsUnready.
 	Capacity unit.Work
 	// Demand is what traders offer its lane, and CancelDemand the part of that which carries cancels.
 	Demand       unit.Work
@@ -18,6 +18,17 @@ type Load struct {
 	// Unsettled says that the validator has just started or been out of touch with
 	// a quorum, so cancels from that time may still be on their way into the lanes.
 	Unsettled bool
+}
+
+// IsUnready reports whether the validator says that it cannot witness or sign just now, and should get no turns to
+// propose. It says so by an odd Capacity, since readers of the first release refuse a body that has any further flag.
+func (l Load) IsUnready() bool { return l.Capacity%2 == 1 }
+
+// SetUnready lowers a Capacity of at least 2 by at most one unit, so that IsUnready gives that answer.
+func (l *Load) SetUnready(isUnready bool) {
+	if l.IsUnready() != isUnready {
+		l.Capacity--
+	}
 }
 
 // A load's flags encode BackedUp and Unsettled together.

@@ -16,7 +16,7 @@ async function lie(n, r, behaviours) {
 }
 
 export const LIES = {
-  // False blocks. A liar that is caught is passed over from then on, so the first bout counts most.
+  // False blocks. A liar that has failed a turn rests for minutes, so the first bout counts most.
   // A liar must vote for its block, or the others would take its nil vote for giving up, and never read the block.
   forgeries: (n, r) => lie(n, r, [...r.draw(FALSE_BLOCKS, 3), "vote_all"]),
 

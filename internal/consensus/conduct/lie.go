@@ -1,3 +1,5 @@
+// Package conduct keeps the evidence of other validators' lies, for operators and traders to see.
+// A liar keeps its seat and its vote.
 package conduct
 
 import (

@@ -23,7 +23,11 @@ type abciApp struct {
 
 func (a *abciApp) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
 	height, root := a.app.Last()
-	return &abci.ResponseInfo{LastBlockHeight: int64(height), LastBlockAppHash: root[:]}, nil
+	appHash, err := a.engine.stores.storedAppHash(int64(height), root)
+	if err != nil {
+		return nil, a.engine.abort(fmt.Errorf("the rota after block %d: %w", height, err))
+	}
+	return &abci.ResponseInfo{LastBlockHeight: int64(height), LastBlockAppHash: appHash}, nil
 }
 
 func (a *abciApp) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
@@ -35,13 +39,10 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	cfg := a.engine.cfg
 	round := a.engine.schedule.position().round
 	at := position{req.Height, round}
-	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(a.engine.failedBefore(at)))
+	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
 	able := a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
-	if !able || a.engine.skips(at) || a.engine.lacksLockedBlock(at) {
-		if able {
-			cfg.Monitor.OwnTurnSkipped()
-		}
+	if !able || a.engine.lacksLockedBlock(at) {
 		a.engine.signer.declined.Store(&at)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
@@ -92,37 +93,44 @@ func (a *abciApp) check(req *abci.RequestProcessProposal) error {
 }
 
 func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	root, err := a.apply(req)
+	appHash, err := a.apply(req)
 	if err != nil {
 		return nil, a.engine.abort(fmt.Errorf("applying block %d: %w", req.Height, err))
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(len(req.Txs)), AppHash: root[:]}, nil
+	return &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(len(req.Txs)), AppHash: appHash}, nil
 }
 
-func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (root [32]byte, err error) {
+func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err error) {
 	e := a.engine
 	meta := e.stores.blocks.LoadBlockMeta(req.Height)
 	if meta == nil {
-		return root, ErrNoBlock
+		return nil, ErrNoBlock
 	}
 	d, err := e.decided(&meta.Header, req.Txs)
 	if err != nil {
-		return root, err
+		return nil, err
 	}
-	if e.replaying() {
-		return a.app.Apply(d)
+	if !e.replaying() {
+		e.schedule.reach(position{height: req.Height + 1})
+		e.poll.reach(req.Height + 1)
 	}
-	d.IsFromEarlierRound = e.schedule.hasLeftTurnOf(d.Proposer, position{req.Height, d.Round})
-	e.schedule.reach(position{height: req.Height + 1})
-	e.poll.reach(req.Height + 1)
-	if root, err = a.app.Apply(d); err == nil {
-		voted, _ := sm.MedianTime(e.stores.blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
-		if isInherited(voted, meta.Header.Time) {
-			voted = time.Time{} // The block is then no evidence either way, and the peers' answers decide.
-		}
-		e.poll.applied(req.Height, voted)
+	root, err := a.app.Apply(d)
+	if err != nil {
+		return nil, err
 	}
-	return root, err
+	appHash, next, err := e.appHashAfter(&meta.Header, len(req.Txs), root)
+	if err != nil || e.replaying() {
+		return appHash, err
+	}
+	if next != nil {
+		e.schedule.follow(req.Height+1, next)
+	}
+	voted, _ := sm.MedianTime(e.stores.blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
+	if isInherited(voted, meta.Header.Time) {
+		voted = time.Time{} // The block is then no evidence either way, and the peers' answers decide.
+	}
+	e.poll.applied(req.Height, voted)
+	return appHash, nil
 }
 
 func (a *abciApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {

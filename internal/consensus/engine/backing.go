@@ -54,11 +54,12 @@ var errEndorsed = errors.New("enough of the power has prevoted for it")
 
 // offerProposal gives CometBFT a peer's proposal as soon as this validator may prevote for its block.
 func (e *Engine) offerProposal(proposal *types.Proposal, txs [][]byte) {
+	at := position{proposal.Height, proposal.Round}
+	e.offered.Store(&at)
 	if e.backsNow(txs) {
 		e.offerBacked(proposal, txs)
 		return
 	}
-	at := position{proposal.Height, proposal.Round}
 	if e.schedule.position().after(at) {
 		return // CometBFT would ignore it.
 	}

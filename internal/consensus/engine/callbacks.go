@@ -19,25 +19,19 @@ func (e *Engine) onTimeoutWanted(timeout comet.Timeout) {
 	at := position{timeout.Height, timeout.Round}
 	e.schedule.reach(at)
 	e.direct.noteRound(at, time.Now())
-	failed := e.failedBefore(at)
-	if failed > 0 {
+	if at.round > 0 {
 		e.direct.noteFailure(time.Now())
 	}
-	durations := e.cfg.consensus()
 	switch timeout.Step {
 	case cstypes.RoundStepNewHeight:
 		e.beginHeight(timeout)
 	case cstypes.RoundStepPropose:
-		e.beginRound(timeout, newWait(at, failed, durations.Propose(failed), time.Now()), failed)
+		e.beginRound(timeout)
 	case cstypes.RoundStepPrevoteWait:
-		timeout.Set(e.voteTimeout(at, durations.Prevote(failed)))
+		timeout.Set(e.voteTimeout(at, comet.RoundState(e.state).Votes.Prevotes(at.round)))
 	case cstypes.RoundStepPrecommitWait:
 		e.forwardPolkaIfRoundFails(at)
-		if e.skips(at) {
-			timeout.Set(0)
-		} else {
-			timeout.Set(e.voteTimeout(at, durations.Precommit(failed)))
-		}
+		timeout.Set(min(timeout.Duration, e.voteTimeout(at, comet.RoundState(e.state).Votes.Precommits(at.round))))
 	default:
 		timeout.Set(timeout.Duration)
 	}
@@ -73,7 +67,8 @@ func (e *Engine) beginHeight(timeout comet.Timeout) {
 	x := e.exit.Load()
 	lacksExit := x == nil || at.after(x.at)
 	if lacksExit {
-		e.exit.Store(newExit(timeout, 0))
+		e.exit.Store(newExit(timeout))
+		e.announceTurn(at)
 	}
 	// No wait is configured here. CometBFT subtracts two readings of the wall clock, so if that has stepped back
 	// since the commit, it asks for a wait as long as the step.
@@ -81,22 +76,25 @@ func (e *Engine) beginHeight(timeout comet.Timeout) {
 }
 
 // newExit returns the way out of a timeout's round.
-func newExit(timeout comet.Timeout, failed int32) *exit {
+func newExit(timeout comet.Timeout) *exit {
 	return &exit{
 		at:        position{timeout.Height, timeout.Round},
-		failed:    failed,
 		precommit: func() { timeout.Fire(cstypes.RoundStepPrevoteWait) },
 		leave:     func() { timeout.Fire(cstypes.RoundStepPrecommitWait) },
 	}
 }
 
-// beginRound readies the way out of a round, in case it is skipped, and begins to wait for its proposal.
-func (e *Engine) beginRound(timeout comet.Timeout, w *wait, failed int32) {
-	e.seen.open(timeout.Height, comet.RoundState(e.state).Votes)
-	e.attendToLocks(w.at)
-	e.exit.Store(newExit(timeout, failed))
+// beginRound tells CometBFT who proposes in a round, and begins to wait for the proposal.
+func (e *Engine) beginRound(timeout comet.Timeout) {
+	at := position{timeout.Height, timeout.Round}
+	comet.SetProposer(e.state, e.addresses[e.schedule.proposer(at)])
+	e.seen.open(at.height, comet.RoundState(e.state).Votes)
+	e.attendToLocks(at)
+	e.exit.Store(newExit(timeout))
+	e.announceTurn(at)
+	w := e.newWait(at)
 	e.waiting.Store(w)
-	e.awaitProposal(w, func() { timeout.Fire(cstypes.RoundStepPropose) })
+	go e.awaitProposal(w, func() { timeout.Fire(cstypes.RoundStepPropose) })
 }
 
 // proposed returns the round's signed proposal and its block. It is only for the consensus goroutine.

@@ -68,7 +68,8 @@ func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
 		return Proven{}, err
 	}
 	d, err := c.decidedBy(signed, txs)
-	return Proven{Decided: d, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: signed.AppHash}, err
+	root, _ := splitAppHash(signed.AppHash)
+	return Proven{Decided: d, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: root}, err
 }
 
 // isInherited reports whether the median time of a block's votes comes from the block, and not from the voters' clocks.

@@ -71,8 +71,11 @@ type Config struct {
 	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.
 	Record string
 
-	// Turns lists every validator once, in the order in which those of equal power propose.
+	// Turns lists every validator once, in the order in which those of equal power propose
+	// at heights that have no rota.
 	Turns []int
+	// Rota, if set, takes over from Turns at some height.
+	Rota *RotaConfig
 
 	// Votes and proposals are signed by Remote if it is set, else with
 	// ConsensusKey, else with Key.
@@ -82,8 +85,8 @@ type Config struct {
 	// Peers lists every other validator. Of each pair, the one with the lower index dials.
 	Peers []Peer
 
-	// ProposeTimeout is how long round 0 waits for a block. It must cover
-	// App.Propose and the block's journey. Later rounds wait longer.
+	// ProposeTimeout is the timeout of round 0 at a height that has no rota, and otherwise its limit.
+	// It must cover App.Propose and the block's journey. Later rounds are allowed more.
 	ProposeTimeout time.Duration
 	// Pace is how many blocks come in the 250 ms of a usual one; 0 means 1.
 	Pace int
@@ -109,7 +112,7 @@ type Config struct {
 	// turn to propose is not waited for. A wrong answer costs only time. It is
 	// called from several goroutines and must not block.
 	Absent func(validator int) bool
-	// Monitor, if set, hears how validators behave, and can have further proposers skipped.
+	// Monitor, if set, hears of turns and lies, and can stop the clock of a round.
 	Monitor Monitor
 	// Recall, if set, returns the transaction with that SHA-256 hash if the app has
 	// it or comes to have it before ctx ends, and else nil. See sketch.

@@ -14,7 +14,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
 )
 
 const (
@@ -65,6 +64,8 @@ type link struct {
 
 	relayed, sketches ration
 
+	done lastNotice
+
 	declinesParts atomic.Bool              // see wish
 	sketched      atomic.Pointer[position] // the last at which the peer sent the sketch of a new block
 }
@@ -100,8 +101,8 @@ func (d *direct) maxParts() int {
 	return int(d.engine.cfg.wireBlockBytes())/int(types.BlockPartSizeBytes) + 1
 }
 
-// maxEarlyVotes is how many votes a validator may cast without hearing from anyone.
-func (d *direct) maxEarlyVotes() int { return 2 * (int(skip.LastRound(len(d.links))) + 1) }
+// maxEarlyVotes is the room for votes that come in a burst, as those of a forwarded polka do.
+func (d *direct) maxEarlyVotes() int { return 2 * (int(spareRounds(len(d.links))) + 1) }
 
 func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 	channels := d.Reactor.GetChannels()
@@ -119,7 +120,8 @@ func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 	relay.ID = relayChannel
 	return append(channels, &relay,
 		channel(SketchChannel, relay.Priority, 4, maxSketchBytes),
-		channel(WishChannel, relay.Priority, 4, maxWishBytes))
+		channel(WishChannel, relay.Priority, 4, maxWishBytes),
+		channel(NoticeChannel, relay.Priority, 4, maxNoticeBytes))
 }
 
 func (d *direct) SetSwitch(sw p2p.Switcher) {
@@ -137,6 +139,10 @@ func (d *direct) Receive(e p2p.Envelope) {
 	from := d.indexes[e.Src.ID()]
 	if e.ChannelID == SketchChannel {
 		d.onSketch(from, e)
+		return
+	}
+	if e.ChannelID == NoticeChannel {
+		d.onNotice(from, e)
 		return
 	}
 	if e.ChannelID == WishChannel {
@@ -246,7 +252,7 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 }
 
 // doubtsRelays reports whether a round has failed lately, so that a block must go straight to each peer as well.
-// Relays may have been the cause: what a liar does not pass on comes through repair, later than the proposer's deadline.
+// Relays may have been the cause: what a liar does not pass on comes through repair, later than the timeout.
 func (d *direct) doubtsRelays(now time.Time) bool {
 	last := d.lastFailure.Load()
 	return last != nil && now.Sub(*last) < doubtRelaysFor && now.Sub(d.uplinkFailed) >= doubtUplinkFor

@@ -4,8 +4,9 @@
 // CometBFT's state machine, write-ahead log, block store and transport are used
 // unmodified. The engine adds what makes sixty validators cheap and quick:
 // votes and blocks go straight to every peer (direct.go), CometBFT's gossip
-// runs only for a validator that is stuck (repair.go), and a proposer known to
-// be down is not waited for (turns.go, package skip). None of this bears on safety.
+// runs only for a validator that is stuck (repair.go), proposers follow from the
+// committed blocks (package rota, apphash.go), and it takes a quorum to give
+// a round up (turns.go). None of this bears on safety.
 // Nor does the forwarding of the votes behind a lock (locks.go), or the
 // fetching of a locked block that has gone with the disk (lostlock.go).
 // What peers send is checked before CometBFT sees it (package intake), and a
@@ -71,9 +72,6 @@ type Decided struct {
 	// Proposer is the validator that made the block, in this round or an earlier one.
 	// It signed a proposal for the block in a turn of its own.
 	Proposer int
-	// IsFromEarlierRound says that this validator had gone on from the Proposer's round to a later one. Validators may
-	// differ on that, and it is set only for Apply.
-	IsFromEarlierRound bool
 	// Time is the median time of the votes for the block before.
 	Time time.Time
 	Txs  [][]byte
@@ -107,7 +105,8 @@ type Engine struct {
 	waiting    atomic.Pointer[wait] // the newest wait for a proposal, which ends any earlier one
 	held       atomic.Pointer[heldProposal]
 	unsaved    atomic.Pointer[heldProposal] // see saved.go
-	skipLog    skipLog
+	offered    atomic.Pointer[position]     // of the last proposal whose block has come
+	done       lastNotice                   // this validator's own
 	candidates *candidates
 	forwarded  position // the last round whose polka has been forwarded; see locks.go
 	stores     *stores
@@ -175,14 +174,18 @@ func (e *Engine) start(app App) (err error) {
 	if err != nil {
 		return err
 	}
-	e.schedule = newSchedule(state, e.roster)
+	if err := e.openSchedule(state); err != nil {
+		return err
+	}
+	comet.SetFirstProposer(state.Validators, e.opener(state.LastBlockHeight+1))
+	states := comet.WithFirstProposers(e.stores.state, e.opener)
 	e.seen = newSeenVotes(e.addresses, e.cfg.peerPowers(e.self))
 	e.poll = newStatusPoll(e.cfg, e.self, state.LastBlockHeight, e.signer.recorded(), e.pollNeeds())
 	e.fetcher = newFetcher(e.cfg, e.fetcherNeeds())
 
 	pool := intake.NewEvidence(e.rules(), state, e.reportDoubleVote)
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
-	e.executor = sm.NewBlockExecutor(e.stores.state, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.blocks)
+	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.blocks)
 	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.blocks, &mempool.NopMempool{}, pool)
 	e.blocks = e.newBlockIntake()
 	e.votes = intake.NewVotes(e.rules())
@@ -236,7 +239,11 @@ func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
 	}
 	applied, root := app.Last()
 	if block := e.stores.lacksResultOf(state, int64(applied)); block != nil {
-		if err := e.stores.saveResult(block, root[:]); err != nil {
+		appHash, _, err := e.appHashAfter(&block.Header, block.NumTxs, root)
+		if err != nil {
+			return state, err
+		}
+		if err := e.stores.saveResult(block, appHash); err != nil {
 			return state, err
 		}
 	}
@@ -266,6 +273,7 @@ func (e *Engine) join(state sm.State) error {
 	e.spawn(e.poll.run)
 	e.spawn(e.blocks.Run)
 	e.spawn(e.leavePassedSteps)
+	e.spawn(e.repeatNotices)
 	if e.cfg.Remote != nil {
 		e.spawn(e.signer.makeUp)
 	}

@@ -45,7 +45,6 @@ func TestEveryBlockComesWithItsProof(t *testing.T) {
 			w.reach(5, w.all()...)
 			for height := 1; height <= 5; height++ {
 				applied, _ := w.apps[0].block(height)
-				applied.IsFromEarlierRound = false // It is not stored.
 				signedHeader(t, w.configs[0], applied)
 				if stored, err := w.engines[0].Block(uint64(height)); err != nil || !reflect.DeepEqual(stored, applied) {
 					t.Errorf("Block(%d) = %+v, %v; want %+v", height, stored, err, applied)

@@ -15,7 +15,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
 )
 
 func (e *Engine) rules() intake.Rules {
@@ -57,8 +56,7 @@ func (e *Engine) takeIn(envelope p2p.Envelope) error {
 }
 
 func (e *Engine) takeInVote(vote *types.Vote, from p2p.ID) error {
-	// A peer that skips proposers runs ahead by that many rounds without hearing from anyone.
-	lastNearRound := e.schedule.position().round + 1 + skip.LastRound(len(e.cfg.Validators))
+	lastNearRound := e.schedule.position().round + 1 + spareRounds(len(e.cfg.Validators))
 	admitted, err := e.votes.Admit(intake.Arrival{
 		Vote:          vote,
 		From:          e.addresses[e.indexes[from]],

@@ -50,7 +50,8 @@ func (e *Engine) BlockAhead(ctx context.Context, height uint64) (txs [][]byte, r
 	if err != nil {
 		return nil, nil, err
 	}
-	return b.Txs.ToSliceOfBytes(), b.AppHash, nil
+	rootBefore, _ = splitAppHash(b.AppHash)
+	return b.Txs.ToSliceOfBytes(), rootBefore, nil
 }
 
 // awaitAhead refuses the open height too: once that block is here it is applied, so there is nothing to jump over.
@@ -92,7 +93,11 @@ func (e *Engine) land(first sm.State, app App) error {
 		if err := e.stores.strand(b.Height); err != nil {
 			return err
 		}
-		state := comet.StateAfter(first, b.decided(), root[:])
+		appHash, _, err := e.appHashAfter(&b.Header, len(b.Txs), root)
+		if err != nil {
+			return err
+		}
+		state := comet.StateAfter(first, b.decided(), appHash)
 		blocks, err := comet.RestartStores(e.stores.blockDB, e.stores.state, b.decided(), state)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 func TestValidatorJumpsOverPrunedBlocksAndVotes(t *testing.T) {
 	w := newNetwork(t, 4)
+	w.useRota(pruneEvery) // It jumps from a height that has no rota.
 	for i := range w.configs {
 		w.configs[i].KeepBlocks, w.apps[i].pace = 8, 0
 		w.configs[i].Absent = func(v int) bool { return v == 3 }

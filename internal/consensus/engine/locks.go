@@ -20,7 +20,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
 )
 
 // keepCandidate keeps the round's block, which has just passed its check.
@@ -116,10 +115,10 @@ func findMissedPolka(state *cstypes.RoundState) (missed missedPolka, found bool)
 
 // lacksLockedBlock reports whether some validator is probably locked on a block that this one cannot propose. It
 // then gives up its turn, which costs far less than a round that fails. Over a third of the power prevoted for that
-// block, so a proposer that has it comes soon. If none does, the rounds that cannot be skipped go on as usual.
+// block, so a proposer that has it comes soon. If none does, the rounds after the spare ones go on as usual.
 func (e *Engine) lacksLockedBlock(at position) bool {
 	missed, found := findMissedPolka(comet.RoundState(e.state))
-	return found && missed.releasedIn == noRound && at.round <= skip.LastRound(len(e.cfg.Validators))
+	return found && missed.releasedIn == noRound && at.round <= spareRounds(len(e.cfg.Validators))
 }
 
 // forwardPolkaIfRoundFails is called when a quorum has precommitted without deciding. If this validator has just
@@ -130,14 +129,7 @@ func (e *Engine) forwardPolkaIfRoundFails(at position) {
 	if state.LockedBlock == nil || state.LockedRound != at.round {
 		return
 	}
-	forNil := state.Votes.Precommits(at.round).BitArrayByBlockID(types.BlockID{})
-	var against int64
-	for i, validator := range e.validators.Validators {
-		if forNil.GetIndex(i) {
-			against += validator.VotingPower
-		}
-	}
-	if 3*against >= e.validators.TotalVotingPower() {
+	if e.noBlockCanWin(state.Votes.Precommits(at.round)) {
 		e.forwardPolka(at.round)
 	}
 }

@@ -63,10 +63,4 @@ func TestALockThatOnlyOneValidatorHasDoesNotWaitForItsTurn(t *testing.T) {
 	if decided, _ := w.apps[locked].block(height); decided.Round >= turnOfLocked {
 		t.Errorf("the block was decided in round %d", decided.Round)
 	}
-	for _, v := range honest {
-		decided, _ := w.apps[v].block(height)
-		if decided.Proposer != order[decided.Round%n] && !decided.IsFromEarlierRound {
-			t.Errorf("validator %d is not told that the block was proposed again", v)
-		}
-	}
 }

@@ -19,13 +19,17 @@ type lockStage struct {
 	liar, victim int
 	others       []int
 	liarHasLeft  atomic.Bool
+	victimIsDeaf atomic.Bool // to the liar, whom it then takes for down
 }
 
 func newLockStage(t *testing.T, prepare func(*stage)) *lockStage {
 	l := new(lockStage)
 	l.stage = newStage(t, 1, prepare, func(s *stage) {
 		for _, v := range s.honest {
-			s.configs[v].Absent = func(v int) bool { return v == s.liars[0] && l.liarHasLeft.Load() }
+			s.configs[v].Absent = func(peer int) bool {
+				isDeaf := v == s.honest[2] && l.victimIsDeaf.Load()
+				return peer == s.liars[0] && (isDeaf || l.liarHasLeft.Load())
+			}
 		}
 	})
 	l.liar, l.others, l.victim = l.liars[0], l.honest[:2], l.honest[2]
@@ -107,16 +111,17 @@ func TestALockWhoseBlockWentWithTheDiskDoesNotHaltTheChain(t *testing.T) {
 // Bug 122. The victim has lost its record too, and takes the liar's lock for its own. No honest validator is locked.
 func TestALockThatOnlyALiarHoldsDoesNotHaltTheChain(t *testing.T) {
 	l := newLockStage(t, func(s *stage) {
-		s.configs[s.honest[2]].ProposeTimeout = DefaultProposeTimeout
 		// The liar's engine would give up the round if it heard the victim's prevote for nil.
 		isForNil := func(vote *cmtproto.Vote) bool { return vote.Height == s.height && len(vote.BlockID.Hash) == 0 }
 		puppet := s.configs[s.liars[0]].Tap
 		s.configs[s.liars[0]].Tap = func(inner p2p.Reactor) p2p.Reactor { return sieve{puppet(inner), isForNil} }
 	})
+	l.victimIsDeaf.Store(true)
 	for _, v := range l.others {
 		l.awaitCounted(v, l.victim)
 	}
 	l.engines[l.victim].Stop()
+	l.victimIsDeaf.Store(false)
 
 	var made cmtproto.Block
 	l.check(made.Unmarshal(l.made))

@@ -2,7 +2,7 @@ package engine
 
 // This file keeps the chain going when a vote that a round needs exists nowhere any more.
 //
-// CometBFT leaves a step only when it holds a quorum's votes of that step. But a validator that skips rounds runs ahead
+// CometBFT leaves a step only when it holds a quorum's votes of that step. But a validator may be a round ahead
 // of the others, and if it then loses its log, it has only its last votes and may not sign the earlier ones again.
 // So a later vote stands in for a missing one, as if that had been for nil, and repair shows a stuck peer our last votes.
 //
@@ -19,6 +19,12 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 )
+
+// An exit has CometBFT leave the voting steps of a round, whatever votes it holds.
+type exit struct {
+	at               position
+	precommit, leave func()
+}
 
 // A votingStep is the prevote step or the precommit step of a round. The zero value stands for any other step.
 type votingStep struct {
@@ -72,13 +78,9 @@ func (e *Engine) leavePassedSteps(ctx context.Context) {
 }
 
 // waitForMissingVotes is how long to stay in a step that a quorum has passed. Repair gets time to find the votes, and
-// the usual timeouts follow. In a round that this validator has given up for its own reasons, it waits for nothing.
+// the usual timeout follows.
 func (e *Engine) waitForMissingVotes(x *exit) time.Duration {
-	if x.open.Load() {
-		return 0
-	}
-	durations := e.cfg.consensus()
-	return idlePatience + max(durations.Prevote(x.failed), durations.Precommit(x.failed))
+	return idlePatience + e.cfg.consensus().Prevote(x.at.round)
 }
 
 // quorumPassed reports whether this validator, and enough others for a quorum, have voted in a step or after it.
@@ -103,4 +105,27 @@ func (e *Engine) ownLastVotes(height int64) (votes []cmtproto.Vote) {
 		}
 	}
 	return votes
+}
+
+// withheld is told that CometBFT has asked for a vote that will not be signed now.
+func (e *Engine) withheld(vote *cmtproto.Vote) {
+	if vote.Type == cmtproto.PrevoteType {
+		e.withheldPrevote.Store(&position{vote.Height, vote.Round})
+	}
+}
+
+// leavePrevoteStep is called between messages while CometBFT is in the prevote step.
+//
+// CometBFT leaves that step only when a prevote arrives, and it counts on its own to be one. After a restart,
+// its own may have been signed before and have arrived already, with all the others. It would then wait for ever.
+func (e *Engine) leavePrevoteStep(at position) {
+	withheld, x := e.withheldPrevote.Load(), e.exit.Load()
+	if withheld == nil || *withheld != at || x == nil || x.at != at {
+		return
+	}
+	prevotes := e.seen.counted(at.height).Prevotes(at.round)
+	if prevotes.HasTwoThirdsAny() && prevotes.GetByAddress(e.addresses[e.self]) != nil {
+		e.withheldPrevote.Store(nil)
+		x.precommit()
+	}
 }

@@ -8,43 +8,38 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A Monitor hears how validators behave, and reports what they say of each other. A wrong answer costs only time.
+// A Monitor hears how the turns go, and says what the app is doing. A wrong answer costs only time.
 // Its methods are called from several goroutines and must not block.
 type Monitor interface {
-	// Tally counts the opinions about a proposer, given who has left its round.
-	Tally(proposer int, left func(validator int) bool) skip.Tally
-	// Awaiting is called repeatedly while another validator's block is awaited. It returns how much longer that
-	// block is worth waiting for. The engine never waits beyond its propose timeout and the overtime.
-	Awaiting(proposer int, height uint64, waited time.Duration) (left time.Duration)
-	// Overtime is how much to add to the propose timeout, because the proposer's block is slow to make.
-	Overtime(proposer int, height uint64) time.Duration
-	// VoteGrace is how long after a round's deadline to wait for more votes, when those that have come disagree.
-	VoteGrace() time.Duration
-	// NextUp says that this validator has stopped waiting for the rounds before its own.
+	// Activity is called repeatedly while a proposer's block is awaited. It decides whether the clock runs.
+	Activity(proposer int) rota.Activity
+	// Expect names the turn whose block is awaited from now on. Heights that have no rota are left out.
+	Expect(Turn)
+	// NextUp says that this validator has given up the round before its own.
 	NextUp()
-	// OwnTurnSkipped says that this validator's own turn is skipped, though it could propose.
-	OwnTurnSkipped()
-	// Overdue says that the wait ran out.
-	Overdue(proposer int)
 	// Caught delivers a proven lie.
 	Caught(conduct.Lie)
+}
+
+// A Turn is one round of a height, with that height's rota.
+type Turn struct {
+	Rota    *rota.Rota
+	Height  uint64
+	Round   int32
+	Timeout time.Duration
 }
 
 // trusting is the Monitor of a Config that has none.
 type trusting struct{}
 
-func (trusting) Tally(int, func(int) bool) skip.Tally              { return skip.Tally{} }
-func (trusting) Awaiting(int, uint64, time.Duration) time.Duration { return 24 * time.Hour }
-func (trusting) Overtime(int, uint64) time.Duration                { return 0 }
-func (trusting) VoteGrace() time.Duration                          { return 200 * time.Millisecond }
-func (trusting) OwnTurnSkipped()                                   {}
-func (trusting) NextUp()                                           {}
-func (trusting) Overdue(int)                                       {}
-func (trusting) Caught(conduct.Lie)                                {}
+func (trusting) Activity(int) rota.Activity { return rota.Idle }
+func (trusting) Expect(Turn)                {}
+func (trusting) NextUp()                    {}
+func (trusting) Caught(conduct.Lie)         {}
 
 // reportInvalid blames the round's proposer, whose signature CometBFT has checked,
 // for a block that the app rejects, and gives up the round. An honest proposer only
@@ -56,7 +51,7 @@ func (e *Engine) reportInvalid(why error) {
 	}
 	encoded, _ := block.Marshal() // It cannot fail, as the block was decoded from this form.
 	e.blame(proposal, encoded, why)
-	e.giveUp(roundOf(proposal)) // This comes last, so that the next proposer knows why.
+	e.expectNextRound(roundOf(proposal)) // This comes last, so that the next proposer knows why.
 }
 
 // blame reports the validator that signed a proposal for an invalid block.

@@ -14,7 +14,7 @@ var _ p2p.MsgBytesFilter = (*votingReactor)(nil)
 // Every bound on what a peer's messages hold counts their Size, which is that of a fresh encoding. But if a field is
 // given twice, the decoder keeps the array of the longer value, so a vote of 100 bytes could hold a megabyte.
 func (r *votingReactor) FilterMsgBytes(channel byte, _ p2p.Peer, encoded []byte) error {
-	if channel == SketchChannel || channel == WishChannel {
+	if channel == SketchChannel || channel == WishChannel || channel == NoticeChannel {
 		return nil // These are not CometBFT's messages, and their bounds count the most that the channel carries.
 	}
 	var m cmtcons.Message

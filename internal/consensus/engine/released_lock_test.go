@@ -200,7 +200,6 @@ func TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock(t *testing.T) {
 	s.send(second, others, s.offer(1, -1, later)...)
 	s.send(second, s.honest, s.bothVotes(second, position{s.height, 1}, later.id())[0])
 	drawOn(1)
-	time.Sleep(splitWindow + proposalPoll) // The laggard then no longer skips the round when the others leave it.
 	s.send(second, others, s.bothVotes(second, position{s.height, 1}, cmtproto.BlockID{})[1])
 	s.send(first, []int{behind}, s.bothVotes(first, position{s.height, 2}, cmtproto.BlockID{})[0])
 	drawOn(2)

@@ -42,7 +42,11 @@ func (e *Engine) restore(first, stored sm.State, app App) (sm.State, error) {
 	if err := e.stores.strand(height); err != nil {
 		return stored, err
 	}
-	state := comet.StateAfterHeader(first, signed, txs, root[:])
+	appHash, _, err := e.appHashAfter(signed.Header, txs, root)
+	if err != nil {
+		return stored, err
+	}
+	state := comet.StateAfterHeader(first, signed, txs, appHash)
 	blocks, err := comet.RestartStoresAfter(e.stores.blockDB, e.stores.state, signed.Commit, state)
 	if err != nil {
 		return stored, err

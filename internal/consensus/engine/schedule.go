@@ -1,13 +1,12 @@
 package engine
 
 import (
-	"slices"
 	"sync"
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 )
 
 // A position is a round of a height.
@@ -20,17 +19,23 @@ func (p position) after(q position) bool {
 	return p.height > q.height || p.height == q.height && p.round > q.round
 }
 
-// A schedule follows the engine's position and the rotation of proposers, so
-// that neither needs CometBFT's lock, which is held while the app runs.
+// A schedule follows the engine's position and knows the proposers, so that
+// neither needs CometBFT's lock, which is held while the app runs.
 //
-// With a fixed validator set the rotation is one sequence: it moves one step
-// for each height, and within a height one step for each round.
+// Heights that have no rota go by CometBFT's own rotation. That is one sequence,
+// which moves one step for each height, and within a height one step for each round.
 type schedule struct {
 	moved chan struct{} // signalled when a position is reached, even again
 
-	mu       sync.Mutex
-	at       position
-	upcoming []int               // the proposers from round 0 of at.height on
+	mu sync.Mutex
+	at position
+
+	// The rota is the open height's, or else the first that there will be, or nil if there will be none. While a
+	// block is being applied, it is still that of the block's own height.
+	rota       *rota.Rota
+	rotaHeight int64
+
+	upcoming []int               // the rotation from round 0 of at.height on
 	rotation *types.ValidatorSet // its proposer is the one after upcoming
 	roster   roster
 }
@@ -74,31 +79,77 @@ func (s *schedule) extend(n int) {
 	}
 }
 
-// lookahead is how many heights beyond ours proposer will answer for, and how
-// many rounds beyond those that may be skipped.
+// follow takes the rota of a height.
+func (s *schedule) follow(height int64, r *rota.Rota) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rota, s.rotaHeight = r, height
+}
+
+// rotaOf returns nil if a height has no rota, or is not the one whose rota is held.
+func (s *schedule) rotaOf(height int64) *rota.Rota {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if height != s.rotaHeight {
+		return nil
+	}
+	return s.rota
+}
+
+// lookahead is the most heights by which a peer's message may be ahead and still count as near.
 const lookahead = 4
 
-// proposer returns the proposer at p, or -1 if p is past or far ahead.
+// spareRounds is more rounds than faulty proposers can fail at one height, so a peer is seldom further ahead than that.
+// In any later round a validator trusts no guess about the proposer, since guesses may be what keeps the height open.
+func spareRounds(validators int) int32 { return int32(2 * validators / 3) }
+
+// proposer returns the proposer at p, or -1 if p is past, far ahead or not settled yet.
 func (s *schedule) proposer(p position) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.height < s.at.height || p.height > s.at.height+lookahead || p.round < 0 || p.round > max(s.at.round, skip.LastRound(len(s.roster)))+lookahead {
+	isNearHeight := s.at.height <= p.height && p.height <= s.at.height+lookahead
+	isNearRound := 0 <= p.round && p.round <= max(s.at.round, spareRounds(len(s.roster)))+lookahead
+	if !isNearHeight || !isNearRound {
 		return -1
 	}
-	step := int(p.height-s.at.height) + int(p.round)
-	s.extend(step + 1)
-	return s.upcoming[step]
+	switch ahead := p.height - s.rotaHeight; {
+	case s.rota == nil || ahead < 0:
+		step := int(p.height-s.at.height) + int(p.round)
+		s.extend(step + 1)
+		return s.upcoming[step]
+	case ahead == 0:
+		return s.rota.Proposer(p.round)
+	case ahead < rota.Lookahead && p.round == 0:
+		return s.rota.Opener(int(ahead))
+	}
+	return -1
 }
 
-// hasLeftTurnOf reports whether v's latest turn at the open height is over: the engine, or the commit that was made
-// at that position, has come to a later round.
-func (s *schedule) hasLeftTurnOf(v int, committed position) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if committed.height != s.at.height {
-		return false
+// isNear reports whether an honest proposer is likely to have come to the round at p: it is at most the next one of
+// its height.
+func (e *Engine) isNear(p position) bool {
+	if current := e.schedule.position(); p.height <= current.height {
+		return p.round <= current.round+1
 	}
-	round := int(max(committed.round, s.at.round))
-	s.extend(round + 1)
-	return s.upcoming[round] != v && slices.Contains(s.upcoming[:round], v)
+	return p.round <= 1
+}
+
+// MayPropose reports whether height is the open one and validator is its proposer in this round or the next.
+// Height H+1 is open from the moment that App.Apply is called for H.
+//
+// Like the next two methods, it never waits for consensus.
+func (e *Engine) MayPropose(validator int, height uint64) bool {
+	at := e.schedule.position()
+	next := position{at.height, at.round + 1}
+	return at.height == int64(height) && (e.schedule.proposer(at) == validator || e.schedule.proposer(next) == validator)
+}
+
+// OpensNext reports whether height is the one after the open one, and validator will be its first proposer.
+func (e *Engine) OpensNext(validator int, height uint64) bool {
+	return e.schedule.position().height+1 == int64(height) && e.Opens(validator, height)
+}
+
+// Opens reports whether validator will be the first proposer, at one of the next two heights.
+func (e *Engine) Opens(validator int, height uint64) bool {
+	return e.schedule.proposer(position{height: int64(height)}) == validator
 }

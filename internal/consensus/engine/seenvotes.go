@@ -156,6 +156,14 @@ func (s *seenVotes) gaveUp(validator int, p position) bool {
 	return vote.Round > p.round
 }
 
+// prevotedForABlock reports whether a validator's last prevote is of the round at p, and is not for nil.
+func (s *seenVotes) prevotedForABlock(validator int, p position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	vote := s.highest[validator].prevote
+	return vote != nil && roundOf(vote) == p && len(vote.BlockID.Hash) > 0
+}
+
 // quorumIn returns votes of one kind that a quorum has cast at p, if there are such. It needs s.mu.
 func (s *seenVotes) quorumIn(p position) *types.VoteSet {
 	if s.height != p.height || s.ballots == nil {
@@ -167,16 +175,6 @@ func (s *seenVotes) quorumIn(p position) *types.VoteSet {
 		}
 	}
 	return nil
-}
-
-// quorumReached reports whether a quorum is known to have come as far as p.
-func (s *seenVotes) quorumReached(p position) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if p.round == 0 || s.height != p.height {
-		return true
-	}
-	return s.ballots.Precommits(p.round-1).HasTwoThirdsAny() || s.quorumIn(p) != nil
 }
 
 // quorumBeyond returns the votes of the first round after p in which a quorum has voted.

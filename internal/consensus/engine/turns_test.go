@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"context"
 	"crypto/ed25519"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -15,7 +17,8 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 )
 
 // rotation lists the validators in the order in which they first propose.
@@ -66,25 +69,93 @@ func (f voteFilter) Receive(e p2p.Envelope) {
 	}
 }
 
-func TestPassingOverWaitsForNobodysVotes(t *testing.T) {
-	const n, down, settled = 13, 4, 5
-	w := newNetwork(t, n)
-	order := w.rotation()
-	live, dead := order[:n-down], order[n-down:]
-	for i := range w.configs {
-		w.configs[i].ProposeTimeout = time.Hour
-		w.configs[i].Absent = func(v int) bool { return slices.Contains(dead, v) }
-		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
-			return voteFilter{r, func(p position) bool {
-				return p.height > settled && slices.Contains(dead, order[(int(p.height)-1+int(p.round))%n])
-			}}
+// With f down, the nil vote of one fast host would fail every round.
+func TestOneImpatientValidatorDoesNotFailARound(t *testing.T) {
+	w := newNetwork(t, 4)
+	live := w.rotation()[:3]
+	for _, v := range live[:2] {
+		w.configs[v].ProposeTimeout, w.apps[v].pace = time.Hour, 500*time.Millisecond
+	}
+	w.configs[live[2]].ProposeTimeout = time.Millisecond
+	w.start(live...)
+	w.requireFirstRounds(2, live)
+}
+
+// With f down, a validator that cannot witness prevotes last, and long after its clock has run out.
+func TestAValidatorThatWaitsForTheWitnessesDoesNotFailTheRound(t *testing.T) {
+	w := newNetwork(t, 4)
+	live := w.rotation()[:3]
+	const timeout = time.Second
+	for _, v := range live {
+		w.configs[v].ProposeTimeout = time.Hour
+	}
+	laggard := &w.configs[live[2]]
+	laggard.ProposeTimeout = timeout
+	w.apps[live[0]].onPropose = func(int32) { time.Sleep(2 * timeout) }
+	laggard.TwoHonest = math.MaxInt64
+	laggard.Saves = func(ctx context.Context, _ [][]byte) bool { return watch.Sleep(ctx, timeout/4) == nil }
+	w.start(live...)
+	w.requireFirstRounds(1, live)
+}
+
+// requireFirstRounds requires that no round fails up to that height.
+func (w *network) requireFirstRounds(height int, live []int) {
+	w.t.Helper()
+	w.reach(height, live...)
+	for h := 1; h <= height; h++ {
+		if d, _ := w.apps[live[0]].block(h); d.Round != 0 {
+			w.t.Errorf("height %d was decided in round %d", h, d.Round)
 		}
 	}
-	w.start(live...)
-	w.reach(2*n, live...)
-	if d, _ := w.apps[live[0]].block(n - down + 1); d.Round != down {
-		t.Errorf("the height that falls to the first of %d dead was decided in round %d", down, d.Round)
+}
+
+// matching is a validator whose matches never end.
+type matching struct{ trusting }
+
+func (matching) Activity(int) rota.Activity { return rota.Matching }
+
+func TestARoundLastsWhileOverAThirdIsMatchingItsCut(t *testing.T) {
+	w := newNetwork(t, 4)
+	order := w.rotation()
+	for _, v := range order {
+		w.configs[v].ProposeTimeout = time.Second
 	}
+	w.apps[order[0]].onPropose = func(int32) { time.Sleep(3 * time.Second) }
+	w.configs[order[1]].Monitor, w.configs[order[2]].Monitor = matching{}, matching{}
+	w.start(order...)
+	w.requireFirstRounds(1, order)
+}
+
+// noticeFilter drops notices while it is deaf.
+type noticeFilter struct {
+	p2p.Reactor
+	isDeaf *atomic.Bool
+}
+
+func (f noticeFilter) Receive(e p2p.Envelope) {
+	if e.ChannelID != NoticeChannel || !f.isDeaf.Load() {
+		f.Reactor.Receive(e)
+	}
+}
+
+func TestLostNoticesAreRepeated(t *testing.T) {
+	w, isDeaf := newNetwork(t, 4), new(atomic.Bool)
+	isDeaf.Store(true)
+	live, first := w.rotation()[1:], position{height: 1}
+	for _, v := range live {
+		w.configs[v].ProposeTimeout = 300 * time.Millisecond
+		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return noticeFilter{r, isDeaf} }
+	}
+	w.start(live...)
+	for _, v := range live {
+		await(t, "its clock to run out", func() bool { return w.engines[v].done.covers(first) })
+	}
+	time.Sleep(noticeInterval)
+	if w.engines[live[0]].signer.votedAt(first) {
+		t.Error("it gave the round up alone")
+	}
+	isDeaf.Store(false)
+	w.reach(1, live...)
 }
 
 // A vote counts only once it is in the log, so a validator's own ballots show what a crash would leave.
@@ -158,8 +229,8 @@ func TestValidatorsThatJudgeDifferentlyStayTogether(t *testing.T) {
 	live, dead := order[:5], order[5:]
 	for i, v := range live {
 		w.configs[v].ProposeTimeout = 500 * time.Millisecond
-		w.configs[v].Absent = func(u int) bool { return i > 0 && slices.Contains(dead, u) }
-		w.configs[v].Monitor = prejudiced{against: map[int]bool{live[0]: i%2 == 1, live[1]: i == 4}}
+		doubted := map[int]bool{live[0]: i%2 == 1, live[1]: i == 4}
+		w.configs[v].Absent = func(u int) bool { return doubted[u] || i > 0 && slices.Contains(dead, u) }
 	}
 	w.start(live...)
 	w.reach(2*n, live...)
@@ -199,19 +270,6 @@ func TestLiarsCannotStrandAValidatorInARoundThatOthersLeft(t *testing.T) {
 	w.reach(height, order[:5]...)
 }
 
-// blaming counts how often one proposer is reported overdue.
-type blaming struct {
-	trusting
-	proposer int
-	times    *atomic.Int32
-}
-
-func (b blaming) Overdue(v int) {
-	if v == b.proposer {
-		b.times.Add(1)
-	}
-}
-
 // Once it has signed a proposal, the signer will not sign that precommit again.
 func TestAProposerLogsItsLastPrecommitFirst(t *testing.T) {
 	w, proposals := newNetwork(t, 4), new(atomic.Int32)
@@ -235,27 +293,8 @@ func TestAProposerLogsItsLastPrecommitFirst(t *testing.T) {
 	await(t, "proposals after the dead one's turn", func() bool { return proposals.Load() >= 3 })
 }
 
-// wary suspects one proposer, and needs three others to have left it.
-type wary struct {
-	trusting
-	of, validators int
-}
-
-func (m wary) Tally(proposer int, left func(int) bool) skip.Tally {
-	gone := 0
-	for v := range m.validators {
-		if left(v) {
-			gone++
-		}
-	}
-	if proposer != m.of {
-		return skip.Tally{}
-	}
-	return skip.Tally{Total: int64(m.validators), Suspecting: 1, SuspectingOrLeft: int64(1 + gone)}
-}
-
 // The liar is absent to some and present to the rest, so neither side is a quorum.
-func TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver(t *testing.T) {
+func TestTheRestLeaveARoundThatOverAThirdHasLeft(t *testing.T) {
 	const n = 7
 	w := newNetwork(t, n)
 	order := w.rotation()
@@ -263,41 +302,23 @@ func TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver(t *testing.T) {
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = time.Hour
 		w.configs[i].Absent = func(v int) bool { return slices.Contains(hasty, i) && v == liar }
-		w.configs[i].Monitor = wary{of: liar, validators: n}
 	}
 	w.start(order[:n-1]...)
 	w.reach(n, order[:n-1]...)
 }
 
-type prejudiced struct {
-	trusting
-	against    map[int]bool
-	passedOver *atomic.Int32
-}
-
-func (p prejudiced) Tally(v int, _ func(int) bool) skip.Tally { return suspectedIf(p.against[v]) }
-
-func (p prejudiced) OwnTurnSkipped() {
-	if p.passedOver != nil {
-		p.passedOver.Add(1)
-	}
-}
-
 func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
-	w, told := newNetwork(t, 4), new(atomic.Int32)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = time.Hour
 	}
-	w.configs[3].Monitor = prejudiced{against: map[int]bool{3: true}, passedOver: told}
-	w.start(w.all()...)
-	w.reach(12, w.all()...)
-	for height := 1; height <= 12; height++ {
-		if d, _ := w.apps[0].block(height); d.Proposer == 3 && d.Round <= skip.LastRound(4) {
-			t.Errorf("it proposed block %d", height)
-		}
-	}
-	if told.Load() == 0 {
-		t.Error("its app was never told")
+	others, decliner := w.rotation()[:3], w.rotation()[3]
+	w.start(decliner)
+	w.engines[decliner].signer.declined.Store(&position{height: 4})
+	w.start(others...)
+	w.reach(4, w.all()...)
+	if d, _ := w.apps[0].block(4); d.Proposer == decliner {
+		t.Error("it proposed all the same")
 	}
 }
 
@@ -315,41 +336,7 @@ func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {
 	at := w.engines[0].schedule.position()
 	cut.Store(true)
 	await(t, "its prevote", func() bool { return w.engines[0].signer.votedAt(at) })
-	if w.engines[0].exit.Load().open.Load() || w.engines[0].schedule.position() != at {
+	if w.engines[0].schedule.position() != at {
 		t.Error("it left the round")
-	}
-}
-
-func TestTimeoutsGrowOnlyWithRoundsThatWereWaitedFor(t *testing.T) {
-	e := new(Engine)
-	for _, step := range []struct {
-		at      position
-		givenUp bool
-		want    int32
-	}{
-		{position{7, 0}, true, 0},
-		{position{7, 1}, false, 0},
-		{position{7, 2}, true, 1},
-		{position{7, 6}, false, 4}, // drawn here by the others' votes
-		{position{8, 0}, false, 0},
-	} {
-		x := &exit{at: step.at, failed: e.failedBefore(step.at)}
-		x.open.Store(step.givenUp)
-		if e.exit.Store(x); x.failed != step.want || e.failedBefore(step.at) != step.want {
-			t.Errorf("%v: %d rounds failed before it, want %d", step.at, x.failed, step.want)
-		}
-	}
-}
-
-func TestTheUpcomingProposersLeaveOutThoseWhoArePassedOver(t *testing.T) {
-	w := newNetwork(t, 7)
-	order := w.rotation()
-	self := order[6]
-	w.configs[self].Monitor = prejudiced{against: map[int]bool{order[2]: true}}
-	w.configs[self].Absent = func(int) bool { return false }
-	w.start(self) // Alone, it stays at the first height.
-	want := []int{order[0], order[1], order[3], order[4]}
-	if got := w.engines[self].Upcoming(3); !slices.Equal(got, want) {
-		t.Errorf("the upcoming proposers are %v, and not %v", got, want)
 	}
 }

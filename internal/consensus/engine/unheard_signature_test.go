@@ -82,9 +82,9 @@ func TestASignatureThatNeverLeftTheSignerDoesNotHaltTheChain(t *testing.T) {
 			dying := &linkThatDies{Link: link, height: height}
 			w.configs[victim].Remote = dying
 			firstApp := w.apps[victim]
-			w.configs[victim].Tap = func(r p2p.Reactor) p2p.Reactor {
-				return deafFrom{r, func() bool { return firstApp.height() >= height-1 }}
-			}
+			isCutOff := func() bool { return firstApp.height() >= height-1 }
+			w.configs[victim].Tap = func(r p2p.Reactor) p2p.Reactor { return deafFrom{r, isCutOff} }
+			w.configs[victim].Absent = func(int) bool { return isCutOff() }
 			w.start(w.all()...)
 			w.reach(2, w.all()...)
 			w.engines[turn(3)].Stop()
@@ -105,6 +105,7 @@ func TestASignatureThatNeverLeftTheSignerDoesNotHaltTheChain(t *testing.T) {
 				w.configs[victim].Dir, w.apps[victim] = t.TempDir(), &chainApp{pace: 50 * time.Millisecond}
 			}
 			w.configs[victim].Remote, w.configs[victim].Tap = link, nil
+			w.configs[victim].Absent = nil
 			w.start(victim)
 			if lost.record { // Nothing is left to show what it signed, and the validator that is down may have seen it.
 				w.goAhead(victim, height-1)

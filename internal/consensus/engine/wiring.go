@@ -22,14 +22,11 @@ func (e *Engine) signerNeeds() signerNeeds {
 			e.sendOwnBlock()
 			return e.syncLogFor(vote)
 		},
-		afterVote: func(vote *cmtproto.Vote) {
-			e.direct.sendVote(*vote)
-			e.voted(vote)
-		},
-		withheld: e.withheld,
-		remember: func(record signrecord.Record) { e.poll.remember(record) },
-		cast:     e.cast,
-		fail:     e.fail,
+		afterVote: func(vote *cmtproto.Vote) { e.direct.sendVote(*vote) },
+		withheld:  e.withheld,
+		remember:  func(record signrecord.Record) { e.poll.remember(record) },
+		cast:      e.cast,
+		fail:      e.fail,
 	}
 }
 

@@ -13,6 +13,15 @@ type report struct{ block.Report }
 
 func (p *report) AppendTo(b []byte) []byte { return p.Append(b) }
 
+// LatestReports is each validator's last committed report, or nil if it has none. The caller must not change them.
+func (s *State) LatestReports() []*block.Report {
+	reports := make([]*block.Report, len(s.genesis.Validators))
+	for _, p := range s.reports.Range(nil) {
+		reports[p.Validator] = &p.Report
+	}
+	return reports
+}
+
 // takeReports keeps the usable reports, in the state and in the body.
 func (d *Draft) takeReports(reports []block.Report) {
 	for _, p := range reports {

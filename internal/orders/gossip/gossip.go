@@ -80,6 +80,8 @@ type Config struct {
 	Seal   lane.Sealer       // optional
 	// Wary, if set, reports whether liars may be spoiling turns just now; see branches.go.
 	Wary func() bool
+	// Unready, if set, reports whether this validator should be given no turns to propose. Its reports say so.
+	Unready func() bool
 	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.
 	Capacity lane.Work
 	// CPU, if set, gives the processor time that the whole validator has used. That shows whether its cores are full, or its host is starved.

@@ -38,12 +38,14 @@ func (g *Gossip) Report(prices []unit.Ticks) {
 		cpu = g.cfg.CPU(cputime.WithWaits)
 	}
 	readAt := g.now()
+	isUnready := g.cfg.Unready != nil && g.cfg.Unready()
 	g.write(func(now unit.Time) {
 		if g.cfg.CPU != nil {
 			g.isStarved.Store(g.starvation.note(cpu, readAt))
 		}
 		g.load = g.queue.Load(now)
 		g.load.Capacity = g.cfg.Capacity
+		g.load.SetUnready(isUnready)
 		g.writer.Report(prices, g.load, now)
 		isShort := g.load.Demand > g.queue.Rate() || g.load.BackedUp || g.terms.CancelOnly
 		if isShort && g.shortLog.Allow() {

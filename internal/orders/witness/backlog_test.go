@@ -3,7 +3,6 @@ package witness
 import (
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -43,7 +42,7 @@ func TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall(t *testing.T
 	g := testkit.Genesis(4, 1)
 	starved := after(ledger.New(g), 1, unit.TimeOf(g.Time)+unit.Second, 20_000)
 	lanes := new(roomRecorder)
-	s := New(Config{Genesis: g, Lanes: lanes, Control: new(suspicions), Standing: conduct.NewStanding(g.Validators)})
+	s := New(Config{Genesis: g, Lanes: lanes, Control: deafMesh{}, Outlook: new(outlook)})
 	s.fallback(voter.Head{Height: 1, State: starved})
 	if lanes.room < lane.MaxBlockWork {
 		t.Errorf("it may read %d, and the quotas come to %d", lanes.room, lane.MaxBlockWork)

@@ -12,7 +12,7 @@ import (
 
 func TestACalmProposerLeavesItsBlockToTheVoters(t *testing.T) {
 	n := newNetwork(t)
-	n.validators[0].Calm = func() bool { return true }
+	n.validators[0].outlook().calm.Store(true)
 	for deaf := 1; deaf < len(n.validators); deaf++ {
 		n.orders.Relays[deaf].Blackhole(true)
 	}

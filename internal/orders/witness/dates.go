@@ -5,6 +5,7 @@ package witness
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -20,26 +21,18 @@ func IsPremature(cut unit.Time) bool {
 	return cut > unit.TimeOf(time.Now())+maxPostdating
 }
 
-// AwaitDate reports whether a cut of that time may begin a vote before ctx ends. In a row of wasted turns it may not until
+// AwaitDate reports whether a cut of that time may begin a vote before ctx ends. After a wasted turn it may not until
 // its time has come. The next turn begins an interval after that time, so each liar could otherwise put it off.
 func (s *Service) AwaitDate(ctx context.Context, cut unit.Time) bool {
 	early := time.Until(cut.Clock())
-	return early <= 0 || !s.Standing.IsInARow() || watch.Sleep(ctx, early) == nil
+	return early <= 0 || !s.Outlook.MayBeUnderAttack() || watch.Sleep(ctx, early) == nil
 }
 
-// IsOutdated reports whether a cut of that time is too old to begin a vote, given the usual deadline for a block.
+// IsOutdated reports whether a cut of that time is too old to begin a vote, given the round's timeout.
 // Liars could otherwise keep a witnessed cut, which lacks every later cancel, and propose it only if prices moved their way.
 //
-// An honest cut is at most cutLife old when its turn begins, and its block then comes within the deadline and the overtime.
-func (s *Service) IsOutdated(cut unit.Time, height unit.Height, deadline time.Duration) bool {
-	excess := time.Since(cut.Clock()) - cutLife - deadline
-	if excess <= 0 {
-		return false
-	}
-	for proposer := range unit.Validator(len(s.desks)) {
-		if excess <= s.Overtime(proposer, height) {
-			return false
-		}
-	}
-	return true
+// An honest cut is at most cutLife old when its turn begins, and its block then comes within the timeout and its match.
+func (s *Service) IsOutdated(cut unit.Time, height unit.Height, timeout time.Duration) bool {
+	excess := time.Since(cut.Clock()) - cutLife - timeout
+	return !slices.ContainsFunc(s.desks, func(d *desk) bool { return excess <= d.matchTime(height) })
 }

@@ -45,13 +45,10 @@ var errAbstain = errors.New("abstaining")
 // the one in hand, so a peer can queue no work.
 type desk struct {
 	*Service
-	proposer unit.Validator
-	inbox    *watch.Value[any]            // the newest *presence, *borrow or *arrival
-	signed   atomic.Pointer[match.Result] // until it is fetched or its height is decided
-	// matchingFirst is set during the first match of a round for the proposer. Later ones do not stop its clock
-	// or earn it overtime, or a liar could buy time by asking again.
-	matchingFirst atomic.Bool
-	matchTimes    matchTimes
+	proposer   unit.Validator
+	inbox      *watch.Value[any]            // the newest *borrow or *arrival
+	signed     atomic.Pointer[match.Result] // until it is fetched or its height is decided
+	firstMatch atomic.Pointer[timedMatch]   // of the proposer's latest turn
 
 	turn      turn // only serve uses these
 	questions int
@@ -88,8 +85,6 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 		}()
 		work, stopWork := context.WithTimeout(current, maxWork)
 		switch q := question.(type) {
-		case *presence:
-			d.awaitTurn(work, turns, q.Height) // which gives the credit
 		case *borrow:
 			d.lend(work, turns, q)
 		case *arrival:
@@ -120,24 +115,19 @@ func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool
 }
 
 // awaitTurn reports whether it is the proposer's turn at that height, or about
-// to be. The proposer may be a block or a round ahead of this validator. One
-// that is being passed over gets credit for asking, but no work: that would undo
-// the match made for the proposer whose block is awaited.
+// to be. The proposer may be a block or a round ahead of this validator.
 func (d *desk) awaitTurn(ctx context.Context, turns Turns, height unit.Height) bool {
 	proposer := int(d.proposer)
 	if _, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+2 >= height }); err != nil {
 		return false
 	}
 	if turns.OpensNext(proposer, uint64(height)) {
-		d.Standing.Asked(d.proposer, height)
 		return true
 	}
 	_, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= height })
 	for polls := 0; err == nil && polls < turnPolls && d.Head.Load().Height < height; polls++ {
 		if turns.MayPropose(proposer, uint64(height)) {
-			if d.Standing.Asked(d.proposer, height); !turns.Skips(proposer) {
-				return true
-			}
+			return true
 		}
 		err = watch.Sleep(ctx, turnPoll)
 	}
@@ -176,7 +166,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request, asked unit.
 	d.signed.Store(matched)
 	d.Rehearse(d.proposer, head.State, matched.Result)
 	hash := matched.Header.Hash()
-	d.noteSigned(signedHeader{hash, asked})
+	d.noteSigned(hash)
 	sig := signature.Sign(d.Key, block.WitnessMessage(d.Genesis.ChainID, hash))
 	d.send(d.proposer, mesh.KindVerdict, (&verdict{q.Time, true, hash, sig}).Append(nil))
 	if took >= longMatch {
@@ -185,7 +175,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request, asked unit.
 }
 
 // holdSigned keeps the block that has just been signed, if any, for the proposer to fetch. It returns when that
-// height is decided, and at the latest after maxWork and the proposer's overtime.
+// height is decided, and at the latest after maxWork and the time that slower witnesses may need.
 func (d *desk) holdSigned(ctx context.Context) {
 	matched := d.signed.Load()
 	if matched == nil {
@@ -193,7 +183,7 @@ func (d *desk) holdSigned(ctx context.Context) {
 	}
 	defer d.signed.Store(nil)
 	height := matched.Header.Height
-	ctx, cancel := context.WithTimeout(ctx, maxWork+d.Overtime(d.proposer, height))
+	ctx, cancel := context.WithTimeout(ctx, maxWork+slowestWitness*d.matchTime(height))
 	defer cancel()
 	_, _ = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= height })
 }
@@ -252,9 +242,7 @@ func (d *desk) match(
 	d.lastMatched(q.slot).Store(&takenUp{*q, d.proposer})
 	d.matches++
 	if d.matches == 1 {
-		d.matchingFirst.Store(true)
-		defer d.matchingFirst.Store(false)
-		defer d.reportProgress(q.Height)()
+		defer d.timeMatch(q.Height)()
 	}
 	awaitSaved := d.Lanes.Save(q.Height, from, q.Cut)
 	began := time.Now()
@@ -269,7 +257,7 @@ func (d *desk) match(
 		return nil, 0, err
 	}
 	d.restart.witnessed(q.Time)
-	d.Standing.Witnessed(d.proposer, q.Height, readTook, took)
+	d.timing.read(readTook)
 	milestone.Matched.Passed(q.Time)
 	return matched, took, nil
 }

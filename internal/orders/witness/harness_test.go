@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -41,13 +40,23 @@ type validator struct {
 }
 
 func (n *network) MayPropose(v int, _ uint64) bool { return int64(v) == n.proposer.Load() }
-func (n *network) Skips(int) bool                  { return false }
 func (n *network) Opens(v int, _ uint64) bool      { return int64(v) == n.next.Load() }
 func (n *network) OpensNext(v int, h uint64) bool {
 	return int64(v) == n.next.Load() && h == uint64(n.height())+2
 }
 func (n *network) Round() (uint64, int32) { return uint64(n.height()) + 1, 0 }
 func (n *network) height() unit.Height    { return n.validators[0].Head.Load().Height }
+
+// outlook is what a test tells a validator about the turns.
+type outlook struct{ calm, attacked, careful, caughtFirst atomic.Bool }
+
+func (o *outlook) IsCalm() bool                 { return o.calm.Load() }
+func (o *outlook) Failed() int                  { return 0 }
+func (o *outlook) MayBeUnderAttack() bool       { return o.attacked.Load() }
+func (o *outlook) MustBeCareful() bool          { return o.careful.Load() }
+func (o *outlook) IsLiar(v unit.Validator) bool { return v == 0 && o.caughtFirst.Load() }
+
+func (v *validator) outlook() *outlook { return v.Outlook.(*outlook) }
 
 func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 	const size = 4
@@ -73,7 +82,7 @@ func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 		g.Committed(0, state, nil, 0)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
-		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
+		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Outlook: new(outlook), Logger: quiet})
 		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)
 	}
 	for _, v := range n.validators {

@@ -25,9 +25,6 @@ func (m *slot) Read(r *wire.Reader) {
 	r.Fill(m.Parent[:])
 }
 
-// presence says that its sender is there for its turn to propose that block.
-type presence struct{ slot }
-
 // borrow asks for a cut on which to build that block.
 type borrow struct{ slot }
 
@@ -61,23 +58,6 @@ func (m *request) Read(r *wire.Reader) {
 	m.slot.Read(r)
 	m.Time, m.Source = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r)
 	m.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
-}
-
-// progress says for how long its sender has been matching a proposer's cut, or how long that took.
-type progress struct {
-	Height   unit.Height
-	Proposer unit.Validator
-	Took     unit.Time
-}
-
-func (m *progress) Append(b []byte) []byte {
-	return wire.AppendInt(wire.AppendUint(wire.AppendUint(b, m.Height), m.Proposer), m.Took)
-}
-
-func (m *progress) Read(r *wire.Reader) {
-	m.Height = wire.Uint[unit.Height](r)
-	m.Proposer = wire.Uint[unit.Validator](r)
-	m.Took = wire.Int[unit.Time](r)
 }
 
 // verdict answers a request. A witness that abstains sends none.

@@ -114,7 +114,7 @@ func (s *Service) Prepare(expected voter.Head) {
 	}
 	s.abandon()
 	usual, release := context.WithTimeout(live.ctx, earlyLife)
-	ctx, stop := s.withOvertime(usual, next.Height)
+	ctx, stop := s.withMatchTime(usual, next.Height)
 	e := &early{slot: next, stop: stop, done: make(chan struct{})}
 	s.early = e
 	go func() {
@@ -128,11 +128,6 @@ func (s *Service) Prepare(expected voter.Head) {
 	}()
 }
 
-// Announce shows the others that this validator is there, in a turn that they pass over.
-func (s *Service) Announce() {
-	s.Control.Broadcast(mesh.KindPresence, (&presence{slotAfter(s.Head.Load())}).Append(nil))
-}
-
 func (s *Service) abandon() {
 	if s.early != nil {
 		s.early.stop()
@@ -143,27 +138,27 @@ func (s *Service) abandon() {
 
 // Propose returns the transactions of the block after the head, from the round
 // that Prepare began if that will do. It fails if it has no block when
-// ctx ends, or after any overtime if ctx has a deadline.
+// ctx ends, or after the allowance for its match if ctx has a deadline.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	s.proposing.Lock()
 	defer s.proposing.Unlock()
 	defer s.abandon()
 	head := s.Head.Load()
-	s.Standing.Proposing(s.Self, head.Height+1)
 	txs, err := s.blockAfter(ctx, head)
 	s.noteProposal(txs)
 	return txs, err
 }
 
 func (s *Service) blockAfter(ctx context.Context, head voter.Head) ([][]byte, error) {
-	ctx, cancel := s.withOvertime(ctx, head.Height+1)
+	ctx, cancel := s.withMatchTime(ctx, head.Height+1)
 	defer cancel()
 	if e := s.early; e != nil && e.slot == slotAfter(head) {
 		defer context.AfterFunc(ctx, e.stop)()
+		turnBegan := time.Now()
 		<-e.done
 		isFinal := e.txs != nil || errors.Is(e.err, errFewSigned) // After any other failure there is another round.
 		// A fresher cut would have every book undo this match and make a larger one, while no block commits.
-		if isFinal && time.Since(e.cutTime.Clock()) < cutLife {
+		if isFinal && turnBegan.Sub(e.cutTime.Clock()) < cutLife {
 			return e.txs, e.err
 		}
 	}
@@ -231,7 +226,7 @@ func (s *Service) requestTime(head voter.Head, now unit.Time) unit.Time {
 // next round slower. After any other failure, the cut itself may be to blame. A stale cut is not worth a block.
 func (s *Service) inheritance(head voter.Head) *takenUp {
 	q := s.lastMatched(slotAfter(head)).Load()
-	if q == nil || q.slot != slotAfter(head) || !s.Standing.IsLiar(q.proposer, time.Now()) {
+	if q == nil || q.slot != slotAfter(head) || !s.Outlook.IsLiar(q.proposer) {
 		return nil
 	}
 	if time.Since(q.Time.Clock()) >= cutLife || s.Lanes.LeftWaiting(q.Cut) >= oldAfter {
@@ -275,7 +270,9 @@ func (s *Service) loanLooksFalse(head voter.Head, q *request) bool {
 	return bookIsReady && !s.Lanes.Behind()
 }
 
-func (s *Service) isCalm() bool { return s.Calm != nil && s.Calm() && !s.WaitsForLaggards() }
+func (s *Service) isCalm() bool {
+	return s.Outlook.IsCalm() && s.timing.readsPromptly() && !s.WaitsForLaggards()
+}
 
 // fallbackMayDoBetter reports whether a stalled cut is worth giving up. It is if a witness has refused it, and so
 // has sent what it lacked. It is also if some validator lacks only the batches that the fallback leaves out, since liars
@@ -312,7 +309,7 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 	for {
 		select {
 		case a := <-answers:
-			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !s.lenders.shuns(a.from) && !s.Standing.IsLiar(a.from, time.Now()) {
+			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !s.lenders.shuns(a.from) && !s.Outlook.IsLiar(a.from) {
 				if offers[a.from] = l.Cut; s.lenders.takeAtOnce(a.from) {
 					return a.from, l.Cut, true
 				}

@@ -46,14 +46,6 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	return !isFirstCut && !chainWentOn && (!isHalt || mayPassForSlow)
 }
 
-// IsResuming reports whether this validator refuses every cut because it has restarted, or did so until lately.
-// If the others have restarted too, no proposer can find witnesses. A turn that begins then may end a little later.
-func (s *Service) IsResuming() bool {
-	parent := s.Head.Load().State
-	lately := unit.TimeOf(time.Now()) - s.Genesis.Rules.HaltGap
-	return s.restart.forbids(parent, lately)
-}
-
 // witnessed notes that this validator has signed for a cut of that time.
 func (r *restart) witnessed(cutTime unit.Time) {
 	for first := r.firstWitness.Load(); int64(cutTime) < first; first = r.firstWitness.Load() {

@@ -37,7 +37,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -78,22 +78,33 @@ type Turns interface {
 	MayPropose(validator int, height uint64) bool
 	OpensNext(validator int, height uint64) bool
 	Opens(validator int, height uint64) bool
-	Skips(validator int) bool
 	Round() (height uint64, round int32)
+}
+
+// An Outlook knows how the turns have been going. Its methods must not block.
+type Outlook interface {
+	// IsCalm reports whether no turn has failed lately, and a quorum is ready to witness.
+	IsCalm() bool
+	// Failed is how many turns have failed since the last block with a cut.
+	Failed() int
+	// MayBeUnderAttack reports whether turns have just been wasted, and liars may be all that is wrong.
+	MayBeUnderAttack() bool
+	// MustBeCareful reports whether this validator's cuts must be ones that liars cannot spoil.
+	MustBeCareful() bool
+	// IsLiar reports whether a validator has been caught in a lie.
+	IsLiar(unit.Validator) bool
 }
 
 // Config connects a Service.
 type Config struct {
-	Genesis  *genesis.Genesis
-	Self     unit.Validator
-	Key      ed25519.PrivateKey
-	Control  mesh.Network
-	Lanes    Lanes
-	Head     *watch.Value[voter.Head]
-	Replica  *replica.Replica
-	Standing *conduct.Standing
-	// Calm, if set, reports that this validator may propose without a certificate just now.
-	Calm func() bool
+	Genesis *genesis.Genesis
+	Self    unit.Validator
+	Key     ed25519.PrivateKey
+	Control mesh.Network
+	Lanes   Lanes
+	Head    *watch.Value[voter.Head]
+	Replica *replica.Replica
+	Outlook Outlook
 	// SaveOutcomes returns once what a block would do is on disk, apart from the book; see package archive.
 	SaveOutcomes func(*match.Result) error
 	// Rehearse is given each block that this validator signs; see package voter.
@@ -118,8 +129,8 @@ type Service struct {
 	laggardNeeded atomic.Pointer[time.Time] // when a block last needed one, or nil; see laggards.go
 	lastCommit    atomic.Pointer[time.Time] // when Committing was last called, or nil
 
-	signing       sync.Mutex                   // held to change signedHeaders
-	signedHeaders *watch.Value[[]signedHeader] // newest first
+	signing       sync.Mutex                // held to change signedHeaders
+	signedHeaders *watch.Value[[]unit.Hash] // newest first
 
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early
@@ -131,18 +142,16 @@ type Service struct {
 
 // New registers the round's messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]signedHeader](nil)}
+	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]unit.Hash](nil)}
 	s.savings = make(chan saving)
 	s.restart.begin(unit.TimeOf(time.Now()))
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}
-	on(s, mesh.KindPresence, func(from unit.Validator, m *presence) { s.desks[from].inbox.Store(m) })
 	on(s, mesh.KindBorrow, func(from unit.Validator, m *borrow) { s.desks[from].inbox.Store(m) })
 	on(s, mesh.KindRequest, func(from unit.Validator, m *request) {
 		s.desks[from].inbox.Store(&arrival{m, unit.TimeOf(time.Now())})
 	})
-	on(s, mesh.KindProgress, s.onProgress)
 	on(s, mesh.KindFetch, func(from unit.Validator, m *fetch) { s.desks[from].deliver(m.Header) })
 	on(s, mesh.KindLoan, func(from unit.Validator, m *loan) { s.answered(from, m) })
 	on(s, mesh.KindVerdict, func(from unit.Validator, m *verdict) { s.answered(from, m) })
@@ -167,10 +176,12 @@ func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	return group.Wait()
 }
 
-// IsBusy reports whether a proposer's block may be waiting for work of this validator's own: verifying gossip,
-// following the last block, or matching the proposer's cut.
-func (s *Service) IsBusy(proposer unit.Validator) bool {
-	return s.desks[proposer].matchingFirst.Load() || s.Replica.Lag() > 0 || s.Lanes.Behind()
+// CouldWitness reports whether this validator could begin at once on a cut that was taken now.
+func (s *Service) CouldWitness() bool {
+	head, now := s.Head.Load(), unit.TimeOf(time.Now())
+	isDue := now >= head.Earliest() && !s.restart.forbids(head.State, now)
+	bookIsCurrent := s.Replica.Position.Load().HasBook && s.Replica.Lag() == 0
+	return isDue && bookIsCurrent && !s.Lanes.Behind()
 }
 
 // on handles one kind of message, from a peer or from this validator itself.
@@ -201,8 +212,6 @@ func (s *Service) lastMatched(of slot) *atomic.Pointer[takenUp] { return &s.matc
 const maxShrink = 4
 
 const (
-	// After likelyLiars wasted turns in a row, the cuts are more likely to blame than the proposers.
-	likelyLiars = 4
 	// In a stall of at least longStall, every emptyBlocksPerRenewal-th block is given a cut that reads nothing.
 	longStall             = 5 * time.Second
 	emptyBlocksPerRenewal = maxShrink + 2
@@ -217,14 +226,14 @@ func IsDueForRenewal(head voter.Head) bool {
 // firstCut is the cut with which this validator begins its turn. It changes as turns fail, so that whatever made one
 // cut fail does not make every later one fail.
 func (s *Service) firstCut(head voter.Head) block.Cut {
-	wasted := s.Standing.WastedInARow()
+	failed := s.Outlook.Failed()
 	switch {
-	case IsDueForRenewal(head) && !s.Standing.IsInARow():
+	case IsDueForRenewal(head) && !s.Outlook.MayBeUnderAttack():
 		// A cut that reads nothing is always level, and its block gives the lanes new credit.
-		// In a row the empty blocks may all be liars', who could so make the first honest turn useless.
+		// In an attack the empty blocks may all be liars', who could so make the first honest turn useless.
 		return head.State.Cut()
-	case wasted > likelyLiars && wasted%2 == 1:
-		// The deadline may be ending each turn before its fallback is tried.
+	case failed > rota.LikelyLiars && failed%2 == 1:
+		// The timeout may be ending each turn before its fallback is tried.
 		return s.fallback(head)
 	}
 	return s.choose(head)
@@ -246,15 +255,14 @@ func (s *Service) fallback(head voter.Head) block.Cut {
 	return s.Lanes.Fallback(head.State.Cut(), s.credits(head), lane.MaxBlockWork)
 }
 
-// credits is how much of each lane this validator's cuts may read. After a wasted turn that is only what the witnesses
+// credits is how much of each lane this validator's cuts may read. For a careful cut that is only what the witnesses
 // have already, or liars could spoil one honest cut after another with batches that they give to its proposer alone.
-// The same goes while this validator is warned, since another spoiled cut would have it passed over.
 func (s *Service) credits(head voter.Head) lane.Credits {
 	credits := head.State.Budget().Credits()
 	if s.WaitsForLaggards() {
 		credits = s.Lanes.OnlyHeld(head.State.Cut(), credits, lagLimit(head))
 	}
-	if s.Standing.IsInARow() || s.Standing.IsWarned(s.Self, time.Now()) {
+	if s.Outlook.MustBeCareful() {
 		return s.Lanes.OnlySpread(head.State.Cut(), credits)
 	}
 	return credits

@@ -13,6 +13,9 @@ import (
 // timedBlocks is how many recent blocks the time of the next commit is guessed from.
 const timedBlocks = 15
 
+// promptReading is how long a cut may take to read while gossip keeps up, and liars withhold no batches.
+const promptReading = 75 * time.Millisecond
+
 // timing decides when an early round takes its cut.
 //
 // A block cannot be proposed before its parent has committed. One that is ready sooner only grows stale, and every
@@ -20,6 +23,7 @@ const timedBlocks = 15
 type timing struct {
 	mu       sync.Mutex
 	toCommit []time.Duration // from each recent block's cut to its commit here, oldest first
+	readings []time.Duration // how long each recent cut took to read, oldest first
 	match    time.Duration   // how long the last match took here
 	overhead time.Duration   // how much longer than its match this validator's last round without a certificate took
 }
@@ -42,10 +46,29 @@ func (t *timing) follow(ctx context.Context, heads *watch.Value[voter.Head]) err
 func (t *timing) committed(sinceCut time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.toCommit = append(t.toCommit, sinceCut)
-	if len(t.toCommit) > timedBlocks {
-		t.toCommit = slices.Delete(t.toCommit, 0, 1)
-	}
+	t.toCommit = withNewest(t.toCommit, sinceCut)
+}
+
+func (t *timing) read(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readings = withNewest(t.readings, took)
+}
+
+// readsPromptly reports whether the batches of most cuts are here when the cut comes.
+func (t *timing) readsPromptly() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.readings) == 0 || median(t.readings) < promptReading
+}
+
+func withNewest(recent []time.Duration, newest time.Duration) []time.Duration {
+	recent = append(recent, newest)
+	return recent[max(len(recent)-timedBlocks, 0):]
+}
+
+func median(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2]
 }
 
 func (t *timing) matched(took time.Duration) {
@@ -67,8 +90,7 @@ func (t *timing) nextCut(parentCut time.Time) time.Time {
 	if len(t.toCommit) == 0 {
 		return parentCut
 	}
-	median := slices.Sorted(slices.Values(t.toCommit))[len(t.toCommit)/2]
-	return parentCut.Add(median - t.match - t.overhead)
+	return parentCut.Add(median(t.toCommit) - t.match - t.overhead)
 }
 
 // awaitCutTime waits until it is time for the cut after parent, or until parent's height has been decided.

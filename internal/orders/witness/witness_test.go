@@ -3,11 +3,9 @@ package witness
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -147,29 +145,10 @@ func TestAWitnessWorksOnlyForTheProposer(t *testing.T) {
 	}
 }
 
-// suspicions takes what a jury would tell the other validators.
-type suspicions struct {
-	mesh.Network
-	bits atomic.Int32
-}
+// deafMesh delivers nothing.
+type deafMesh struct{ mesh.Network }
 
-func (*suspicions) Handle(mesh.Kind, func(int, []byte)) {}
-func (s *suspicions) Broadcast(_ mesh.Kind, msg []byte) { s.bits.Store(int32(msg[0])) }
-
-func TestAnAnnouncementEndsASilenceAndAsksForNoWork(t *testing.T) {
-	n, told, answers := newNetwork(t), new(suspicions), newAnswers(4)
-	announcer, hearer := n.validators[0], n.validators[1]
-	go conduct.NewJury(hearer.Standing, 1, told, func() time.Duration { return 0 }).Run(t.Context())
-	hearer.Standing.Awaiting(0, 1, time.Minute, time.Now())
-	meshtest.Eventually(t, "the silent proposer is suspected", func() bool { return told.bits.Load() == 1 })
-
-	announcer.answers.Store(answers)
-	announcer.Announce()
-	meshtest.Eventually(t, "it is cleared", func() bool { return told.bits.Load() == 0 })
-	if len(answers.queue) > 0 {
-		t.Fatalf("it was answered: %+v", <-answers.queue)
-	}
-}
+func (deafMesh) Handle(mesh.Kind, func(int, []byte)) {}
 
 func TestNineteenLiarsCannotSteerTheTally(t *testing.T) {
 	g := testkit.Genesis(60, 1)
@@ -299,7 +278,7 @@ func TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady(t *testing.T) 
 	// Two others are enough to certify the block. This test's turns would not let its proposer take it up after the commit.
 	meshtest.Eventually(t, "it has witnessed its own block", func() bool {
 		header, err := wire.Decode[block.Header](ready[0])
-		return err == nil && indexOfHeader(v.signedHeaders.Load(), header.Hash()) >= 0
+		return err == nil && slices.Contains(v.signedHeaders.Load(), header.Hash())
 	})
 	n.decide(0, first)
 	var own voter.Head
@@ -323,7 +302,7 @@ func TestALiarsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
 	if bytes.Equal(n.propose(1)[0], honest[0]) {
 		t.Fatal("the cut of an honest failure was taken over")
 	}
-	next.Standing.Lied(0, time.Now())
+	next.outlook().caughtFirst.Store(true)
 	// On a slow machine the cut can go stale first, which is then no test of this.
 	meshtest.Eventually(t, "a block is inherited", func() bool {
 		failed := n.propose(0)

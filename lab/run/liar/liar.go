@@ -21,7 +21,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
-	"github.com/halyard-exchange/halyard/internal/consensus/skip"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
@@ -43,7 +42,7 @@ type liar struct {
 	logger  *slog.Logger
 	plot    atomic.Pointer[Plot]
 	head    atomic.Pointer[watch.Value[voter.Head]] // nil until the engine starts
-	monitor atomic.Pointer[engine.Monitor]          // the honest one; nil until the engine starts
+	turn    atomic.Pointer[func() engine.Turn]      // nil until the engine starts
 	control atomic.Pointer[mesh.Network]            // nil until the validator is assembled
 	told    sync.Map                                // has a key for each behaviour that some liar has told in a turn
 
@@ -80,33 +79,10 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 		Settings: home.Config, Dir: home.DataDir(), Record: home.Record(), Logger: l.logger,
 		Taps: node.Taps{
 			Control: l.tapControl, Orders: l.origin.tapOrders, Seal: l.origin.seal, Lanes: l.lanes.tap,
-			Consensus: l.consensus.tap, Monitor: l.tapMonitor, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
+			Consensus: l.consensus.tap, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
+			Pardoned: l.pardoned(),
 		},
 	})
-}
-
-// shameless has a liar take its turn even when it knows that it is passed over.
-type shameless struct {
-	engine.Monitor
-	liar *liar
-}
-
-func (l *liar) tapMonitor(m engine.Monitor) engine.Monitor {
-	l.monitor.Store(&m)
-	return shameless{m, l}
-}
-
-// isSkipped reports whether most validators suspect this liar, and so do not wait for its turns.
-func (l *liar) isSkipped() bool {
-	tally := (*l.monitor.Load()).Tally(l.self, func(int) bool { return false })
-	return 2*tally.Suspecting > tally.Total
-}
-
-func (s shameless) Tally(proposer int, left func(validator int) bool) skip.Tally {
-	if proposer == int(s.liar.self) && len(s.liar.spells()) > 0 {
-		return skip.Tally{}
-	}
-	return s.Monitor.Tally(proposer, left)
 }
 
 // spells are those that this liar is under now.

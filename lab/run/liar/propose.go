@@ -74,6 +74,7 @@ type proposer struct {
 
 func (l *liar) tapApp(app engine.App, parts node.Parts) engine.App {
 	l.head.Store(parts.Head)
+	l.turn.Store(&parts.Turn)
 	return &proposer{App: app, liar: l, Parts: parts, hands: map[int]*hand{}}
 }
 
@@ -98,7 +99,7 @@ type turn struct {
 func (p *proposer) Propose(ctx context.Context, height uint64, round int32) [][]byte {
 	t := &turn{proposer: p, ctx: ctx, began: time.Now(), height: unit.Height(height), round: round}
 	t.state = p.Head.Load().State
-	t.txs = p.proposeHonestly(ctx, height, round)
+	t.txs = p.App.Propose(ctx, height, round)
 	plot := p.plot.Load()
 	var playable []int
 	for i, s := range plot.Spells {
@@ -118,20 +119,6 @@ func (p *proposer) Propose(ctx context.Context, height uint64, round int32) [][]
 	chosen := playable[p.played%len(playable)]
 	t.spell = plot.Spells[chosen]
 	return t.play(p.hands[chosen])
-}
-
-// skippedTurnWait is how long a liar that is skipped waits for witnesses.
-const skippedTurnWait = 100 * time.Millisecond
-
-// proposeHonestly runs the witness round. Once the others have left the liar's round it is likely to get
-// no answer. Waiting that out would put the liar behind the chain, where its API takes no clients.
-func (p *proposer) proposeHonestly(ctx context.Context, height uint64, round int32) [][]byte {
-	if len(p.spells()) > 0 && p.isSkipped() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, skippedTurnWait)
-		defer cancel()
-	}
-	return p.App.Propose(ctx, height, round)
 }
 
 // play makes one of the hand's moves, or else proposes honestly.

@@ -2,7 +2,6 @@ package liar
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -10,14 +9,14 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
 const (
 	// relayChannel is the engine's channel on which a proposer asks a peer to pass a block part on.
 	relayChannel = 0x24
-	// relayLead is the furthest ahead of its own height that a validator has ever relayed a part.
-	relayLead = 4
 	// relayInterval is shorter than a block, so that the lie is told of every height.
 	relayInterval = 100 * time.Millisecond
 )
@@ -28,24 +27,24 @@ const (
 func (l *liar) relayFutureHeights(ctx context.Context) {
 	part := must(types.NewPartSetFromData([]byte("anything"), types.BlockPartSizeBytes).GetPart(0).ToProto())
 	for watch.Sleep(ctx, relayInterval) == nil {
-		head := l.head.Load()
-		if head == nil || !l.does(workload.RelayHeight) {
+		turn := l.turn.Load()
+		if turn == nil || !l.does(workload.RelayHeight) {
 			continue
 		}
-		height := int64(head.Load().Height) + relayLead
-		message := &cmtcons.BlockPart{Height: height, Round: l.ownRound(height), Part: *part}
+		message := &cmtcons.BlockPart{Height: l.ownHeight((*turn)()), Part: *part}
 		l.consensus.sendToHonest(p2p.Envelope{ChannelID: relayChannel, Message: message})
 		l.count(workload.RelayHeight, 1)
 	}
 }
 
-// ownRound is the first round of a height in which this liar is the proposer. Only that round's
-// parts are relayed for it.
-func (l *liar) ownRound(height int64) int32 {
-	turns := l.genesis.Turns()
-	firstProposer := int((height - 1) % int64(len(turns)))
-	own := slices.Index(turns, l.self)
-	return int32((own - firstProposer + len(turns)) % len(turns))
+// ownHeight is a height to come that this liar opens, or else the furthest whose opener is known.
+// Only the parts of its own heights are relayed for it.
+func (l *liar) ownHeight(turn engine.Turn) int64 {
+	ahead := 1
+	for ahead < rota.Lookahead-1 && turn.Rota.Opener(ahead) != l.self {
+		ahead++
+	}
+	return int64(turn.Height) + int64(ahead)
 }
 
 func (c *consensus) sendToHonest(message p2p.Envelope) {

@@ -7,19 +7,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
-// The lies in this file use up the honest validators' deadline. A liar knows that deadline, since the honest
-// validator inside it has seen the same turns and has worked out the same one.
+// The lies in this file use up the honest validators' timeout, which a liar knows from the rota.
 
-// journey is about how long a proposal takes to reach the furthest validator, in the workloads' five regions.
-const journey = 130 * time.Millisecond
+// lastMomentMargin is how long before the timeout a liar sends its block. The others give the round up only once their
+// notices have crossed the network, and the block has that time for its own journey.
+const lastMomentMargin = 30 * time.Millisecond
 
-// sleepUntilDeadline returns that long before the others will stop waiting.
-func (t *turn) sleepUntilDeadline(margin time.Duration) {
+func (t *turn) sleepUntilLastMoment() {
 	due := t.began
 	if earliest := t.Head.Load().Earliest().Clock(); earliest.After(due) {
 		due = earliest
 	}
-	_ = watch.Sleep(t.ctx, time.Until(due.Add(t.Deadline()-margin))) // It ends early once the others have left.
+	_ = watch.Sleep(t.ctx, time.Until(due.Add(t.Turn().Timeout-lastMomentMargin))) // It ends early once the others have left.
 }
 
 // uselessBlock has a cut witnessed that reads nothing. Such a cut is level, and its block is not an empty one.
@@ -27,13 +26,13 @@ func (t *turn) uselessBlock() [][]byte {
 	nothing := block.Cut(t.state.Cut())
 	t.lanes.hiding.Store(&nothing)
 	defer t.lanes.hiding.Store(nil)
-	return t.proposeHonestly(t.ctx, uint64(t.height), t.round)
+	return t.App.Propose(t.ctx, uint64(t.height), t.round)
 }
 
 // stallInside proposes a useless block at the last moment at which it still commits.
 func (t *turn) stallInside() ([][]byte, bool) {
 	txs := t.uselessBlock()
-	t.sleepUntilDeadline(journey)
+	t.sleepUntilLastMoment()
 	return txs, true
 }
 

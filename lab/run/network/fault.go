@@ -203,7 +203,7 @@ func (n *Network) impose(c condition) error {
 }
 
 // proposers lists validators of equal power in the order that they are due to
-// propose, starting at height.
+// propose, starting at height. Once any has been passed over, the order is right but may begin elsewhere.
 func proposers(g *genesis.Genesis, height unit.Height) []int {
 	turns := g.Turns() // of heights 1 to n, which then repeat
 	first := int(height-1) % len(turns)

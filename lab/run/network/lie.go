@@ -27,6 +27,14 @@ func mayLie(w *workload.Workload, v int) bool {
 	return slices.Contains(all, v) || len(all) > 0 && w.Network.OrdersFaultsLate() && !w.Network.IsObserver(v)
 }
 
+// pardonsLiars reports whether the liars keep their turns to propose whatever they do with them.
+func (n *Network) pardonsLiars() bool {
+	w := n.Workload
+	return !n.RestLiars && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
+		return f.Kind == workload.Lie && liar.NeedMoreTurns(len(f.Slice(w.FaultOrder(nil))), f.Behaviours)
+	})
+}
+
 func overrun(w *workload.Workload) bool { return len(liars(w, w.FaultOrder(nil))) > w.Network.F() }
 
 // patienceAfterLoad is short if liars may have left validators on a branch that never grows.
@@ -52,6 +60,9 @@ func (n *Network) exited(err error) {
 // brief tells each liar when it is to lie, how, and with whom.
 func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error {
 	w := n.Workload
+	if n.pardonsLiars() {
+		n.Say("no proposer rests in this run, so that a few liars can tell many lies; pass --rest-liars to measure what lies really cost")
+	}
 	plot := &liar.Plot{Seed: w.Seed}
 	for _, f := range w.Faults {
 		if f.Kind == workload.Lie {

@@ -27,6 +27,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/devnet/ports"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/run/liar"
 	"github.com/halyard-exchange/halyard/lab/run/link"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -47,6 +48,8 @@ type Config struct {
 	Node     string   // the halyard binary
 	Relay    []string // a command that calls link.Serve
 	Liar     []string // a command that takes --home and calls liar.Run
+	// RestLiars has liars rest as in a real network, even if they then cannot tell all their lies.
+	RestLiars bool
 	// Patience is how long validators may take to start, or to catch up at the end.
 	Patience time.Duration
 	// Say tells the person watching of an event.
@@ -180,7 +183,13 @@ func (n *Network) newValidator(i int) *validator {
 		admin: halyardv1connect.NewAdminClient(n.client, url(adminPort)),
 		launch: func() (*process, error) {
 			command := []string{n.Node, "node"}
-			if mayLie(n.Workload, i) {
+			isPardoning := n.pardonsLiars() && !n.Workload.Network.IsObserver(i)
+			if isPardoning {
+				if err := liar.PardonAll(home); err != nil {
+					return nil, err
+				}
+			}
+			if isPardoning || mayLie(n.Workload, i) {
 				command = n.Liar
 			}
 			cmd := n.Cores.Command(i, len(n.validators), slices.Concat(command, []string{"--home", home}))

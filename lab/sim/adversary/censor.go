@@ -30,14 +30,14 @@ func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
 }
 
 func (c censor) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
-	if c.plot.row != nil {
+	if c.plot.row != nil && c.plot.row.waste != framing {
 		return from
 	}
 	return c.Lanes.Fallback(from, credits, room)
 }
 
 func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
-	if c.plot.row != nil {
+	if c.plot.row != nil && c.plot.row.waste != framing {
 		c.plot.row.awaitLastMoment(c.liar)
 		return from
 	}

@@ -49,13 +49,13 @@ type judge struct {
 
 	lastBlock   time.Time
 	lastCut     time.Time
-	lastCutBy   int       // the validator that made it
-	lastOpen    time.Time // when the last block came in which an order could fill
-	lastBeyondF time.Time // when more than f were last faulty
-	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
-	mayReset    bool      // so many saved books may have been lost that a block may declare the book empty
-	lostBeyondF bool      // more than f validators may have lost their data
-	mayHalt     bool      // a block on which validators are locked may have been lost, or the batches of one are held up
+	cutsBy      map[*machine]int // how many blocks with a cut each has made
+	lastOpen    time.Time        // when the last block came in which an order could fill
+	lastBeyondF time.Time        // when more than f were last faulty
+	lastUnwell  time.Time        // when an honest validator was last down, stalled or starting
+	mayReset    bool             // so many saved books may have been lost that a block may declare the book empty
+	lostBeyondF bool             // more than f validators may have lost their data
+	mayHalt     bool             // a block on which validators are locked may have been lost, or the batches of one are held up
 
 	usualStart *process // a restart from before the first lie
 }
@@ -72,7 +72,7 @@ func newJudge(w *world) *judge {
 	log := checker.Log{Note: w.note, Count: w.count, Fail: w.fail}
 	return &judge{
 		world: w, Checker: checker.New(w.genesis, log), blockIDs: make([]cmtproto.BlockID, 1), lastBlock: time.Now(),
-		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]heldCancel{},
+		cutsBy: map[*machine]int{}, signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]heldCancel{},
 		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{}, receipts: map[unit.ID][]receipt{},
 	}
 }
@@ -138,7 +138,7 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 		j.checkHiddenCancels(header.Height, fill)
 	}
 	j.lastCut = j.lastBlock
-	j.lastCutBy = d.Proposer
+	j.cutsBy[j.machines[d.Proposer]]++
 	if b.IsOpen() {
 		j.lastOpen = j.lastBlock
 	}

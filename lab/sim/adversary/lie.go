@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -146,11 +147,13 @@ func (p *plot) moved(at forge.Position, by *move, liar *machine) forge.Position 
 	at.Height += by.Height
 	at.Round += by.Round
 	if by.ownTurn && at.Height > 0 && at.Round >= 0 {
-		// This is the rotation of validators of equal power. Among others it is a guess.
-		turns := p.genesis.Turns()
-		n := int64(len(turns))
-		proposer := ((at.Height-1)%n + at.Round%n) % n
-		at.Round += (int64(slices.Index(turns, int(liar.id))) - proposer + n) % n
+		// This goes by the open height's order. For any other height it is a guess.
+		for more := range int64(len(p.machines)) {
+			if round := at.Round + more; p.turn.Rota != nil && p.turn.Rota.Proposer(int32(round&math.MaxInt32)) == int(liar.id) {
+				at.Round = round
+				break
+			}
+		}
 	}
 	return at
 }

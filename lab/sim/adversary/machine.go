@@ -77,8 +77,6 @@ type process struct {
 	meshes map[forge.Link]mesh.Network
 	parts  *node.Parts // nil until it has loaded its disk
 
-	monitor engine.Monitor // its own, without the tap
-
 	lastVotes map[p2p.ID]signrecord.Step // by peer
 
 	work      uint64 // the bytes that it has allocated
@@ -247,7 +245,7 @@ func (p *process) run(ctx context.Context, disk string) {
 		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Record: recordOn(disk), Logger: p.logger(),
 		Taps: node.Taps{
 			Control: p.tapMesh(forge.Control), Orders: p.tapMesh(forge.Orders), Annex: p.tapMesh(forge.Annex),
-			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor, Consensus: p.tapVotes,
+			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor, Consensus: p.tapVotes, Pardoned: p.neverRest,
 		},
 	})
 	switch {

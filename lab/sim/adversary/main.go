@@ -19,13 +19,13 @@ var planted string
 var (
 	debug = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
 	only  = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
-	// The next three run the worst cases, which the rota leaves out; a seed of -row=60 -spoil takes 7 minutes. Rows
+	// The next three run the worst cases, which the lineup leaves out; a seed of -row=60 -spoil takes 7 minutes. Rows
 	// measured the longest stall, 14.7 s. Turn them on after a change to turns or deadlines, and -extra after one to
 	// the budget or to halts. See journal/bug-44-turns-in-a-row.md, journal/bug-61-stays-slow.md and
 	// journal/bug-113-slow-blocks-never-trade.md.
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
-	extra    = flag.String("extra", "", "run only this scenario, which is not in the rota: crawl, halts or relapse")
+	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: crawl, framing, halts or relapse")
 	size     = flag.Int("validators", 0, "with -extra, the size of the network, if it is not to be drawn")
 )
 
@@ -65,7 +65,7 @@ func chosenScenario(seed uint64) string {
 func isComma(r rune) bool { return r == ',' }
 
 func isNoScenario(name string) bool {
-	return !slices.ContainsFunc(rota, func(s scenario) bool { return s.name == name })
+	return !slices.ContainsFunc(lineup, func(s scenario) bool { return s.name == name })
 }
 
 func replayCommand(seed uint64) string {

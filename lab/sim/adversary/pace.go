@@ -32,7 +32,7 @@ func (w *world) runCrawl() {
 func (w *world) reportOften() {
 	for range time.Tick(w.settings.Prices.Interval.Duration) {
 		for _, m := range w.machines {
-			if parts := m.running(); parts != nil {
+			if parts := m.running(); parts != nil && !m.malingers() {
 				parts.Gossip.Report(w.traders.Prices())
 			}
 		}

@@ -37,9 +37,7 @@ type act struct {
 	backsAll bool
 	// keepsStories has what they say of their lanes agree with the batches that they made for each victim.
 	keepsStories bool
-	// pardoned is explained at pardoner.
-	pardoned bool
-	censors  *censorship // or nil
+	censors      *censorship // or nil
 	// mutes has them send nothing of what the honest validators inside them would.
 	mutes bool
 }
@@ -65,12 +63,12 @@ func newPlot(w *world) *plot {
 
 // beginAct ends the act before, with whatever it had yet to send.
 func (p *plot) beginAct() {
-	a := &act{backsAll: dice.Chance(0.15), keepsStories: dice.Chance(0.6), pardoned: dice.Chance(0.6), mutes: dice.Chance(0.08)}
+	a := &act{backsAll: dice.Chance(0.15), keepsStories: dice.Chance(0.6), mutes: dice.Chance(0.08)}
 	honest := dice.Shuffled(p.honest())
 	split := dice.Between(1, len(honest)-1)
 	a.sides = [2][]*machine{honest[:split], honest[split:]}
 	p.act = a
-	p.note("a new act; backs all: %v, keeps stories: %v, pardoned: %v, mutes: %v", a.backsAll, a.keepsStories, a.pardoned, a.mutes)
+	p.note("a new act; backs all: %v, keeps stories: %v, mutes: %v", a.backsAll, a.keepsStories, a.mutes)
 	if dice.Chance(0.2) {
 		a.censors = &censorship{dice.OneOf(honest, honest, a.sides[0]), dice.OneOf(0, dice.Between(0, 2*time.Second))}
 		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)

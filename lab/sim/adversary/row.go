@@ -7,12 +7,14 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
 	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A waste is a way for a liar to use up its turn.
@@ -25,9 +27,9 @@ const (
 	lateCut   waste = "commit a cut that reads nothing at the last moment"
 	// The liars' clocks are as far ahead as witnesses allow, so that each next turn has to wait.
 	postdated waste = "commit a postdated cut that reads nothing"
-	// Liars say that their books trail until their turns are next, so that the others' deadlines are longer.
-	malinger waste = "show an empty block to a few, and malinger before"
-	// Each height then begins with the liar that has just made its parent, and whom the others have yet to pass over.
+	// A third of the liars report nothing, so that the timeout doubles after fewer of the others' turns.
+	malinger waste = "show an empty block to a few, while some malinger"
+	// A liar that makes an empty block in a later round may also be about to open a height.
 	staggered waste = "commit an empty block at the last moment, after the first has proposed nothing"
 )
 
@@ -41,14 +43,16 @@ const (
 	honestFirst = 6
 )
 
-// A row is f liars whose turns are adjacent. They never vote, so every step waits for the last honest validator.
+// A row is f liars whose turns are adjacent: the rounds of one height if they commit nothing, and otherwise the
+// first rounds of several. They never vote, so every step waits for the last honest validator.
 type row struct {
 	*world
 	waste waste
 	first *machine   // the liar whose turn comes first
 	few   []*machine // the honest validators that are shown a split block
 
-	spoilers *spoilers // or nil
+	malingerers []*machine
+	spoilers    *spoilers // or nil
 
 	proposer int       // the last liar whose turn has begun, or -1
 	sendAt   time.Time // the last moment for its block
@@ -61,19 +65,21 @@ func (w *world) runRow(seed uint64) {
 	if *spoiling {
 		first = len(turns) / 2 // There are then enough honest turns before theirs to double the deadline.
 	}
-	last := first + int(w.f()) - 1
-	for i, v := range turns {
-		w.machines[v].distance = farthest
-		w.machines[v].liar = first <= i && i <= last
+	waste := wastes[seed%uint64(len(wastes))]
+	liars := w.turnsFrom(first+1, waste)[:w.f()]
+	for _, m := range w.machines {
+		m.distance = farthest
+		m.liar = slices.Contains(liars, int(m.id))
 	}
-	w.row = &row{world: w, waste: wastes[seed%uint64(len(wastes))], first: w.machines[turns[first]], few: w.honest()[:2], proposer: -1}
+	w.pardonsLiars = false
+	w.row = &row{world: w, waste: waste, first: w.machines[liars[0]], few: w.honest()[:2], proposer: -1}
 	for _, m := range w.liars() {
 		if w.row.waste == postdated {
 			m.ahead = 500 * time.Millisecond
 		}
 	}
 	if w.row.waste == malinger {
-		go w.row.malinger(turns[first : last+1])
+		w.row.malingerers = w.those(func(m *machine) bool { return slices.Index(liars, int(m.id)) >= 2*len(liars)/3 })
 	}
 	tactic := string(w.row.waste)
 	if *spoiling {
@@ -81,25 +87,23 @@ func (w *world) runRow(seed uint64) {
 		tactic += ", and " + string(w.row.spoilers.spoil)
 	}
 	w.begin()
+	go w.reportOften() // Reports from before all are up would have some passed over, and the liars' turns would move.
 	if *spoiling {
 		// The first honest turn after a fresh cut is the easiest to spoil, so some seeds keep that for just before the row.
 		w.row.spoilers.spoilFrom(first - dice.OneOf(1, 2, int(w.f())))
 	}
 
-	if *spoiling {
-		last += 2 * suspectedBlocks
-	}
 	var longest time.Duration
-	for read, lastRead := w.honestTips(), time.Now(); w.judge.lastMaker(turns) <= min(last, len(turns)-2); time.Sleep(10 * time.Millisecond) {
+	var readAt unit.Height
+	lastHeight := unit.Height(first + len(liars) + rota.Lookahead)
+	for read, lastRead := w.honestTips(), time.Now(); readAt <= lastHeight; time.Sleep(10 * time.Millisecond) {
 		longest = max(longest, time.Since(lastRead))
 		if longest > checker.LongestStall {
 			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), tactic, checker.LongestStall)
 		}
 		if tips := w.honestTips(); !slices.Equal(tips, read) {
 			read, lastRead = tips, time.Now()
-			if *spoiling {
-				w.row.spoilers.requireNoneIsPassedOver()
-			}
+			readAt = w.judge.Height()
 		}
 	}
 	w.counts["milliseconds of stall, if liars in a row "+tactic] = int(longest.Milliseconds())
@@ -114,12 +118,25 @@ func (w *world) honestTips() (tips []block.Tip) {
 	return tips
 }
 
-// lastMaker is the place among the turns of the validator that made the last block with a cut.
-func (j *judge) lastMaker(turns []int) int {
-	if j.lastCut.IsZero() {
-		return 0
+// turnsFrom lists the proposers whose turns would follow each other from a height on, if all wasted them in that way.
+// Liars could not arrange that, since the rounds go by lots, but the promise of trading holds for the worst draw.
+func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
+	r := rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1)
+	for h := 1; len(proposers) < int(w.f()); h++ {
+		rounds := 1
+		if h == height && waste == staggered {
+			rounds = 2
+		} else if h == height && (waste == idle || waste == split || waste == malinger) {
+			rounds = int(w.f())
+		}
+		for round := range int32(rounds) {
+			if v := r.Proposer(round); h >= height && !slices.Contains(proposers, v) {
+				proposers = append(proposers, v)
+			}
+		}
+		r = r.After(rota.Block{Height: unit.Height(h), Maker: r.Proposer(int32(rounds - 1)), IsEmpty: h >= height})
 	}
-	return slices.Index(turns, j.lastCutBy)
+	return proposers
 }
 
 // withholds reports whether the liars keep a message from a validator.
@@ -131,29 +148,16 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 		return true // An honest lender's cut would end the stall.
 	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
-	case m.Kind.Name == mesh.KindSuspects.String():
-		return r.waste == malinger
-	case m.Kind == forge.Vote, r.waste == idle, r.waste == staggered && liar == r.first:
+	case r.waste == framing:
+		return !r.isLiarsTurn() && m.Kind != forge.Notice
+	case m.Kind == forge.Vote, m.Kind == forge.Notice, r.waste == idle, r.waste == staggered && liar == r.first:
 		return true
 	}
 	return (r.waste == split || r.waste == malinger) && !slices.Contains(r.few, to)
 }
 
-// malinger has each liar name itself as a suspect, which says that its book trails, until its turn is next.
-func (r *row) malinger(liars []int) {
-	for ; ; time.Sleep(100 * time.Millisecond) {
-		next := max(slices.Index(liars, r.proposer), 0) + 1
-		for i, v := range liars {
-			suspects := make([]byte, (len(r.machines)+7)/8)
-			if i > next {
-				suspects[v/8] = 1 << (v % 8)
-			}
-			for _, m := range r.honest() {
-				r.machines[v].transmit(m, forge.Packet{Link: forge.Control, ID: byte(mesh.KindSuspects), Data: suspects})
-			}
-		}
-	}
-}
+// malingers reports whether a machine sends no price reports, and so is not ready.
+func (m *machine) malingers() bool { return m.row != nil && slices.Contains(m.row.malingerers, m) }
 
 // awaitLastMoment holds up a liar's cut until there is only just time to have it witnessed, so that it is dated late.
 func (r *row) awaitLastMoment(liar *machine) {
@@ -172,12 +176,16 @@ type rowApp struct {
 }
 
 func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs [][]byte) {
-	const journey = 2*farthest + 30*time.Millisecond
+	if a.waste == framing {
+		return a.App.Propose(ctx, height, round)
+	}
+	a.count("turns, if liars in a row " + string(a.waste))
+	const margin = 30 * time.Millisecond // The block travels while the others' notices do.
 	restoreClock := useClock(nil)
 	due := latest(time.Now(), a.parts.Head.Load().Earliest().Clock())
 	a.proposer = int(a.liar.id)
-	a.note("%v has a deadline of %v", a.liar, a.parts.Deadline())
-	a.sendAt = due.Add(a.parts.Deadline() - journey)
+	a.note("%v has a timeout of %v", a.liar, a.parts.Turn().Timeout)
+	a.sendAt = due.Add(a.parts.Turn().Timeout - margin)
 	restoreClock()
 	if a.waste == lateCut || a.waste == postdated {
 		txs = a.App.Propose(ctx, height, round) // Its censor chooses the cut.

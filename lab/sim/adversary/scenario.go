@@ -73,6 +73,7 @@ func (w *world) corrupt(justOne bool) {
 // begin starts the network, and returns when every validator is up.
 func (w *world) begin() {
 	w.plot = newPlot(w)
+	w.neverRest = w.pardoned()
 	w.note("%d validators, with turns %v; the liars are %v", len(w.machines), w.genesis.Turns(), w.liars())
 	for _, m := range w.machines {
 		m.start()

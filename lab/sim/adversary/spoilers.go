@@ -4,11 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A spoil is a way for a liar's lane to cost an honest proposer its turn.
@@ -29,35 +32,46 @@ var spoils = []spoil{mixed, confide, fork, restart, exclude, scatter}
 // They advertise all those batches, serve none, and witness no honest cut.
 type spoilers struct {
 	*row
-	spoil  spoil
-	lanes  []*spender
-	target int // the place among the turns of the last proposer that was struck at
-
-	suspected map[*machine]int // for how many fresh cuts on end
+	spoil spoil
+	lanes []*spender
+	from  uint64 // the height at which they begin
 }
 
-// spoilFrom strikes at every honest turn from that place on.
-func (s *spoilers) spoilFrom(place int) {
-	s.target = place
-	s.suspected = map[*machine]int{}
+// spoilFrom strikes at every honest turn after that height.
+func (s *spoilers) spoilFrom(height int) {
+	s.from = uint64(max(height, 0))
 	incarnation := uint64(time.Now().Add(time.Hour).UnixMilli())
 	for _, m := range s.liars() {
 		l := &spender{m, block.Tip{Incarnation: incarnation}, map[block.Tip]lane.Work{}}
 		s.give(l, new(lane.Contents), s.machines)
 		s.lanes = append(s.lanes, l)
 	}
+	go s.stayReady()
 }
 
-// awaiting is told whose block an honest validator is waiting for. The liars strike at the next two proposers.
-func (s *spoilers) awaiting(proposer int) {
-	turns := s.genesis.Turns()
-	place := slices.Index(turns, proposer)
-	isNews := place+2 > s.target && place < s.target+len(turns)/2
-	if s.lanes == nil || !isNews {
+// stayReady puts price reports in the lanes, without which their liars would get no turns.
+func (s *spoilers) stayReady() {
+	for ; ; time.Sleep(time.Second) {
+		for range s.lanes {
+			l := s.nextLane()
+			load := block.Load{Capacity: unit.Work(s.settings.Gossip.Capacity)}
+			report := &block.Report{Validator: l.id, Time: unit.TimeOf(time.Now()), Prices: s.traders.Prices(), Load: load}
+			report.Signature = signature.Sign(l.key, report.Message(s.genesis.ChainID))
+			s.give(l, &lane.Contents{Report: report}, s.machines)
+		}
+	}
+}
+
+// awaiting is told of each turn. The liars strike at the next two openers, and at the next round's proposer if there
+// is likely to be such a round.
+func (s *spoilers) awaiting(turn engine.Turn) {
+	if s.lanes == nil || turn.Height < s.from {
 		return
 	}
-	s.target = place + 2
-	victims := []*machine{s.machines[turns[(place+1)%len(turns)]], s.machines[turns[(place+2)%len(turns)]]}
+	victims := []*machine{s.machines[turn.Rota.Opener(1)], s.machines[turn.Rota.Opener(2)]}
+	if turn.Round > 0 || s.machines[turn.Rota.Opener(0)].liar {
+		victims = append(victims, s.machines[turn.Rota.Proposer(turn.Round+1)])
+	}
 	victims = slices.DeleteFunc(victims, func(m *machine) bool { return m.liar })
 	if len(victims) == 0 {
 		return
@@ -128,23 +142,4 @@ func (s *spoilers) withholds(to *machine, m forge.Message) bool {
 		return !to.liar
 	}
 	return false
-}
-
-// suspectedBlocks is for how many fresh cuts a suspicion may last. To withdraw one takes a journey.
-const suspectedBlocks = 2
-
-// requireNoneIsPassedOver follows each fresh cut. It fails if the liars, by adding their own suspicions, could go on
-// having an honest proposer skipped.
-func (s *spoilers) requireNoneIsPassedOver() {
-	for _, m := range s.honest() {
-		tally := m.process.monitor.Tally(int(m.id), nil)
-		if 2*(tally.Suspecting+s.f()) <= tally.Total {
-			delete(s.suspected, m)
-			continue
-		}
-		s.suspected[m]++
-		if s.suspected[m] > suspectedBlocks {
-			s.fail("liars that %s have had the honest %v suspected by %d", s.spoil, m, tally.Suspecting)
-		}
-	}
 }

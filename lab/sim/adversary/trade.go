@@ -35,7 +35,7 @@ func (w *world) submit(m *machine, e *envelope.Envelope) bool {
 func (w *world) reportPrices() {
 	for ; ; time.Sleep(reportEvery / time.Duration(len(w.machines))) {
 		for _, m := range dice.Shuffled(w.machines)[:2] {
-			if parts := m.running(); parts != nil {
+			if parts := m.running(); parts != nil && w.row == nil {
 				restore := useClock(m.clockError)
 				parts.Gossip.Report(w.traders.Prices())
 				restore()

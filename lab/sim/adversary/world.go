@@ -17,6 +17,7 @@ import (
 
 	cmtrand "github.com/cometbft/cometbft/libs/rand"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/simnet"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
@@ -35,12 +36,16 @@ type world struct {
 	machines  []*machine
 	processes map[*uint64]*process // by meter
 	plot      *plot
+	turn      engine.Turn     // the latest that any validator has come to
 	drip      *drip           // or nil
 	row       *row            // or nil
 	slowness  slowness        // or nil
 	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
 	traders   *traders.Traders
+
+	pardonsLiars bool  // see pardoned
+	neverRest    []int // what pardoned gave when the chain began
 
 	oldBlocksFrom time.Time      // see losesRequest
 	faultsToCome  sync.WaitGroup // see inflictAfter
@@ -77,6 +82,7 @@ func newWorld(validators int, hasHalts bool) *world {
 			Consensus: m.address(consensusPort), Control: m.address(controlPort), Orders: m.address(ordersPort),
 		})
 	}
+	w.pardonsLiars = dice.Chance(0.6)
 	w.judge = newJudge(w)
 	w.traders = traders.New(w.genesis, w.judge.Checker, time.Now)
 	replaceSystem(w)
@@ -111,8 +117,8 @@ var (
 	disaster = scenario{name: "disaster", play: (*world).runDisaster}
 )
 
-// rota gives each seed its scenario, from seed 1 on and round and round. Every kind comes early, so that a short run has them all.
-var rota = []scenario{
+// lineup gives each seed its scenario, from seed 1 on and round and round. Every kind comes early, so that a short run has them all.
+var lineup = []scenario{
 	{name: "spenders", play: (*world).runSpenders, validators: spendersNetwork},
 	{name: "clocks", play: (*world).runWrongClocks},
 	{name: "slow", play: (*world).runSlowMatches},
@@ -125,7 +131,9 @@ var rota = []scenario{
 }
 
 // extras are the scenarios that run only when they are asked for.
-var extras = map[string]func(*world){"crawl": (*world).runCrawl, "halts": (*world).runHalts, "relapse": (*world).runRelapse}
+var extras = map[string]func(*world){
+	"crawl": (*world).runCrawl, "framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse,
+}
 
 func scenarioOf(seed uint64) scenario {
 	if *rowAmong > 0 {
@@ -134,7 +142,7 @@ func scenarioOf(seed uint64) scenario {
 	if *extra != "" {
 		return scenario{name: *extra, play: extras[*extra], validators: *size}
 	}
-	return rota[(seed-1)%uint64(len(rota))]
+	return lineup[(seed-1)%uint64(len(lineup))]
 }
 
 func runSeed(seed uint64) seeds.Result {
@@ -142,10 +150,10 @@ func runSeed(seed uint64) seeds.Result {
 	return newWorld(s.validators, hasHalts(seed)).run(s.play)
 }
 
-// hasHalts reports whether a seed's genesis has the usual halt gap, as in every second round of the rota.
+// hasHalts reports whether a seed's genesis has the usual halt gap, as in every second round of the lineup.
 // In the other seeds no gap counts as a halt, so there cancel-only blocks can hide no fault.
 func hasHalts(seed uint64) bool {
-	round := (seed - 1) / uint64(len(rota))
+	round := (seed - 1) / uint64(len(lineup))
 	return *extra != "" || round%2 == 1
 }
 

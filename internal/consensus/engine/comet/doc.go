@@ -6,8 +6,8 @@
 //
 //	File         What is relied on                                        If it changed
 //	timeouts.go  Private fields, read by reflection                       A panic at the start
-//	             Each round begins by setting a propose timeout           Skipping stalls
-//	             A timeout is obeyed without the quorum that precedes it  Skipping stalls
+//	             Each round begins by setting a propose timeout           Rounds never end
+//	             A timeout is obeyed without the quorum that precedes it  A lost vote stalls its height
 //	             The ticker's channel is asked for at each loop           A crash loses signed votes
 //	consensus.go Callbacks run on the goroutine that owns the round       Data races
 //	             A round's first hook may set the valid block, and unlock A height may never be decided
@@ -17,6 +17,9 @@
 //	             The round that a block part names is ignored             Blocks are not taken
 //	             A stopped event bus takes events without blocking        Consensus blocks
 //	             IngestVerifiedBlock works on a running validator         No catching up
+//	proposer.go  The proposer is read from one field, which may be set    No block is accepted
+//	             The next height begins with the state that was saved     Early proposals are dropped
+//	             The app's hash may be of any length                      No block is accepted
 //	gossip.go    The reactor broadcasts through its switch                Repair stops, or floods
 //	             Its gossip ends when a peer says that it has stopped     Repair floods
 //	             It announces a wrong step when it ingests block 1        The mending is no longer needed
@@ -32,6 +35,6 @@
 //	             A failed replay leaves the private log open              A panic, or a log left open
 //	             A log that is set before the start is used               A lock's block is lost in a power cut
 //
-// The package has no policy. When to skip a round or help a peer is decided in package engine, and what CometBFT
+// The package has no policy. When to give up a round or help a peer is decided in package engine, and what CometBFT
 // fails to check in a block or a vote is checked in package intake.
 package comet

@@ -36,8 +36,8 @@ func (t Timeout) Fire(step cstypes.RoundStepType) {
 
 // TimeoutHooks take over CometBFT's timeouts.
 type TimeoutHooks struct {
-	// Wanted receives each timeout in place of CometBFT's ticker. For RoundStepPropose and
-	// RoundStepPrecommitWait it may call RoundState.
+	// Wanted receives each timeout in place of CometBFT's ticker. For any step but
+	// RoundStepNewHeight it may call RoundState.
 	Wanted func(Timeout)
 	// Idle is called between messages, whenever all of this validator's own are in the log. It may call RoundState.
 	Idle func()
@@ -46,7 +46,7 @@ type TimeoutHooks struct {
 // InterceptTimeouts installs the hooks. It must be called before state is given its logger.
 //
 // It also holds back every timeout until this validator's own messages are in the write-ahead log. Otherwise a
-// validator that skips rounds would sign faster than it logs, and a crash would lose votes that a round may need
+// validator whose timeouts are zero could sign faster than it logs, and a crash would lose votes that a round may need
 // and that the signer will not sign again.
 func InterceptTimeouts(state *consensus.State, hooks TimeoutHooks) {
 	ownMessages := reflect.ValueOf(state).Elem().FieldByName("internalMsgQueue")

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 // bytes could stand for an empty signature or transaction that takes a hundred.
 func (r Rules) checkSizes(encoded []byte) error {
 	room := map[protowire.Number]int64{
-		headerField:     types.MaxHeaderBytes,
+		headerField:     types.MaxHeaderBytes + int64(rota.MaxBytes(r.Validators.Size())), // The app's hash carries the rota.
 		dataField:       r.MaxBlockBytes,
 		evidenceField:   MaxEvidenceBytes,
 		lastCommitField: types.MaxCommitBytes(r.Validators.Size()),

@@ -41,11 +41,6 @@ type (
 		Height unit.Height
 		Parent unit.Hash
 	}
-	progress struct {
-		Height   unit.Height
-		Proposer unit.Validator
-		Took     unit.Time
-	}
 	loan struct {
 		Slot slot
 		Cut  block.Cut
@@ -125,7 +120,6 @@ type (
 		Signer block.Endorsement
 	}
 
-	suspects struct{ Bits rest }
 	bulletin struct {
 		Clock                       unit.Time
 		Height, BookHeight          unit.Height
@@ -155,7 +149,8 @@ type (
 		Commit *cmtproto.Commit
 		Block  []byte
 	}
-	wish struct {
+	notice struct{ Height, Round int64 }
+	wish   struct {
 		Parts         bool
 		Height, Round int64
 	}

@@ -42,6 +42,7 @@ const (
 	answerChannel   = 0x26
 	getBlockChannel = 0x27
 	blockChannel    = 0x28
+	noticeChannel   = 0x2d
 	wishChannel     = 0x2e
 	sketchChannel   = 0x2f
 )
@@ -77,6 +78,7 @@ var (
 	Request = meshKind[request](Control, mesh.KindRequest, 8)
 	Vote    = consensusKind[cmtcons.Vote]("vote", consensus.VoteChannel, 20)
 	Block   = consensusKind[proposedBlock]("block", consensus.DataChannel, 20)
+	Notice  = consensusKind[notice]("notice", noticeChannel, 4)
 	Propose = consensusKind[cmtcons.Proposal]("proposal", consensus.DataChannel, 4)
 )
 
@@ -85,7 +87,7 @@ var Kinds = slices.Concat(ConsensusKinds, LaneKinds, RecoveryKinds)
 
 // ConsensusKinds decide which block is next. A block is a proposal with all of its parts, taken as one message.
 var ConsensusKinds = []*Kind{
-	Vote, Block, Propose,
+	Vote, Block, Propose, Notice,
 	consensusKind[cmtcons.BlockPart]("part", consensus.DataChannel, 4),
 	consensusKind[cmtcons.ProposalPOL]("proposal-pol", consensus.DataChannel, 1),
 	consensusKind[cmtcons.NewRoundStep]("round-step", consensus.StateChannel, 3),
@@ -99,7 +101,6 @@ var ConsensusKinds = []*Kind{
 	consensusKind[proposedBlock]("sketched-block", sketchChannel, 4),
 	consensusKind[sketch]("sketch", sketchChannel, 1),
 	consensusKind[wish]("wish", wishChannel, 1),
-	meshKind[suspects](Control, mesh.KindSuspects, 2),
 }
 
 // LaneKinds spread the orders, and have a cut of them witnessed.
@@ -115,8 +116,6 @@ var LaneKinds = []*Kind{
 	meshKind[verdict](Control, mesh.KindVerdict, 3),
 	meshKind[fetch](Control, mesh.KindFetch, 1),
 	meshKind[result](Control, mesh.KindResult, 2),
-	meshKind[slot](Control, mesh.KindPresence, 1),
-	meshKind[progress](Control, mesh.KindProgress, 1),
 }
 
 // RecoveryKinds bring back a validator that has been away.

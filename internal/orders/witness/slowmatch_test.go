@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -51,41 +50,38 @@ func TestATurnLastsAsLongAsItsMatchNeeds(t *testing.T) {
 	}
 }
 
-func TestLiarsCannotEarnOvertimeByTheirWord(t *testing.T) {
-	const self, height = 59, 5
-	validators := testkit.Genesis(60, 1).Validators
-	var times matchTimes
-	report := func(witness unit.Validator, h unit.Height, seconds unit.Time) time.Duration {
-		times.note(witness, &progress{Height: h, Took: seconds * unit.Second})
-		return times.credible(validators, self, height)
+// Bug 360. The cut was fresh when the turn began, and every book would have to match another for as long again.
+func TestAnEarlyCutIsNotDroppedForTheTimeThatItsMatchTook(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	const takes = cutLife + time.Second
+	for _, v := range n.validators {
+		v.Lanes = slowMatch{v.Lanes, takes}
 	}
-	for liar := range unit.Validator(19) {
-		if got := report(liar, height, 3600); got != 0 {
-			t.Fatalf("%d liars were believed that a match took %v", liar+1, got)
-		}
+	proposer, began := n.validators[0], time.Now()
+	proposer.Prepare(proposer.Head.Load())
+	b, err := block.Decode(n.propose(0))
+	if err != nil {
+		t.Fatal(err)
 	}
-	if got := report(19, height-1, 2); got != 0 {
-		t.Errorf("a report of another height made it %v", got)
-	}
-	if got := report(19, height, 2); got != 2*time.Second {
-		t.Errorf("with one honest report of 2 s it is %v", got)
-	}
-	if got := report(self, height, 3); got != 3*time.Second {
-		t.Errorf("after 3 s of its own match it is %v", got)
+	if late := b.Header.Time.Clock().Sub(began); late >= takes {
+		t.Errorf("it took another cut after %v", late)
 	}
 }
 
-func TestEachEmptyBlockRaisesTheLimitOnOvertimeAndGivesNoneByItself(t *testing.T) {
+func TestEachEmptyBlockRaisesTheLimitOnAMatchAndStopsNoClockByItself(t *testing.T) {
 	n := newNetwork(t)
 	v := n.validators[1]
 	for empty := range 4 {
-		height := n.height() + 1
-		if got := v.Overtime(0, height); got != 0 {
-			t.Errorf("after %d empty blocks, an idle proposer has %v", empty, got)
+		if v.IsMatching(2) {
+			t.Errorf("after %d empty blocks, the clock stops for an idle proposer", empty)
 		}
-		v.onProgress(v.Self, &progress{Height: height, Took: 3600 * unit.Second})
-		if got := v.Overtime(0, height); got != 2*firstOvertimeLimit<<empty {
-			t.Errorf("after %d empty blocks, an endless match has %v", empty, got)
+		limit := 2 * firstMatchLimit << empty
+		for lasted, stopsClock := range map[time.Duration]bool{limit * 3 / 5: true, limit: false} {
+			v.desks[0].firstMatch.Store(&timedMatch{height: n.height() + 1, began: time.Now().Add(-lasted)})
+			if v.IsMatching(0) != stopsClock {
+				t.Errorf("after %d empty blocks, that a match of %v stops the clock is %v", empty, lasted, !stopsClock)
+			}
 		}
 		n.decide(0, nil)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -13,8 +12,8 @@ import (
 
 // wasteATurn has the validator find a proposer overdue.
 func (v *validator) wasteATurn() {
-	v.Standing.Awaiting(3, 1, time.Second, time.Now())
-	v.Standing.Overdue(3, time.Now())
+	v.outlook().attacked.Store(true)
+	v.outlook().careful.Store(true)
 }
 
 // nothingHasSpread is gossip that knows of no other holder of any batch.
@@ -35,21 +34,6 @@ func TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread(t *testing.T) {
 	v.wasteATurn()
 	if readsLane1(v.choose(head)) || readsLane1(v.fallback(head)) {
 		t.Error("after a wasted turn, a cut still names what only its proposer may have")
-	}
-}
-
-func TestAProposerWhoseOwnTurnWasWastedWaitsForBatchesToSpread(t *testing.T) {
-	v := newNetwork(t).validators[0]
-	v.Lanes = nothingHasSpread{v.Lanes}
-	head := v.Head.Load()
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	if _, err := v.Propose(ended); err == nil {
-		t.Fatal("it made a block in no time")
-	}
-	v.Standing.Decided(conduct.Decision{Height: head.Height + 1, Maker: 1}, time.Now())
-	if v.choose(head)[1] != head.State.Cut()[1] {
-		t.Error("its cut still names what only its proposer may have")
 	}
 }
 

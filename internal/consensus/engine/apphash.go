@@ -1,0 +1,99 @@
+package engine
+
+// This file keeps the rota in the chain.
+//
+// What CometBFT calls the app's hash may be of any length. Here it is the app's root, followed by the whole rota of the
+// next height if that height has one and is not the first that does. So each header carries the rota by which it was
+// proposed, under a quorum's signatures. A validator that restarts, jumps or is restored needs no other record of it,
+// and one that worked out another rota would refuse the next block at once.
+
+import (
+	"crypto/sha256"
+
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A RotaConfig has proposers and timeouts follow from the committed blocks. It must be the same on every validator.
+type RotaConfig struct {
+	Network rota.Network
+	// From is the first height that has a rota, and at least 1.
+	From int64
+	// Ledger describes the app's state after the last block that it has applied or adopted.
+	Ledger func() rota.Ledger
+}
+
+func (c *RotaConfig) covers(height int64) bool { return c != nil && height >= c.From }
+
+// splitAppHash returns the app's root and the encoded rota, which may be empty.
+func splitAppHash(appHash []byte) (root, encodedRota []byte) {
+	size := min(len(appHash), sha256.Size)
+	return appHash[:size:size], appHash[size:]
+}
+
+// decode returns the rota of a height that has one, given the app's hash before that height.
+func (c *RotaConfig) decode(height int64, appHash []byte) (*rota.Rota, error) {
+	if height == c.From {
+		return rota.First(c.Network, unit.Height(height)), nil
+	}
+	_, encoded := splitAppHash(appHash)
+	return rota.Decode(c.Network, unit.Height(height), encoded)
+}
+
+// appHashAfter returns the app's hash after a block with so many txs, and the rota in that hash, if any.
+// The block must be the app's last, and root the app's root.
+func (e *Engine) appHashAfter(header *types.Header, txs int, root [32]byte) ([]byte, *rota.Rota, error) {
+	c := e.cfg.Rota
+	if !c.covers(header.Height) {
+		return root[:], nil, nil
+	}
+	before, err := c.decode(header.Height, header.AppHash)
+	if err != nil {
+		return nil, nil, err
+	}
+	next := before.After(rota.Block{
+		Height: unit.Height(header.Height), Maker: e.roster.index(header.ProposerAddress),
+		Time: unit.TimeOf(header.Time), IsEmpty: txs == 0, Ledger: c.Ledger(),
+	})
+	return next.Append(root[:]), next, nil
+}
+
+// storedAppHash returns the app's hash after a block that the app applied before this start. It is made of the app's
+// own root, so that CometBFT still compares that with the chain's.
+func (s *stores) storedAppHash(height int64, root [32]byte) ([]byte, error) {
+	state, err := s.state.Load()
+	if err != nil {
+		return nil, err
+	}
+	// If the state is a block behind the app, CometBFT ignores this hash, and uses the one that it saved with that block.
+	stored := state.AppHash
+	if height < state.LastBlockHeight {
+		next := s.blocks.LoadBlockMeta(height + 1)
+		if next == nil {
+			return nil, ErrDamaged
+		}
+		stored = next.Header.AppHash
+	}
+	_, encodedRota := splitAppHash(stored)
+	return append(root[:], encodedRota...), nil
+}
+
+// openSchedule begins the schedule at the height after a state.
+func (e *Engine) openSchedule(state sm.State) error {
+	e.schedule = newSchedule(state, e.roster)
+	if e.cfg.Rota == nil {
+		return nil
+	}
+	height := max(state.LastBlockHeight+1, e.cfg.Rota.From)
+	r, err := e.cfg.Rota.decode(height, state.AppHash)
+	e.schedule.follow(height, r)
+	return err
+}
+
+// opener returns the address of the first proposer of the open height.
+func (e *Engine) opener(height int64) types.Address {
+	return e.addresses[e.schedule.proposer(position{height: height})]
+}

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// useRota has the heights from that one on go by a rota. It knows of no reports, so everyone is ready.
+func (w *network) useRota(from int64) {
+	network := rota.Network{Validators: slices.Repeat(genesis.Validators{{Power: 1}}, len(w.configs)), Draw: w.rotation()}
+	for i := range w.configs {
+		w.configs[i].Rota = &RotaConfig{Network: network, From: from, Ledger: func() rota.Ledger { return rota.Ledger{} }}
+	}
+}
+
+// checkProposers works out each height's order afresh, and requires that its block was made in some round up to the one
+// that decided it.
+func (w *network) checkProposers(validator int) {
+	w.t.Helper()
+	cfg, order := w.configs[validator].Rota, w.rotation()
+	r := rota.First(cfg.Network, unit.Height(cfg.From))
+	for height := 1; height <= w.apps[validator].height(); height++ {
+		d, _ := w.apps[validator].block(height)
+		var entitled []int
+		for round := range d.Round + 1 {
+			if cfg.covers(int64(height)) {
+				entitled = append(entitled, r.Proposer(round))
+			} else {
+				entitled = append(entitled, order[(height-1+int(round))%len(order)])
+			}
+		}
+		if !slices.Contains(entitled, d.Proposer) {
+			w.t.Fatalf("validator %d made block %d, and not one of %v", d.Proposer, height, entitled)
+		}
+		if cfg.covers(int64(height)) {
+			r = r.After(rota.Block{Height: unit.Height(height), Maker: d.Proposer, Time: unit.TimeOf(d.Time)})
+		}
+	}
+}
+
+func TestTheRotaTakesOverAtItsHeightAndOutlivesRestarts(t *testing.T) {
+	const from = 7
+	w := newNetwork(t, 4)
+	w.useRota(from)
+	for _, height := range []int{from - 2, from, from + 3, from + 10} {
+		w.start(w.all()...)
+		w.reach(height, w.all()...)
+		for v, e := range w.engines {
+			e.Stop()
+			w.apps[v].durable -= v // so that each replays another number of blocks
+		}
+	}
+	w.start(w.all()...)
+	w.reach(from+15, w.all()...)
+	w.checkProposers(3)
+}
+
+func TestAProposerThatHasFailedIsNotWaitedForAgain(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	live, idle := w.rotation()[:3], w.rotation()[3]
+	for i := range w.configs {
+		w.configs[i].Monitor = expecting(func(turn Turn) {
+			if turn.Height > 4 && turn.Rota.Opener(0) == idle && turn.Rota.Strikes(live[0])+turn.Rota.Strikes(live[1])+turn.Rota.Strikes(live[2]) == 0 {
+				t.Errorf("it opens height %d", turn.Height)
+			}
+		})
+	}
+	w.start(live...)
+	w.reach(20, live...)
+	w.checkProposers(live[0])
+}
+
+type turnWatcher struct {
+	trusting
+	expect func(Turn)
+}
+
+func expecting(expect func(Turn)) Monitor { return turnWatcher{expect: expect} }
+
+func (w turnWatcher) Expect(turn Turn) { w.expect(turn) }

@@ -1,0 +1,126 @@
+package rota
+
+// This file deals out the turns.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Lookahead is how many heights have their openers fixed, the open one included. A height's opener is its proposer
+// in round 0. It takes its cut before the height begins, and must know of its turn a height before that.
+const Lookahead = 3
+
+// Opener returns the proposer in round 0, so many heights after the open one. That must be under Lookahead.
+func (r *Rota) Opener(ahead int) int { return r.openers[ahead] }
+
+// Proposer returns the proposer in a round of the open height.
+func (r *Rota) Proposer(round int32) int { return r.order[int(round)%len(r.order)] }
+
+// IsPassedOver reports whether a validator opens no heights for a reason that its operator should look into: it is
+// not ready, or it rests after repeated failures. Any validator may have to rest now and then.
+func (r *Rota) IsPassedOver(v int) bool {
+	return !r.isReady(v) || r.seats[v].strikes > 1 && !r.eligible()[v]
+}
+
+// Strikes is how many of a validator's failed turns still count against it.
+func (r *Rota) Strikes(v int) int { return r.seats[v].strikes }
+
+// eligible says of each validator whether it may open a height: it is ready, and does not rest.
+//
+// The places for resting are limited, and go to the longest rests. Liars can make honest turns slow or fail, and must
+// not win half of the turns by that. So a network that is all ready keeps over twice the liars' power eligible.
+func (r *Rota) eligible() []bool {
+	validators := r.network.Validators
+	mostFaulty := validators.OneHonest() - 1
+	room := min(validators.Power()-(2*mostFaulty+1), (r.powerOf(r.isReady)-1)/2)
+
+	ready := r.those(r.isReady)
+	slices.SortStableFunc(ready, func(a, b int) int { return cmp.Compare(r.seats[b].rest, r.seats[a].rest) })
+	eligible := make([]bool, len(r.seats))
+	for _, v := range ready {
+		needsRest := r.seats[v].rest > 0 && !slices.Contains(r.network.Pardoned, v)
+		if needsRest && r.power(v) <= room {
+			room -= r.power(v)
+		} else {
+			eligible[v] = true
+		}
+	}
+	return eligible
+}
+
+// drawOpener moves the openers up by one height, and adds the next eligible validator of the draw.
+// The strongest has a turn in every lap of the draw, and the others in proportion to their power.
+func (r *Rota) drawOpener() {
+	eligible := r.eligible()
+	var strongest int64
+	for v := range eligible {
+		if eligible[v] {
+			strongest = max(strongest, r.power(v))
+		}
+	}
+	places := uint64(len(r.network.Draw))
+	for {
+		lap, v := r.drawn/places, r.network.Draw[r.drawn%places]
+		r.drawn++
+		if eligible[v] && hasTurnInLap(lap, uint64(r.power(v)), uint64(strongest)) {
+			copy(r.openers[:], r.openers[1:])
+			r.openers[Lookahead-1] = v
+			return
+		}
+	}
+}
+
+// hasTurnInLap is true in power out of every strongest laps, evenly spread.
+func hasTurnInLap(lap, power, strongest uint64) bool {
+	high, low := bits.Mul64(lap, power)
+	return bits.Rem64(high, low, strongest) < power
+}
+
+// The ranks in which validators have the rounds of a height.
+const (
+	openerRank = iota
+	readyRank
+	wastefulRank
+	unreadyRank
+)
+
+// drawRounds lists the proposers of the open height by round. Within a rank they go by lots, which depend only on the
+// draw and the height. Rests do not count, or liars could line up by having the honest between them rest.
+// Nor does any one validator keep the second round, or a liar there would gain every turn that it spoiled.
+func (r *Rota) drawRounds(height unit.Height) []int {
+	seed := wire.AppendUint([]byte("halyard/rota"), height)
+	for _, v := range r.network.Draw {
+		seed = wire.AppendUint(seed, uint64(v))
+	}
+	hashedSeed := unit.Sum(seed)
+
+	order := r.those(func(int) bool { return true })
+	ranks, lots := make([]int, len(r.seats)), make([]uint64, len(r.seats))
+	for _, v := range order {
+		ticket := unit.Sum(wire.AppendUint(hashedSeed[:], uint64(v)))
+		lots[v] = binary.BigEndian.Uint64(ticket[:]) / uint64(r.power(v))
+		ranks[v] = r.rank(v)
+	}
+	slices.SortStableFunc(order, func(a, b int) int {
+		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(lots[a], lots[b]))
+	})
+	return order
+}
+
+func (r *Rota) rank(v int) int {
+	switch s := r.seats[v]; {
+	case v == r.openers[0]:
+		return openerRank
+	case !s.isReady:
+		return unreadyRank
+	case s.hasWasted:
+		return wastefulRank
+	}
+	return readyRank
+}

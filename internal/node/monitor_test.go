@@ -1,0 +1,40 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestGossipHurriesOnlyBeforeACarefulCut(t *testing.T) {
+	const n = 7
+	links := meshtest.New(t, n)
+	v, err := Host(localNetwork(t, n)[0], 0, links.Listen(0), links.Listen(1), links.Listen(2), vfs.NewMem())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.Close()
+	m := monitor{v.node}
+	r := m.turn().Rota
+	if m.wary() || m.MustBeCareful() || !m.IsCalm() {
+		t.Error("it takes care while all is well")
+	}
+	failed := r.Opener(0)
+	if m.Expect(engine.Turn{Rota: r, Height: 1, Round: 1}); !m.wary() || !m.MustBeCareful() || m.IsCalm() {
+		t.Error("it takes no care after a failed round")
+	}
+	r = r.After(rota.Block{Height: 1, Maker: r.Proposer(1)})
+	for height := uint64(2); height < 2*n; height++ {
+		m.Expect(engine.Turn{Rota: r, Height: height})
+		isNear := r.Opener(0) == failed || r.Opener(1) == failed || r.Opener(2) == failed
+		if m.wary() != isNear {
+			t.Errorf("at height %d, that gossip hurries is %v", height, m.wary())
+		}
+		r = r.After(rota.Block{Height: unit.Height(height), Maker: r.Opener(0)})
+	}
+}

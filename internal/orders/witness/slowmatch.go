@@ -1,0 +1,92 @@
+package witness
+
+// A match cannot be interrupted, and some blocks are slow whatever their cut. If a turn had a fixed length, one such
+// block would fail in every turn, for good. So a validator's clocks stop while it matches the turn's first cut. Later
+// cuts do not count, or a liar could buy time by asking again. A limit keeps blocks coming even if a match never ends.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A proposer allows slowestWitness times its own match, since the witnesses that it needs may be that much slower.
+	slowestWitness = 2
+	// It allows at most firstMatchLimit before it offers an empty block. Each of those in a row doubles the limit.
+	firstMatchLimit   = 8 * time.Second
+	maxMatchDoublings = 8
+)
+
+// A timedMatch is this validator's match of the first cut of a turn. It is immutable.
+type timedMatch struct {
+	height       unit.Height
+	began, ended time.Time // ended is zero while the match runs
+}
+
+// timeMatch notes a match that begins now. The caller calls ended when it ends.
+func (d *desk) timeMatch(height unit.Height) (ended func()) {
+	began := time.Now()
+	d.firstMatch.Store(&timedMatch{height: height, began: began})
+	return func() { d.firstMatch.Store(&timedMatch{height, began, time.Now()}) }
+}
+
+// matchTime is how long this validator has spent on the proposer's cut for that height.
+func (d *desk) matchTime(height unit.Height) time.Duration {
+	switch m := d.firstMatch.Load(); {
+	case m == nil || m.height != height:
+		return 0
+	case m.ended.IsZero():
+		return time.Since(m.began)
+	default:
+		return m.ended.Sub(m.began)
+	}
+}
+
+// IsMatching reports whether this validator is matching a proposer's first cut. Its limit is twice the proposer's own,
+// so that the others are still waiting when the proposer gives up and offers an empty block.
+func (s *Service) IsMatching(proposer unit.Validator) bool {
+	m := s.desks[proposer].firstMatch.Load()
+	return m != nil && m.ended.IsZero() && time.Since(m.began) < 2*s.matchLimit()
+}
+
+func (s *Service) matchLimit() time.Duration {
+	return firstMatchLimit << min(s.Head.Load().Idle, maxMatchDoublings)
+}
+
+// timeLeftKey finds the function by which a context of withMatchTime says how long it has left.
+type timeLeftKey struct{}
+
+// withMatchTime returns a context for this validator's own turn at that height. It ends when ctx is cancelled, or when
+// both the deadline of ctx and the allowance for its match have passed.
+func (s *Service) withMatchTime(ctx context.Context, height unit.Height) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	live := s.serving.Load()
+	if !hasDeadline || live == nil {
+		return context.WithCancel(ctx)
+	}
+	timeLeft := func() time.Duration {
+		return time.Until(deadline) + min(slowestWitness*s.desks[s.Self].matchTime(height), s.matchLimit())
+	}
+	turn, end := context.WithCancelCause(context.WithValue(live.ctx, timeLeftKey{}, timeLeft))
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-turn.Done():
+		}
+		for errors.Is(ctx.Err(), context.DeadlineExceeded) && turn.Err() == nil && timeLeft() > 0 {
+			_ = watch.Sleep(turn, timeLeft())
+		}
+		end(ctx.Err())
+	}()
+	return turn, func() { end(nil) }
+}
+
+// hasTimeToRetry reports whether a turn has time left for another attempt.
+func hasTimeToRetry(ctx context.Context) bool {
+	timeLeft, isLimited := ctx.Value(timeLeftKey{}).(func() time.Duration)
+	return !isLimited || timeLeft() >= retryTime
+}
