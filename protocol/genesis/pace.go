@@ -14,7 +14,7 @@ const (
 	// FastestPace is the most blocks that founding puts into one usual interval.
 	FastestPace = 5
 	// blockWork is roughly what a busy block takes beyond the travel of its messages.
-	blockWork = 50 * time.Millisecond
+	blockWork = 50 * unit.Millisecond
 )
 
 // RulesFor returns the default rules for validators that typically reach two thirds of the others within that round trip.
@@ -25,7 +25,7 @@ func RulesFor(roundTrip time.Duration) Rules {
 	r := DefaultRules()
 	for _, pace := range []unit.Time{1, 2, FastestPace} {
 		r.BlockInterval = UsualInterval / pace
-		if r.BlockInterval.Duration() <= roundTrip*3/2+blockWork {
+		if r.BlockInterval.Duration() <= roundTrip*3/2+blockWork.Duration() {
 			break
 		}
 	}
