@@ -41,7 +41,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -92,6 +92,10 @@ test-node: build node-packages ## Run the Node packages' tests, which start devn
 
 regressions: build ## Run the slow tests of past and open bugs, each in a process of its own with four cores
 	@$(TIDILY) $(LIST_SLOW_TESTS) | HALYARD=$(CURDIR)/bin/halyard GO=$(GO) xargs -r -n 2 -P $$((($(JOBS) + 3) / 4)) lab/regression.sh
+
+ways: build node-packages ## Time a fill through each client and API; pass flags in ARGS
+	@cd client/typescript && npx tsc -p test
+	@bin/halyard-lab ways --typescript client/typescript/build/test/time-orders.js $(ARGS)
 
 storm: build ## Record real nodes under faults, and judge the record by audit/promises.md; pass flags in ARGS
 	@$(TIDILY) node audit/storm/storm.mjs $(or $(ARGS),--schedule within --seed 1 --observers 1 --seconds 60)

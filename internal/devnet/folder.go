@@ -84,6 +84,9 @@ func (o Options) found(s *sites) (*genesis.Genesis, error) {
 	if o.MainnetReplay {
 		g.EIP712 = genesis.MainnetDomains(g.ChainID)
 	}
+	if o.RoundTrip != 0 {
+		g.Rules = genesis.RulesFor(o.RoundTrip)
+	}
 	g.Rules.DecreeNotice = o.DecreeNotice
 	if o.FundingInterval != 0 {
 		g.Rules.FundingInterval = unit.Time(o.FundingInterval.Microseconds())
