@@ -11,6 +11,11 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/collector"
 )
 
+// quarterOfThePeak gives each block a quarter of a second of peak.toml.
+var quarterOfThePeak = []string{
+	"rate = 120_000", "rate = 30_000", "life_s = 0.5", "life_s = 2", "life_s = 8", "life_s = 32", "life_s = 571", "life_s = 2284",
+}
+
 // halfAMillion gives each block a quarter of a second of half-a-million.toml.
 var halfAMillion = []string{
 	"rate = 120_000", "rate = 125_000", "life_s = 0.5", "life_s = 1", "life_s = 8", "life_s = 16", "life_s = 571", "life_s = 500",
@@ -25,7 +30,11 @@ var halfAMillion = []string{
 //	go test ./internal/core/match -run '^$' -bench Phases -cpu 8 -benchtime 30x
 func BenchmarkPhases(b *testing.B) {
 	go collector.Pace(b.Context(), 16<<30, slog.New(slog.DiscardHandler)) // as in a validator
-	f := newFloor(b, halfAMillion...).open(b, false)
+	b.Run("peak", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quarterOfThePeak...).open(b, false)) })
+	b.Run("half-a-million", func(b *testing.B) { benchmarkPhases(b, newFloor(b, halfAMillion...).open(b, false)) })
+}
+
+func benchmarkPhases(b *testing.B, f *floor) {
 	spent := map[string]time.Duration{}
 	var cpu time.Duration
 	var fills, allocated uint64
