@@ -19,6 +19,9 @@ const sameRequest = 0
 // siblingBytes is the most that such an order takes: that mark, an index in the list and one in the request.
 const siblingBytes = 1 + 3 + 2
 
+// leastSignedBytes is less than any order takes that has a signature of its own.
+const leastSignedBytes = 96
+
 // firstUses gives the index in a list of the first order of each request.
 type firstUses map[string]int
 
@@ -58,7 +61,12 @@ func appendOrders(b []byte, orders []envelope.Excerpt) []byte {
 
 func readOrders(r *wire.Reader) (orders []envelope.Excerpt) {
 	firsts, requestBytes := firstUses{}, 0
-	for i, n := 0, r.Count(2*MaxMatches); i < n && r.Err() == nil; i++ {
+	n := r.Count(2 * MaxMatches)
+	// Room is reserved by the bytes that have come, and not by the count that they claim.
+	if room := min(n, len(r.Rest())/leastSignedBytes); room > 0 {
+		orders = make([]envelope.Excerpt, 0, room)
+	}
+	for i := 0; i < n && r.Err() == nil; i++ {
 		if rest := r.Rest(); len(rest) > 0 && rest[0] == sameRequest {
 			orders = append(orders, readSibling(r, orders, firsts))
 			continue

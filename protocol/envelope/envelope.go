@@ -237,7 +237,8 @@ func (x *Excerpt) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 	}
 	var stack [128]byte
 	root, _ := merkle.Climb(merkle.Leaf(x.Action.Append(stack[:0])), int(x.Index), int(x.Count), x.Path)
-	batch.Add(x.Key, x.Message(g.ChainID, root), x.Signature)
+	var message [messageBytes]byte
+	batch.Add(x.Key, x.appendMessage(message[:0], g.ChainID, root), x.Signature)
 }
 
 // Append encodes x.
@@ -264,10 +265,11 @@ func (x *Excerpt) Read(r *wire.Reader) {
 		return
 	}
 	x.Action.Read(r)
-	for range merkle.PathLen(int(x.Index), int(x.Count)) {
-		var sibling unit.Hash
-		r.Fill(sibling[:])
-		x.Path = append(x.Path, sibling)
+	if siblings := merkle.PathLen(int(x.Index), int(x.Count)); siblings > 0 {
+		x.Path = make([]unit.Hash, siblings)
+		for i := range x.Path {
+			r.Fill(x.Path[i][:])
+		}
 	}
 }
 

@@ -78,10 +78,13 @@ func Of[T any, P interface {
 	Append([]byte) []byte
 }](items []T) Tree {
 	var buf []byte
-	return Build(len(items), func(i int) unit.Hash {
-		buf = P(&items[i]).Append(append(buf[:0], 0))
-		return unit.Sum(buf)
-	})
+	return Build(len(items), func(i int) unit.Hash { return LeafOf(P(&items[i]), &buf) })
+}
+
+// LeafOf is the Leaf of an item's encoding. It overwrites scratch, which spares copying a long item.
+func LeafOf[P interface{ Append([]byte) []byte }](item P, scratch *[]byte) unit.Hash {
+	*scratch = item.Append(append((*scratch)[:0], 0))
+	return unit.Sum(*scratch)
 }
 
 // Len is the number of leaves.

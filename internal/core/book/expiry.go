@@ -119,9 +119,12 @@ func (b *Book) fileExpiries(s *section) {
 		}
 	}
 	slices.SortStableFunc(s.additions, byArrival)
-	for _, a := range s.additions {
-		b.pushExpiry(s, a.order)
-		s.filings = grow.Append(s.filings, filing{order: a.order})
+	for additions := range slices.Chunk(s.additions, ordersAhead) {
+		b.prefetchTails(s, additions)
+		for _, a := range additions {
+			b.pushExpiry(s, a.order)
+			s.filings = grow.Append(s.filings, filing{order: a.order})
+		}
 	}
 	s.additions = grow.Reuse(s.additions)
 

@@ -1,6 +1,11 @@
 package book
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // A large book's time goes in waiting for memory: an action follows a handful of
 // references, each to a cold cache line, and each only when the last has arrived.
@@ -40,6 +45,39 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 		sum += uint64(found[i].Account.Resting(found[i].Market, unit.Buy).Untied) // the other side is beside it
 	}
 	home.prefetched += sum
+}
+
+// PrefetchAccounts prepares for finding accounts. Within ByShard they must all be of the caller's shard.
+func (b *Book) PrefetchAccounts(addresses []unit.Address) {
+	for some := range slices.Chunk(addresses, ordersAhead) {
+		var accounts [ordersAhead]*Account
+		for i, address := range some {
+			accounts[i] = b.find(address)
+		}
+		var sum uint64
+		for _, a := range accounts[:len(some)] {
+			if a != nil {
+				sum += uint64(a.ids.last) + a.hash + uint64(a.address[0]) + uint64(len(a.totals))
+			}
+		}
+		b.sections[shard.Of(some[0])].prefetched += sum
+	}
+}
+
+// Front fills room with a ladder's first orders, and returns the part that it has filled.
+// It stops at any order that may be postponed, so it changes nothing.
+func (b *Book) Front(market unit.Market, kind Ladder, room []Handle) []Handle {
+	d, count := b.ladder(market, kind), 0
+	for rank, l := range d.levels.all() {
+		if count == len(room) || d.hides(rank) {
+			break
+		}
+		for r := b.levels.at(l).head; r != 0 && count < len(room); r = b.orders.at(r).links[byPrice].next {
+			room[count] = Handle(r)
+			count++
+		}
+	}
+	return room[:count]
 }
 
 // prefetchEntries prepares for finding each hint's ID in its account's list, and sets its run.
@@ -118,6 +156,25 @@ func (b *Book) prefetchLevels(d *ladder, newcomers []newcomer) {
 		sum += uint64(b.orders.at(tail).links[byPrice].next + b.orders.at(newcomers[i].order).level)
 	}
 	d.prefetched += sum
+}
+
+// prefetchTails prepares for adding orders to their queues by expiry.
+func (b *Book) prefetchTails(s *section, additions []arrival) {
+	var queues [ordersAhead]*queue
+	for i, a := range additions {
+		queues[i] = s.queues[b.orders.at(a.order).Expiry]
+	}
+	var tails [ordersAhead]ref
+	for i, q := range queues[:len(additions)] {
+		if q != nil {
+			tails[i] = q.tail
+		}
+	}
+	var sum uint64
+	for i, tail := range tails[:len(additions)] {
+		sum += uint64(b.orders.at(tail).links[byExpiry].next + b.orders.at(additions[i].order).links[byExpiry].next)
+	}
+	s.prefetched += sum
 }
 
 // prefetchExpiries prepares for taking orders out of their queues by expiry.

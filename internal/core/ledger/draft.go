@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -72,6 +73,10 @@ type Draft struct {
 	payouts  charter.Payouts
 
 	shadow *shadow // nil unless BeginShadow was called
+
+	// These change nothing but speed: see prefetch.go and ExpectTraders.
+	prefetchedOrders, tradersPerShard int
+	prefetched                        uint64
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.
@@ -196,18 +201,18 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts}
 	r.Header.CancelOnly = d.mode.CancelOnly
+	edits := d.accountEdits() // It may add traders, which the notes read.
 	var hashing sync.WaitGroup
 	var notesHash unit.Hash
 	hashing.Go(func() { r.hashBody(digests) })
 	hashing.Go(r.hashLists)
-	hashing.Go(func() { notesHash = r.encodeNotes(d.parent, digests) })
+	hashing.Go(func() { notesHash = r.encodeNotes(d.parent, d.accountBefore, digests) })
 	hashing.Go(func() {
 		d.storeRecords()
 		next.reports, next.filled = d.reports.Freeze(), d.filled.freeze()
 		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
 		next.switches = d.switches.Freeze()
 	})
-	edits := d.accountEdits()
 	next.directory = d.parent.directory.with(edits)
 	next.watchlist = d.watching().with(edits)
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
@@ -272,7 +277,7 @@ func (s *State) Reset(height unit.Height) *Result {
 	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
 	next.resets++ // changes the root, so that a reset's certificate works once
 	r := &Result{State: &next, Header: block.Header{Reset: true}}
-	next.notesHash = r.encodeNotes(s, noDigests)
+	next.notesHash = r.encodeNotes(s, s.Account, noDigests)
 	next.seal()
 	r.hashBody(noDigests)
 	r.hashLists()
@@ -281,10 +286,13 @@ func (s *State) Reset(height unit.Height) *Result {
 
 // hashBody and hashLists fill in the part of the header that does not depend on the state.
 func (r *Result) hashBody(digests func() block.BookDigests) {
-	const orderBytes, matchBytes = 256, 48 // about; only to spare regrowing
-	back := r.Body.AppendBack(make([]byte, 0, orderBytes*len(r.Body.Orders)+matchBytes*len(r.Body.Matches)))
-	r.Body.Digests = digests() // It may have to wait, and so comes last.
-	r.EncodedBody = append(r.Body.AppendFront(nil), back...)
+	// The front is encoded last, since its digests may have to wait. Room is left for it, so that the rest need not move.
+	const orderBytes, matchBytes = 224, 12 // about; only to spare regrowing
+	room := len(r.Body.AppendFront(nil)) + block.DigestsBytes + binary.MaxVarintLen32
+	encoded := r.Body.AppendBack(make([]byte, room, 2*room+orderBytes*len(r.Body.Orders)+matchBytes*len(r.Body.Matches)))
+	r.Body.Digests = digests()
+	front := r.Body.AppendFront(nil)
+	r.EncodedBody = slices.Replace(encoded[max(room-len(front), 0):], 0, min(room, len(front)), front...)
 	r.Header.Body = unit.Sum(r.EncodedBody)
 }
 

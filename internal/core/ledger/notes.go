@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -91,9 +92,20 @@ type Holding struct {
 }
 
 // Notes describes r, which must be the effect of a block on parent.
-func (r *Result) Notes(parent *State) *Notes {
+func (r *Result) Notes(parent *State) *Notes { return r.notes(parent, parent.Account) }
+
+// An accountFinder gives an account as the parent has it.
+type accountFinder func(unit.Address) (*Account, bool)
+
+// accountBefore is the accountFinder for the parties to d's fills, which spares searching the parent again.
+func (d *Draft) accountBefore(address unit.Address) (*Account, bool) {
+	before := d.traders[shard.Of(address)][address].before
+	return before, before != nil
+}
+
+func (r *Result) notes(parent *State, before accountFinder) *Notes {
 	parent = parent.knowing(r.State.genesis)
-	n := &Notes{Fills: r.fillNotes(parent), Transfers: r.transfers()}
+	n := &Notes{Fills: r.fillNotes(before), Transfers: r.transfers()}
 	if r.State.time < parent.Market(0).NextFunding {
 		return n
 	}
@@ -116,8 +128,9 @@ func (r *Result) Notes(parent *State) *Notes {
 const notesProofBytes = len(unit.Hash{})
 
 // encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
-func (r *Result) encodeNotes(parent *State, digests func() block.BookDigests) unit.Hash {
-	r.ProvenNotes = r.Notes(parent).Append(make([]byte, notesProofBytes))
+func (r *Result) encodeNotes(parent *State, before accountFinder, digests func() block.BookDigests) unit.Hash {
+	const fillBytes = 20 // about; only to spare regrowing
+	r.ProvenNotes = r.notes(parent, before).Append(make([]byte, notesProofBytes, 256+fillBytes*len(r.Fills)))
 	if ofBook := digests(); ofBook != (block.BookDigests{}) { // It may have to wait, and so comes last.
 		all := Digests{ofBook, StepDigest(r.Body.Cut, r.Body.Usage)}
 		r.ProvenNotes = all.Append(r.ProvenNotes)
@@ -139,24 +152,32 @@ func DecodeNotes(proven []byte) (*Notes, error) {
 }
 
 // fillNotes takes the fills again, on copies of the positions alone.
-func (r *Result) fillNotes(parent *State) []FillNote {
+func (r *Result) fillNotes(before accountFinder) []FillNote {
 	type key struct {
 		account unit.Address
 		market  unit.Market
 	}
-	positions := make(map[key]margin.Position, len(r.Fills))
+	type holding struct {
+		size unit.Lots
+		cost wide.Int
+	}
+	places := make(map[key]int32, 2*len(r.Fills)) // in holdings
+	holdings := make([]holding, 0, 2*len(r.Fills))
 	trade := func(address unit.Address, f *block.Fill, side unit.Side) Effect {
-		p, seen := positions[key{address, f.Market}]
+		place, seen := places[key{address, f.Market}]
 		if !seen {
-			if a, ok := parent.Account(address); ok {
+			var p margin.Position
+			if a, ok := before(address); ok {
 				p = a.position(f.Market)
 			}
+			place = int32(len(holdings))
+			places[key{address, f.Market}], holdings = place, append(holdings, holding{p.Size, p.Cost})
 		}
-		start := p.Size
-		p.Funding = wide.Zero // as is the mark's, so that none is settled
+		start := holdings[place]
+		p := margin.Position{Size: start.size, Cost: start.cost} // Its funding is zero, as is the mark's, so none is settled.
 		closed := p.Trade(new(margin.Mark), side.Signed(f.Size), margin.LotValue(r.State.markets[f.Market].spec, f.Price))
-		positions[key{address, f.Market}] = p
-		return Effect{StartPosition: start, ClosedPnL: closed.Micros()}
+		holdings[place] = holding{p.Size, p.Cost}
+		return Effect{StartPosition: start.size, ClosedPnL: closed.Micros()}
 	}
 	notes := make([]FillNote, len(r.Fills))
 	for i := range notes {

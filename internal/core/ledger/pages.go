@@ -46,6 +46,8 @@ type recordTable struct {
 type recordEditor struct {
 	pages *trie.Editor[page]
 	count int
+
+	prefetched uint64 // see prefetch.go
 }
 
 // A recordEdit sets or deletes one record.
@@ -55,7 +57,9 @@ type recordEdit struct {
 	delete bool
 }
 
-func (t recordTable) edit() *recordEditor { return &recordEditor{t.pages.Edit(), t.count} }
+func (t recordTable) edit() *recordEditor {
+	return &recordEditor{pages: t.pages.Edit(), count: t.count}
+}
 
 func (e *recordEditor) freeze() recordTable { return recordTable{e.pages.Freeze(), e.count} }
 
@@ -114,7 +118,10 @@ func (e *recordEditor) next(k orderKey) (r orderRecord, found bool) {
 // apply makes edits, no two of which may have the same key. It sorts them, so as to copy each page once.
 func (e *recordEditor) apply(edits []recordEdit) {
 	slices.SortFunc(edits, func(a, b recordEdit) int { return a.key.compare(b.key) })
-	for len(edits) > 0 {
+	for prefetched := 0; len(edits) > 0; {
+		if prefetched <= 0 {
+			prefetched = e.prefetchFirst(edits)
+		}
 		account := edits[0].key.account
 		old, bound := e.pageOf(edits[0].key)
 		n := 1
@@ -124,8 +131,18 @@ func (e *recordEditor) apply(edits []recordEdit) {
 		edited := old.with(edits[:n])
 		e.count += len(edited) - len(old)
 		e.store(orderKey{account, bound}, edited)
-		edits = edits[n:]
+		edits, prefetched = edits[n:], prefetched-n
 	}
+}
+
+// prefetchFirst prepares for the first of some edits, and says for how many.
+func (e *recordEditor) prefetchFirst(edits []recordEdit) int {
+	keys := make([]orderKey, 0, ahead)
+	for i := range edits[:min(len(edits), ahead)] {
+		keys = append(keys, edits[i].key)
+	}
+	e.prefetched += e.prefetch(keys)
+	return len(keys)
 }
 
 // with returns a copy of p after some edits, which are in order of ID.

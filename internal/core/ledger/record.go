@@ -41,8 +41,12 @@ type orderKey struct {
 }
 
 // bytes sort by account and then by ID.
-func (k orderKey) bytes() []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 28), k.account[:]...), uint64(k.id))
+func (k orderKey) bytes() []byte { return k.append(make([]byte, 0, orderKeyBytes)) }
+
+const orderKeyBytes = 28
+
+func (k orderKey) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, k.account[:]...), uint64(k.id))
 }
 
 func (k orderKey) compare(other orderKey) int {
@@ -112,7 +116,7 @@ func (t *Trader) findStoredRecord(id unit.ID) (r orderRecord, found bool) {
 	if !found {
 		r, found = t.draft.filled.next(orderKey{t.address, id})
 		if !found {
-			return orderRecord{}, false
+			r.first = unbounded // which covers no ID
 		}
 		if *known == nil {
 			*known = map[traderOrder]orderRecord{}
@@ -126,11 +130,6 @@ type traderOrder struct {
 	trader *Trader
 	id     unit.ID
 }
-
-// ExpectFill says that an order is likely to trade in this block, and changes nothing but
-// speed. Looking for its record is a long walk through cold memory, which the account's
-// shard can take ahead of the trading. Call it only after Fold.
-func (t *Trader) ExpectFill(id unit.ID) { t.findStoredRecord(id) }
 
 // storeRecords puts the records of the block's orders in the table. That waits for the end
 // of the block, where it can run beside other work. Until then a fill does not touch the table.

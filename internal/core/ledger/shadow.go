@@ -39,6 +39,8 @@ type shadow struct {
 func (d *Draft) BeginShadow() {
 	s := &shadow{opening: appendOpening(nil, &d.body), draft: d.parent.Begin(d.height, d.time, d.cut), busy: true}
 	d.shadow = s
+	// The survey is a function of the parent and the marks alone, and sealShadow compares the marks.
+	s.draft.survey, s.draft.watching = d.survey, d.watching
 	s.idle.Go(func() {
 		var body *block.Body
 		if body, s.err = wire.Decode[block.Body](s.opening); s.err == nil {
@@ -118,6 +120,9 @@ func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
 		return nil
 	}
 	if len(voter.body.Orders) != len(d.body.Orders) || !slices.Equal(voter.body.Matches, d.body.Matches) || !slices.Equal(voter.fills, d.fills) {
+		return nil
+	}
+	if !slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark }) {
 		return nil
 	}
 	voter.Charge(d.body.Usage)

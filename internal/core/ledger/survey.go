@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+	"runtime"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
@@ -12,7 +14,7 @@ import (
 // takes longer than valuing it, so that waits until it has been quiet for a while.
 
 const (
-	// quietBlocks is how long that is.
+	// quietBlocks is how long that is, for each of its positions. Valuing it so often takes about as long as setting their alarms.
 	quietBlocks = 8
 	// alarmsPerBlock bounds the alarms that a block sets or removes. Other accounts are valued until their turn comes.
 	alarmsPerBlock = 8192
@@ -35,6 +37,9 @@ func (w watchlist) with(edits []addressedAccount) watchlist {
 	changed := make([]watched, len(edits))
 	for i, edit := range edits {
 		changed[i] = watched{edit.address, quietBlocks}
+		if edit.Account != nil {
+			changed[i].wait = uint8(min(quietBlocks*max(len(edit.positions), 1), math.MaxUint8))
+		}
 	}
 	return watchlist{w.index, mergeWatched(w.accounts, changed)}
 }
@@ -79,7 +84,12 @@ func (d *Draft) takeSurvey() survey {
 	suspects := make([][]addressedAccount, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
 		var room Account
-		for _, w := range parts[i] {
+		var prefetched uint64
+		defer func() { runtime.KeepAlive(prefetched) }()
+		for j, w := range parts[i] {
+			if j%ahead == 0 {
+				prefetched += d.parent.directory.prefetchWatched(parts[i][j:])
+			}
 			if a := d.parent.directory.peek(w.address, &room); a != nil && (a.overdue > 0 || d.anyDue(a)) {
 				suspects[i] = grow.Append(suspects[i], addressedAccount{w.address, new(*a)})
 			}

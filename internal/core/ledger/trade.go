@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -44,6 +45,7 @@ func (d *Draft) reserveTrades(trades, orders int) {
 	if trades < worthwhile || len(d.orders) > 0 {
 		return
 	}
+	d.tradersPerShard = max(d.tradersPerShard, min(orders/2, d.parent.directory.len())/shard.Count)
 	d.orders = make(map[traderOrder]uint32, orders)
 	d.body.Orders = slices.Grow(d.body.Orders, orders)
 	d.records = slices.Grow(d.records, orders)

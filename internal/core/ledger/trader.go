@@ -25,7 +25,9 @@ type Trader struct {
 	draft   *Draft
 	address unit.Address
 	account *Account
-	owned   bool // account is this Draft's own copy
+	owned   bool     // account is this Draft's own copy
+	spare   *Account // a copy that edit may take, or nil; see ExpectFill
+	before  *Account // as the block found it, or nil if the block has opened it
 	standing
 
 	beganNearlyEmpty bool
@@ -41,7 +43,9 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 	if !ok {
 		return nil
 	}
-	return d.newTrader(address, a)
+	t := d.newTrader(address, a)
+	t.before = a
+	return t
 }
 
 func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
@@ -49,10 +53,15 @@ func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 	t.beganNearlyEmpty = t.nearlyEmpty()
 	traders := &d.traders[shard.Of(address)]
 	if *traders == nil {
-		*traders = map[unit.Address]*Trader{}
+		*traders = make(map[unit.Address]*Trader, d.tradersPerShard)
 	}
 	(*traders)[address] = t
 	return t
+}
+
+// ExpectTraders makes room for about so many accounts. It changes nothing but speed.
+func (d *Draft) ExpectTraders(accounts int) {
+	d.tradersPerShard = min(accounts, d.parent.directory.len()) / shard.Count
 }
 
 // MayTrade reports whether signer may place and cancel the account's orders.
@@ -157,7 +166,10 @@ func messageRate(equity unit.Micros, rules *genesis.Rules) int {
 // edit returns the account for changing. The caller keeps standing up to date.
 func (t *Trader) edit() *Account {
 	if !t.owned {
-		t.account, t.owned = t.account.clone(), true
+		if t.spare == nil {
+			t.spare = t.account.clone()
+		}
+		t.account, t.owned, t.spare = t.spare, true, nil
 		t.draft.edited = append(t.draft.edited, t)
 	}
 	return t.account

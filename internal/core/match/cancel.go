@@ -24,7 +24,7 @@ type canceller struct {
 func (r *canceller) cancelAt(d *desk) {
 	for postings := range slices.Chunk(d.inbox, envelopesAhead) {
 		var senders [envelopesAhead]*trader
-		d.prefetchSenders(postings)
+		r.prefetchSenders(d, postings)
 		for i, e := range postings {
 			senders[i] = r.sender(e.Envelope)
 		}

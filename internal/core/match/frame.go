@@ -65,6 +65,7 @@ type desk struct {
 	placements  []placement
 	turns       []turn
 	turnsQueued int
+	prechecked  bool
 	passedOver  marketSets            // where the present pass has left an order of each trader
 	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
 	demands     []demand              // by demandIndex
@@ -100,6 +101,7 @@ type scratch struct {
 	evidence   []byte
 	path       []unit.Hash
 	hints      []book.Hint
+	expected   []ledger.Expected
 	prefetched uint32 // see prefetch.go
 }
 

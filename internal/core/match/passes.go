@@ -52,8 +52,11 @@ func (r *placer) place() {
 		r.book.BeginTakers()
 	}
 	r.reserveRoomForTakers()
-	for _, q := range r.queue {
-		r.takeTurn(q)
+	for turns := range slices.Chunk(r.queue, takersAhead) {
+		r.prefetchTakers(turns)
+		for _, q := range turns {
+			r.takeTurn(q)
+		}
 	}
 	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
 }

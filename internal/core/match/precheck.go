@@ -38,8 +38,21 @@ type turn struct {
 
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
 
+// precheckUnlessSweeping is precheckAt straight after a desk's cancels, while its accounts and envelopes are
+// still in the cache. A desk with dead orders must wait until the block has chosen which to sweep.
+func (r *prechecker) precheckUnlessSweeping(d *desk) {
+	if len(d.sweeping) == 0 && len(d.carried) == 0 {
+		r.precheckAt(d)
+	}
+}
+
 // precheckAt checks a desk's placements, and lists the turns of those that are to meet the book.
+// It does nothing the second time.
 func (r *prechecker) precheckAt(d *desk) {
+	if d.prechecked {
+		return
+	}
+	d.prechecked = true
 	for i := range d.placements {
 		if p := &d.placements[i]; !p.concluded {
 			p.trader.placing += uint32(p.weight())

@@ -2,7 +2,9 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // The matcher reads ahead by so many envelopes, placements or drops, so that
@@ -11,10 +13,12 @@ const (
 	envelopesAhead  = 32
 	placementsAhead = 48
 	dropsAhead      = 64
+	takersAhead     = 16
+	makersAhead     = 8
 )
 
 // prefetchSenders looks over envelopes whose senders are about to be found.
-func (d *desk) prefetchSenders(envelopes []posting) {
+func (r *frame) prefetchSenders(d *desk, envelopes []posting) {
 	var known [envelopesAhead]*trader
 	var sum uint32
 	for _, e := range envelopes {
@@ -24,17 +28,27 @@ func (d *desk) prefetchSenders(envelopes []posting) {
 		sum += uint32(e.Actions[0].Kind)
 		known[i] = d.traders[e.Account]
 	}
-	for _, t := range known {
+	unknown := make([]unit.Address, 0, envelopesAhead)
+	for i, t := range known[:len(envelopes)] {
 		if t != nil {
 			sum += t.number
+		} else {
+			unknown = append(unknown, envelopes[i].Account)
 		}
 	}
+	sum += r.prefetchAccounts(unknown)
 	for i, t := range known {
 		if t != nil && t.funds != nil && t.funds.MayTrade(envelopes[i].Signer) {
 			sum += uint32(t.funds.Equity())
 		}
 	}
 	d.prefetched += sum
+}
+
+// prefetchAccounts looks over accounts of one desk that the block is about to come upon for the first time.
+func (r *frame) prefetchAccounts(accounts []unit.Address) uint32 {
+	r.book.PrefetchAccounts(accounts)
+	return uint32(r.draft.PrefetchAccounts(accounts))
 }
 
 // prefetchCancels looks over envelopes whose cancels are about to run.
@@ -79,4 +93,87 @@ func (r *frame) prefetchPlacements(d *desk, placements []placement) {
 	}
 	r.book.PrefetchStaging(d.hints)
 	d.prefetched += sum
+}
+
+// prefetchMakers looks over resting orders of one desk that the forecast is about to fetch.
+func (r *frame) prefetchMakers(d *desk, makers []book.Handle) {
+	r.book.PrefetchEvidence(makers)
+	unknown := make([]unit.Address, 0, dropsAhead)
+	for _, h := range makers {
+		if _, owner := r.book.Order(h); d.traders[owner.Address()] == nil {
+			unknown = append(unknown, owner.Address())
+		}
+	}
+	d.prefetched += r.prefetchAccounts(unknown)
+	d.expected = d.expected[:0]
+	for _, h := range makers {
+		o, owner := r.book.Order(h)
+		if funds := r.funds(r.trader(owner.Address())); funds != nil {
+			d.expected = append(d.expected, ledger.Expected{Trader: funds, ID: o.ID, Market: o.Market})
+		}
+	}
+	d.prefetched += uint32(r.draft.PrefetchRecords(d.expected))
+	clear(d.expected) // or the buffers would hold on to this block's draft
+}
+
+// prefetchTakers looks over the next turns of the pass that trades. Other cores have checked their orders.
+func (r *placer) prefetchTakers(queue []queuedTurn) {
+	placements := make([]*placement, 0, takersAhead)
+	for _, q := range queue {
+		d, t := r.turnOf(q)
+		placements = append(placements, &d.placements[t.placement])
+	}
+	var sum uint32
+	for _, p := range placements {
+		sum += uint32(p.index) + uint32(p.order.Replaces) + uint32(p.visibility)
+	}
+	for _, p := range placements {
+		sum += uint32(p.Key[0]+p.Signature[0]+p.Signature[63]) + uint32(p.Tree.Len()) + p.trader.outcomes + uint32(p.trader.crumbs)
+	}
+	expected := make([]ledger.Expected, 0, takersAhead)
+	for _, p := range placements {
+		sum += uint32(p.Actions[p.index].Kind) + uint32(p.Actions[p.index].Target) + uint32(p.trader.Address()[0])
+		r.path = p.Tree.AppendPath(r.path[:0], p.index)
+		expected = append(expected, ledger.Expected{Trader: p.trader.funds, ID: p.id, Market: p.order.Market})
+	}
+	r.prefetched += sum + uint32(r.draft.PrefetchTrades(expected))
+}
+
+// prefetchFront looks over the first orders that a taker of that side will meet, unless it has done so for an earlier taker.
+func (r *forecaster) prefetchFront(market unit.Market, takerSide unit.Side) {
+	f := &r.forecasts[demandIndex(market, takerSide)]
+	if f.prefetched > 0 {
+		return
+	}
+	f.prefetched = makersAhead - 2 // since a taker meets a few
+	var handles [makersAhead]book.Handle
+	front := r.book.Front(market, book.LadderOf(takerSide.Opposite()), handles[:])
+	var makers [makersAhead]maker
+	for i, h := range front {
+		makers[i] = r.desks[r.book.ShardOf(h)].makers[h]
+	}
+	var sum uint32
+	for _, m := range makers {
+		if x := m.excerpt; x != nil {
+			sum += uint32(x.Key[0]+x.Account[0]+x.Signature[63]+x.Action.Order.ClientID[0]) + uint32(len(x.Path)) + m.trader.outcomes
+		}
+	}
+	expected := make([]ledger.Expected, 0, makersAhead)
+	r.hints = r.hints[:0]
+	for _, m := range makers {
+		if x := m.excerpt; x != nil && m.trader.funds != nil {
+			for i := range x.Path {
+				sum += uint32(x.Path[i][0])
+			}
+			expected = append(expected, ledger.Expected{Trader: m.trader.funds, ID: x.ID(), Market: market})
+			r.hints = append(r.hints, book.Hint{Account: m.trader.Account, ID: x.ID()})
+		}
+	}
+	r.book.PrefetchCancels(r.hints)
+	r.prefetched += sum + uint32(r.draft.PrefetchTrades(expected))
+}
+
+// noteMet tells prefetchFront how many orders a taker has met. The last may still be there.
+func (r *forecaster) noteMet(market unit.Market, takerSide unit.Side, orders int) {
+	r.forecasts[demandIndex(market, takerSide)].prefetched -= max(orders-1, 1)
 }

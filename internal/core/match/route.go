@@ -45,6 +45,7 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 		placements += s.placements
 	}
 	r.book.Reserve(placements)
+	r.draft.ExpectTraders(len(envelopes) / 2)
 	for position, i := range r.routes {
 		r.desks[i].inbox = grow.Append(r.desks[i].inbox, posting{envelopes[position], position})
 	}

@@ -170,6 +170,7 @@ func (r *run) prepare(in Input) {
 		r.switches.listSwitches(d)
 		r.cancels.fireDeadlines(d)
 		r.sweeper.countDead(d)
+		r.prechecks.precheckUnlessSweeping(d)
 	})
 	r.switches.recordSwitches()
 	if in.Shadowed {

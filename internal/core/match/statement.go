@@ -30,8 +30,7 @@ func (r *run) statements() ([]block.Statement, []Terms, block.List) {
 		d := &r.desks[i]
 		d.state(statements[accountsBefore[i]:], outcomes, terms, uint32(outcomesBefore[i]))
 		for j := accountsBefore[i]; j < accountsBefore[i+1]; j++ {
-			d.evidence = statements[j].Append(d.evidence[:0])
-			hashes[j] = merkle.Leaf(d.evidence)
+			hashes[j] = merkle.LeafOf(&statements[j], &d.evidence)
 		}
 		d.empty()
 	})

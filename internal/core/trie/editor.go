@@ -45,6 +45,33 @@ func (e *Editor[V]) First(from []byte) (key []byte, value V, ok bool) {
 	return key, value, ok
 }
 
+// Ahead is the most keys that Nearest takes.
+const Ahead = 32
+
+// Nearest sets, for each key, the value of an entry whose key shares the longest start with it. It sets none if there is no entry.
+// It takes one step for every key at a time, so their cache misses overlap. That leaves their paths in the cache.
+func (e *Editor[V]) Nearest(keys [][]byte, values []V) {
+	if e.draft.root == nil {
+		return
+	}
+	var room [Ahead]*node[V]
+	nodes := room[:len(keys)]
+	for i := range nodes {
+		nodes[i] = e.draft.root
+	}
+	for descending := true; descending; {
+		descending = false
+		for i, n := range nodes {
+			if n.leaf == nil {
+				nodes[i], descending = n.child[n.position.side(keys[i])], true
+			}
+		}
+	}
+	for i, n := range nodes {
+		values[i] = n.leaf.value
+	}
+}
+
 // Set stores value at key. It keeps no reference to key.
 func (e *Editor[V]) Set(key []byte, value V) {
 	e.edits++

@@ -1,0 +1,216 @@
+package ledger
+
+// A trade's time goes in waiting for memory: an account, its positions and an order's record are each at the
+// end of a chain of cold references. The functions here follow a few dozen such chains one link at a time, so that
+// the waits overlap, as those of package book do. They change nothing but speed. What they return means nothing:
+// the caller must keep it, or the compiler would drop the loads.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// ahead is how many chains are followed together.
+const ahead = trie.Ahead
+
+// PrefetchAccounts prepares for the first call of Trader with each address. Any goroutine may call it.
+func (d *Draft) PrefetchAccounts(addresses []unit.Address) (sum uint64) {
+	for some := range slices.Chunk(addresses, ahead) {
+		sum += d.parent.directory.prefetch(some)
+	}
+	return sum
+}
+
+// prefetchWatched prepares for valuing the first of some accounts.
+func (d directory) prefetchWatched(accounts []watched) uint64 {
+	addresses := make([]unit.Address, 0, ahead)
+	for _, w := range accounts[:min(len(accounts), ahead)] {
+		addresses = append(addresses, w.address)
+	}
+	return d.prefetch(addresses)
+}
+
+// A pageSearch is a bisection of a page that has yet to be finished.
+type pageSearch struct {
+	node      *directoryNode
+	low, high int
+	found     *pageEntry
+}
+
+func (d directory) prefetch(addresses []unit.Address) (sum uint64) {
+	var room [ahead]pageSearch
+	searches := room[:len(addresses)]
+	d.findPages(addresses, searches)
+	sum = findEntries(addresses, searches)
+	var positions [ahead][]margin.Position
+	for i := range searches {
+		if e := searches[i].found; e != nil && e.isPacked {
+			positions[i] = searches[i].node.positions[e.first:][:e.positions]
+			sum += uint64(e.held) + uint64(e.unrecorded)
+		} else if e != nil {
+			a := &searches[i].node.unpacked[e.first]
+			positions[i] = a.positions
+			sum += uint64(a.held)
+		}
+	}
+	for _, held := range positions[:len(addresses)] {
+		for i := range held {
+			sum += uint64(held[i].Size) + uint64(held[i].Margin.Int64())
+		}
+	}
+	return sum
+}
+
+func (d directory) findPages(addresses []unit.Address, searches []pageSearch) {
+	for i := range searches {
+		searches[i].node = d.top
+	}
+	for depth, descending := 0, true; descending; depth++ {
+		descending = false
+		for i := range searches {
+			if n := searches[i].node; n != nil && n.child != [2]*directoryNode{} {
+				searches[i].node, descending = n.child[bitOf(&addresses[i], depth)], true
+			}
+		}
+	}
+	for i := range searches {
+		if n := searches[i].node; n != nil {
+			searches[i].high = len(n.entries)
+		}
+	}
+}
+
+func findEntries(addresses []unit.Address, searches []pageSearch) (sum uint64) {
+	for searching := true; searching; {
+		searching = false
+		for i := range searches { // This loop has no branch on what it loads, which the next one has.
+			if s := &searches[i]; s.low < s.high {
+				sum += uint64(s.node.entries[(s.low+s.high)/2].address[0])
+				searching = true
+			}
+		}
+		for i := range searches {
+			s := &searches[i]
+			if s.low >= s.high {
+				continue
+			}
+			mid := (s.low + s.high) / 2
+			switch e := &s.node.entries[mid]; compareAddresses(e.address, addresses[i]) {
+			case 0:
+				s.found, s.high = e, 0
+			case -1:
+				s.low = mid + 1
+			default:
+				s.high = mid
+			}
+		}
+	}
+	return sum
+}
+
+// prefetch prepares for finding the pages in which some keys belong. There must be no more than ahead.
+func (e *recordEditor) prefetch(keys []orderKey) (sum uint64) {
+	var room [ahead][orderKeyBytes]byte
+	var encoded [ahead][]byte
+	var pages [ahead]page
+	for i, k := range keys {
+		encoded[i] = k.append(room[i][:0])
+	}
+	e.pages.Nearest(encoded[:len(keys)], pages[:])
+	for _, p := range pages[:len(keys)] {
+		for i := 0; i < len(p); i += 2 { // two records to a cache line
+			sum += uint64(p[i].id)
+		}
+	}
+	return sum
+}
+
+// An Expected order is likely to trade in this block.
+type Expected struct {
+	Trader *Trader
+	ID     unit.ID
+	Market unit.Market
+}
+
+// PrefetchRecords prepares for ExpectFill, and may be called wherever that may.
+func (d *Draft) PrefetchRecords(orders []Expected) (sum uint64) {
+	var room [ahead]orderKey
+	for some := range slices.Chunk(orders, ahead) {
+		keys := room[:0]
+		for _, o := range some {
+			if o.ID < o.Trader.account.unrecorded {
+				keys = append(keys, orderKey{o.Trader.address, o.ID})
+			}
+		}
+		sum += d.filled.prefetch(keys)
+	}
+	return sum
+}
+
+// ExpectFill does now what an order's first trade would otherwise do on the one goroutine that trades: it
+// looks for the order's record, and copies its account. The account's shard may call it, but only after Fold.
+func (t *Trader) ExpectFill(id unit.ID) {
+	t.findStoredRecord(id)
+	if !t.owned && t.spare == nil {
+		t.spare = t.account.clone()
+	}
+}
+
+// PrefetchTrades prepares for the next few calls of Trade, whose accounts other cores have fetched.
+func (d *Draft) PrefetchTrades(orders []Expected) (sum uint64) {
+	for _, o := range orders {
+		sum += uint64(o.Trader.address[0]) + uint64(o.Trader.isolated.Int64())
+	}
+	touchAccounts := func(touch func(*Account, unit.Market) uint64) {
+		for _, o := range orders {
+			if sum += touch(o.Trader.account, o.Market); o.Trader.spare != nil {
+				sum += touch(o.Trader.spare, o.Market)
+			}
+		}
+	}
+	touchAccounts(func(a *Account, _ unit.Market) uint64 { return a.held + uint64(len(a.positions)+len(a.keys)) })
+	touchAccounts(func(a *Account, m unit.Market) uint64 {
+		if i, _ := a.find(m); i < len(a.positions) {
+			return uint64(a.positions[i].Size) + uint64(a.positions[i].FundingPaid.AllTime)
+		}
+		return 0
+	})
+	for _, o := range orders {
+		home := shard.Of(o.Trader.address)
+		if d.traders[home][o.Trader.address] != nil && o.ID < o.Trader.account.unrecorded {
+			sum += uint64(d.nextRecords[home][traderOrder{o.Trader, o.ID}].first)
+		}
+	}
+	for _, o := range orders {
+		sum += uint64(d.orders[traderOrder{o.Trader, o.ID}])
+	}
+	return sum
+}
+
+// prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
+func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
+	if d.prefetchedOrders > len(d.body.Orders)+1 || d.prefetchedOrders >= len(orders) {
+		return
+	}
+	orders = orders[d.prefetchedOrders:]
+	orders = orders[:min(len(orders), ahead)]
+	d.prefetchedOrders += len(orders)
+	unknown, expected := make([]unit.Address, 0, ahead), make([]Expected, 0, ahead)
+	for i := range orders {
+		if account := orders[i].Account; d.traders[shard.Of(account)][account] == nil {
+			unknown = append(unknown, account)
+		}
+	}
+	d.prefetched += d.PrefetchAccounts(unknown)
+	for i := range orders {
+		if t := d.Trader(orders[i].Account); t != nil {
+			expected = append(expected, Expected{t, orders[i].ID(), orders[i].Action.Order.Market})
+		}
+	}
+	d.prefetched += d.PrefetchRecords(expected) + d.PrefetchTrades(expected)
+}
