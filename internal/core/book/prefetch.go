@@ -64,22 +64,6 @@ func (b *Book) PrefetchAccounts(addresses []unit.Address) {
 	}
 }
 
-// Front fills room with a ladder's first orders, and returns the part that it has filled.
-// It stops at any order that may be postponed, so it changes nothing.
-func (b *Book) Front(market unit.Market, kind Ladder, room []Handle) []Handle {
-	d, count := b.ladder(market, kind), 0
-	for rank, l := range d.levels.all() {
-		if count == len(room) || d.hides(rank) {
-			break
-		}
-		for r := b.levels.at(l).head; r != 0 && count < len(room); r = b.orders.at(r).links[byPrice].next {
-			room[count] = Handle(r)
-			count++
-		}
-	}
-	return room[:count]
-}
-
 // prefetchEntries prepares for finding each hint's ID in its account's list, and sets its run.
 func prefetchEntries(hints []Hint) (sum uint64) {
 	for i := range hints {

@@ -134,7 +134,6 @@ func (e *recordEditor) prefetch(keys []orderKey) (sum uint64) {
 type Expected struct {
 	Trader *Trader
 	ID     unit.ID
-	Market unit.Market
 }
 
 // PrefetchRecords prepares for ExpectFill, and may be called wherever that may.
@@ -161,37 +160,6 @@ func (t *Trader) ExpectFill(id unit.ID) {
 	}
 }
 
-// PrefetchTrades prepares for the next few calls of Trade, whose accounts other cores have fetched.
-func (d *Draft) PrefetchTrades(orders []Expected) (sum uint64) {
-	for _, o := range orders {
-		sum += uint64(o.Trader.address[0]) + uint64(o.Trader.isolated.Int64())
-	}
-	touchAccounts := func(touch func(*Account, unit.Market) uint64) {
-		for _, o := range orders {
-			if sum += touch(o.Trader.account, o.Market); o.Trader.spare != nil {
-				sum += touch(o.Trader.spare, o.Market)
-			}
-		}
-	}
-	touchAccounts(func(a *Account, _ unit.Market) uint64 { return a.held + uint64(len(a.positions)+len(a.keys)) })
-	touchAccounts(func(a *Account, m unit.Market) uint64 {
-		if i, _ := a.find(m); i < len(a.positions) {
-			return uint64(a.positions[i].Size) + uint64(a.positions[i].FundingPaid.AllTime)
-		}
-		return 0
-	})
-	for _, o := range orders {
-		home := shard.Of(o.Trader.address)
-		if d.traders[home][o.Trader.address] != nil && o.ID < o.Trader.account.unrecorded {
-			sum += uint64(d.nextRecords[home][traderOrder{o.Trader, o.ID}].first)
-		}
-	}
-	for _, o := range orders {
-		sum += uint64(d.orders[traderOrder{o.Trader, o.ID}])
-	}
-	return sum
-}
-
 // prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
 func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
 	if d.prefetchedOrders > len(d.body.Orders)+1 || d.prefetchedOrders >= len(orders) {
@@ -209,8 +177,8 @@ func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
 	d.prefetched += d.PrefetchAccounts(unknown)
 	for i := range orders {
 		if t := d.Trader(orders[i].Account); t != nil {
-			expected = append(expected, Expected{t, orders[i].ID(), orders[i].Action.Order.Market})
+			expected = append(expected, Expected{t, orders[i].ID()})
 		}
 	}
-	d.prefetched += d.PrefetchRecords(expected) + d.PrefetchTrades(expected)
+	d.prefetched += d.PrefetchRecords(expected)
 }

@@ -65,8 +65,6 @@ type forecast struct {
 	resting [shard.Count][]book.Handle // orders from earlier blocks, by their owners' shards
 	count   int                        // of those
 	reach   unit.Ticks                 // the furthest price; 0 if there are no takers
-
-	prefetched int // how many more orders the takers may meet before prefetchFront looks again
 }
 
 // maxOrdersPerTaker is several times what a taker meets on average, even on a crash day.
@@ -103,7 +101,7 @@ func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Sid
 	for i := range f.resting {
 		f.resting[i] = f.resting[i][:0]
 	}
-	f.count, f.prefetched = 0, 0
+	f.count = 0
 	f.reach = wanted.limit
 	ladder := book.LadderOf(takerSide.Opposite())
 	if _, exists := r.book.BestPrice(market, ladder); !exists {

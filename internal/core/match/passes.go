@@ -52,11 +52,8 @@ func (r *placer) place() {
 		r.book.BeginTakers()
 	}
 	r.reserveRoomForTakers()
-	for turns := range slices.Chunk(r.queue, takersAhead) {
-		r.prefetchTakers(turns)
-		for _, q := range turns {
-			r.takeTurn(q)
-		}
+	for _, q := range r.queue {
+		r.takeTurn(q)
 	}
 	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
 }

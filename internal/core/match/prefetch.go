@@ -13,8 +13,6 @@ const (
 	envelopesAhead  = 32
 	placementsAhead = 48
 	dropsAhead      = 64
-	takersAhead     = 16
-	makersAhead     = 8
 )
 
 // prefetchSenders looks over envelopes whose senders are about to be found.
@@ -109,71 +107,9 @@ func (r *frame) prefetchMakers(d *desk, makers []book.Handle) {
 	for _, h := range makers {
 		o, owner := r.book.Order(h)
 		if funds := r.funds(r.trader(owner.Address())); funds != nil {
-			d.expected = append(d.expected, ledger.Expected{Trader: funds, ID: o.ID, Market: o.Market})
+			d.expected = append(d.expected, ledger.Expected{Trader: funds, ID: o.ID})
 		}
 	}
 	d.prefetched += uint32(r.draft.PrefetchRecords(d.expected))
 	clear(d.expected) // or the buffers would hold on to this block's draft
-}
-
-// prefetchTakers looks over the next turns of the pass that trades. Other cores have checked their orders.
-func (r *placer) prefetchTakers(queue []queuedTurn) {
-	placements := make([]*placement, 0, takersAhead)
-	for _, q := range queue {
-		d, t := r.turnOf(q)
-		placements = append(placements, &d.placements[t.placement])
-	}
-	var sum uint32
-	for _, p := range placements {
-		sum += uint32(p.index) + uint32(p.order.Replaces) + uint32(p.visibility)
-	}
-	for _, p := range placements {
-		sum += uint32(p.Key[0]+p.Signature[0]+p.Signature[63]) + uint32(p.Tree.Len()) + p.trader.outcomes + uint32(p.trader.crumbs)
-	}
-	expected := make([]ledger.Expected, 0, takersAhead)
-	for _, p := range placements {
-		sum += uint32(p.Actions[p.index].Kind) + uint32(p.Actions[p.index].Target) + uint32(p.trader.Address()[0])
-		r.path = p.Tree.AppendPath(r.path[:0], p.index)
-		expected = append(expected, ledger.Expected{Trader: p.trader.funds, ID: p.id, Market: p.order.Market})
-	}
-	r.prefetched += sum + uint32(r.draft.PrefetchTrades(expected))
-}
-
-// prefetchFront looks over the first orders that a taker of that side will meet, unless it has done so for an earlier taker.
-func (r *forecaster) prefetchFront(market unit.Market, takerSide unit.Side) {
-	f := &r.forecasts[demandIndex(market, takerSide)]
-	if f.prefetched > 0 {
-		return
-	}
-	f.prefetched = makersAhead - 2 // since a taker meets a few
-	var handles [makersAhead]book.Handle
-	front := r.book.Front(market, book.LadderOf(takerSide.Opposite()), handles[:])
-	var makers [makersAhead]maker
-	for i, h := range front {
-		makers[i] = r.desks[r.book.ShardOf(h)].makers[h]
-	}
-	var sum uint32
-	for _, m := range makers {
-		if x := m.excerpt; x != nil {
-			sum += uint32(x.Key[0]+x.Account[0]+x.Signature[63]+x.Action.Order.ClientID[0]) + uint32(len(x.Path)) + m.trader.outcomes
-		}
-	}
-	expected := make([]ledger.Expected, 0, makersAhead)
-	r.hints = r.hints[:0]
-	for _, m := range makers {
-		if x := m.excerpt; x != nil && m.trader.funds != nil {
-			for i := range x.Path {
-				sum += uint32(x.Path[i][0])
-			}
-			expected = append(expected, ledger.Expected{Trader: m.trader.funds, ID: x.ID(), Market: market})
-			r.hints = append(r.hints, book.Hint{Account: m.trader.Account, ID: x.ID()})
-		}
-	}
-	r.book.PrefetchCancels(r.hints)
-	r.prefetched += sum + uint32(r.draft.PrefetchTrades(expected))
-}
-
-// noteMet tells prefetchFront how many orders a taker has met. The last may still be there.
-func (r *forecaster) noteMet(market unit.Market, takerSide unit.Side, orders int) {
-	r.forecasts[demandIndex(market, takerSide)].prefetched -= max(orders-1, 1)
 }

@@ -292,11 +292,9 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	if allOrNothing {
 		mark = r.draft.Mark()
 	}
-	r.forecaster.prefetchFront(o.Market, o.Side)
 	if !r.walk(k, t.Address(), o.Market, o.Side) {
 		k.stopped = refusal.MatchLimit
 	}
-	r.forecaster.noteMet(o.Market, o.Side, r.met)
 	if k.metCap && k.left > 0 {
 		k.stopped = cmp.Or(k.stopped, refusal.OpenInterestCap)
 	}
