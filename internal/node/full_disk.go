@@ -45,6 +45,7 @@ func (c *Config) whileThereIsRoom(ctx context.Context, run func(context.Context,
 	if c.DiskUsage == nil {
 		return run(ctx, *c)
 	}
+	c.forecast = new(room.Forecast)
 	err := c.makeRoomToStart(ctx)
 	if ctx.Err() != nil {
 		return nil
@@ -68,6 +69,7 @@ func (c *Config) watchDisks(ctx context.Context) error {
 	disks := c.disks()
 	warnings := rate.Sometimes{Interval: warnOfDisksEvery}
 	for {
+		c.forecast.Note(disks, time.Now())
 		err := disks.Keep()
 		if durable.IsFull(err) {
 			return err
@@ -106,9 +108,7 @@ func (c *Config) makeRoomToStart(ctx context.Context) error {
 // pruneStores drops at once what a running node would drop by and by. No store may be open.
 func (c *Config) pruneStores(ctx context.Context, isEnough func() bool) (err error) {
 	data := dataFolder(c.Dir)
-	a, err := archive.Open(data.path(archiveDir), archive.Options{
-		KeepOutcomes: c.Settings.KeepOutcomes.Duration, KeepBlocks: c.Settings.KeepBlocks, Logger: c.Logger,
-	})
+	a, err := archive.Open(data.path(archiveDir), c.archiveOptions())
 	if err != nil {
 		return err
 	}

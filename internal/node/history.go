@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,10 @@ import (
 )
 
 func (c *Config) historyOptions() history.Options {
-	return history.Options{Keep: c.Settings.History.Keep.Duration, KeepUnfilled: c.Settings.History.KeepUnfilled.Duration, Logger: c.Logger}
+	return history.Options{
+		Keep: c.Settings.History.Keep.Duration, KeepUnfilled: c.Settings.History.KeepUnfilled.Duration,
+		Store: c.coldStore, Local: c.localSpan(), Logger: c.Logger,
+	}
 }
 
 func (n *node) openHistory() (err error) {
@@ -36,7 +40,7 @@ func (n *node) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.St
 // Reindex builds anew the part of a stopped validator's history that its archive holds, and
 // returns the height that it reached. It needs no key.
 func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
-	if err := CheckFormat(cfg.Dir); err != nil {
+	if err := cmp.Or(CheckFormat(cfg.Dir), cfg.openColdStore()); err != nil {
 		return 0, err
 	}
 	data := dataFolder(cfg.Dir)
@@ -46,10 +50,9 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 	if err := data.checkOwner(); err != nil {
 		return 0, err
 	}
-	a, err := archive.Open(data.path(archiveDir), archive.Options{
-		KeepOutcomes: cfg.Settings.KeepOutcomes.Duration, KeepBlocks: cfg.Settings.KeepBlocks, Logger: cfg.Logger,
-		Verify: cfg.decisions(),
-	})
+	options := cfg.archiveOptions()
+	options.Verify = cfg.decisions()
+	a, err := archive.Open(data.path(archiveDir), options)
 	if err != nil {
 		return 0, fmt.Errorf("%w (is the validator still running?)", err)
 	}

@@ -45,6 +45,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/serve/hlapi"
 	"github.com/halyard-exchange/halyard/internal/serve/readindex"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -70,6 +71,9 @@ type Config struct {
 	ReloadPrices func() (feed.Settings, error)
 	// ReloadFollow, if set, does the same for who may follow this node.
 	ReloadFollow func() (config.Follow, error)
+
+	coldStore *coldstore.Store // or nil
+	forecast  *room.Forecast   // nil if the disks are not watched
 }
 
 type node struct {
@@ -117,7 +121,7 @@ type node struct {
 // Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cmp.Or(CheckFormat(cfg.Dir), CheckGenesis(cfg.Dir, cfg.Genesis)); err != nil {
+	if err := cmp.Or(CheckFormat(cfg.Dir), CheckGenesis(cfg.Dir, cfg.Genesis), cfg.openColdStore()); err != nil {
 		return err
 	}
 	if cfg.Settings.IsObserver() {
@@ -242,7 +246,8 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
-	group.Go(func() error { return n.backfill.Fill(ctx, consensus.Verify) })
+	group.Go(func() error { return n.fillPast(ctx, consensus.Verify) })
+	group.Go(func() error { return n.offload(ctx, consensus) })
 	group.Go(func() error {
 		prices := feed.Config{
 			Settings: n.Settings.Prices.Settings, Interval: n.Settings.Prices.Interval.Duration,

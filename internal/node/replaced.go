@@ -51,7 +51,7 @@ func (n *node) salvageTxs(ctx context.Context) error {
 		if err != nil || !lacksBlocks {
 			return err
 		}
-		old, err := archive.Open(folder.path(archiveDir), archive.Options{})
+		old, err := archive.Open(folder.path(archiveDir), archive.Options{Store: n.coldStore})
 		if err != nil { // Its damage may be why it was replaced, and must not count against the archive in use.
 			n.Logger.Warn("a replaced archive cannot be read, so no block is taken from it", "folder", folder, "err", err)
 			continue

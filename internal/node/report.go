@@ -73,6 +73,10 @@ func (n *node) report() health.Report {
 	}
 	view, state := n.census.View(time.Now()), n.voter.Head.Load().State
 	n.tally(&r.Network, view)
+	r.Storage = n.describeStorage()
+	if n.forecast != nil {
+		r.Storage.DaysLeft, _ = n.forecast.DaysLeft()
+	}
 	r.Protocols = n.describeProtocols(view)
 	r.Machine.ClockAhead = view.ClockAhead
 	r.Traffic.Outcomes, r.Traffic.APIConnections = n.census.Outcomes(), n.door.Open()

@@ -5,6 +5,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -29,6 +31,8 @@ const (
 	// pageGap is the least time between one peer's requests, so that filling a
 	// gap, or pretending to, takes little from trading.
 	pageGap = 100 * time.Millisecond
+	// pageTime is how long items are added to a page, each of which may take a round trip to a cold store.
+	pageTime = 500 * time.Millisecond
 )
 
 // A pager is both sides of the exchange of pages. One goroutine may fetch.
@@ -40,7 +44,8 @@ type pager struct {
 	pieces    chan sentPiece
 	asked     *watch.Value[unit.Validator] // whose piece is awaited
 	lastTook  time.Duration                // the wait for the last piece that came
-	notBefore []time.Time                  // by peer; each belongs to that peer's handler
+	notBefore []time.Time                  // by peer; each belongs to whoever has set that peer's answering
+	answering []atomic.Bool
 }
 
 type sentPiece struct {
@@ -52,21 +57,37 @@ func newPager(cfg Config, a *archive.Archive, txs archive.TxsSource, peers int) 
 	p := &pager{
 		Config: cfg, archive: a, txs: txs,
 		pieces: make(chan sentPiece, 1), asked: watch.New(cfg.Self), notBefore: make([]time.Time, peers),
+		answering: make([]atomic.Bool, peers),
 	}
 	cfg.Control.Handle(mesh.KindGetPage, mesh.Decoded(p.onGetPage))
 	cfg.Orders.Handle(mesh.KindPage, mesh.Decoded(p.onPiece))
 	return p
 }
 
-// onGetPage spends at most half of its time on any one peer, however large the items that it asks for.
+// onGetPage answers in the background if a page may have to come from a cold store. The peer's later messages,
+// which include the witness round, wait for this one's handler.
 func (p *pager) onGetPage(from unit.Validator, g *getPage) {
+	if !p.archive.HasStore() {
+		p.answer(from, g)
+	} else if p.answering[from].CompareAndSwap(false, true) {
+		go func() {
+			defer p.answering[from].Store(false)
+			p.answer(from, g)
+		}()
+	}
+}
+
+// answer spends at most half of its time on any one peer, however large the items that it asks for.
+func (p *pager) answer(from unit.Validator, g *getPage) {
 	began := time.Now()
 	if !p.serving.Load() || began.Before(p.notBefore[from]) || p.Orders.Queued(int(from)) > pieceBytes {
 		return
 	}
 	answer := pieceOf(g, pageOf(p.archive, p.txs, g))
 	p.notBefore[from] = began.Add(max(pageGap/2, 2*time.Since(began)))
-	p.Orders.Send(int(from), mesh.KindPage, answer)
+	if p.serving.Load() {
+		p.Orders.Send(int(from), mesh.KindPage, answer)
+	}
 }
 
 // AnswerGetPage answers an observer's message of mesh.KindGetPage. It returns nil if that is malformed.
@@ -103,15 +124,24 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		room = hashedBytes
 	}
 	var last []byte
+	began := time.Now()
 	for number := g.To; number >= max(g.From, 1) && len(items) < pageItems && room > 0; number-- {
 		height := unit.Height(number)
 		mayYetCome := comesFromTheBook(g.Part) && (height > a.BookHeight() || a.HasWitnessed(height))
-		item, _ := a.Export(g.Part, number, txs) // What cannot be read is not here. The archive reports its own damage.
-		if item == nil && g.Hashes && g.Part == archive.Endings {
-			if hash, _ := a.EndingsHash(height); hash != nil {
-				items = append(items, hash)
-				continue
-			}
+		if len(items) > 0 && time.Since(began) > pageTime {
+			break
+		}
+		if hash := vouchedHash(a, g, height); hash != nil && a.HasStore() { // Hashes are asked for in a handler, which must not wait.
+			items = append(items, hash)
+			continue
+		}
+		item, err := a.Export(g.Part, number, txs) // Otherwise what cannot be read is not here. The archive reports its own damage.
+		if errors.Is(err, coldstore.ErrUnavailable) {
+			break // It is not lacking, and the asker must not give it up.
+		}
+		if hash := vouchedHash(a, g, height); hash != nil && item == nil {
+			items = append(items, hash)
+			continue
 		}
 		if item == nil && mayYetCome {
 			break // To say that it is lacking could make the asker give it up for good.
@@ -132,6 +162,14 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		last = item
 	}
 	return items
+}
+
+// vouchedHash is the hash that the archive has noted of a block's endings, if that is what is asked for.
+func vouchedHash(a *archive.Archive, g *getPage, height unit.Height) (hash []byte) {
+	if g.Hashes && g.Part == archive.Endings {
+		hash, _ = a.EndingsHash(height) // What cannot be read is not here.
+	}
+	return hash
 }
 
 func (p *pager) onPiece(from unit.Validator, answer *piece) {

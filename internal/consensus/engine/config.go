@@ -94,7 +94,9 @@ type Config struct {
 	MaxBlockBytes int64
 	// KeepBlocks is how many of the newest blocks to keep; 0 keeps all.
 	KeepBlocks uint64
-	Logger     *slog.Logger
+	// Gathered, if it is set, takes the place of KeepBlocks. It is the height up to which the app has its own copy of every block.
+	Gathered func() uint64
+	Logger   *slog.Logger
 
 	// LostChain says that this validator once held blocks and has lost them. It
 	// then never signs at the first height, so that no number of such validators

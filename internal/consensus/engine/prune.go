@@ -1,6 +1,6 @@
 package engine
 
-// This file deletes the blocks that are older than Config.KeepBlocks.
+// This file deletes the blocks that are older than Config.KeepBlocks, or that the app has gathered.
 
 import (
 	"context"
@@ -24,10 +24,13 @@ const (
 // the block below which CometBFT is to delete the others now, or 0.
 func (e *Engine) prune() (retainHeight int64, err error) {
 	base, top := e.stores.blocks.Base(), e.stores.blocks.Height()
-	if e.cfg.KeepBlocks == 0 || e.replaying() || top%pruneEvery != 0 {
+	if e.cfg.KeepBlocks == 0 && e.cfg.Gathered == nil || e.replaying() || top%pruneEvery != 0 {
 		return 0, nil
 	}
 	oldestKept := max(top-int64(e.cfg.KeepBlocks)+1, 0)
+	if e.cfg.Gathered != nil {
+		oldestKept = min(int64(e.cfg.Gathered()), top)
+	}
 	return min(oldestKept, base+maxPruned), e.stores.pruneStranded(oldestKept)
 }
 

@@ -57,6 +57,7 @@ type Config struct {
 	Signer         Signer  `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
 	Follow         Follow  `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
 	History        History `toml:"history"`
+	Store          Store   `toml:"store" comment:"A cold store takes old blocks and history off this disk. They are served from there."`
 	Gossip         Gossip  `toml:"gossip"`
 	Prices         Prices  `toml:"prices"`
 	Peers          []Peer  `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
@@ -182,6 +183,7 @@ func Default() Config {
 		KeepOutcomes:   Duration{time.Hour},
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
 		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
+		Store:          Store{LocalBlocks: 100_000},
 		Gossip:         Gossip{DirectKiB: 24 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 320},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}, Settings: feed.DefaultSettings()},
 	}
@@ -248,6 +250,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
 		c.checkKeepBlocks(g),
+		c.validateStore(g),
 		within("state_sync_after", c.StateSyncAfter, 0, math.MaxInt32),
 		within("memory_mib", c.MemoryMiB, 0, 1<<24),
 		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),

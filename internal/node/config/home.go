@@ -93,7 +93,11 @@ func ReadConfig(dir string) (Config, error) {
 // Settings is Config with its paths made to work from outside the home folder.
 func (h *Home) Settings() Config {
 	c := h.Config
-	for _, path := range []*string{&c.API.TLSCertificate, &c.API.TLSKey} {
+	paths := []*string{&c.API.TLSCertificate, &c.API.TLSKey, &c.Store.Credentials}
+	if !c.Store.IsBucket() {
+		paths = append(paths, &c.Store.Location)
+	}
+	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(h.Dir, *path)
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -301,18 +302,26 @@ func (s *Server) sendBlock(c *call, height unit.Height) error {
 	}
 	record, err := s.Archive.Block(height)
 	if err != nil {
-		return errNotKept
+		return whyNotSent(err)
 	}
 	b := Block{Commit: record.Commit}
 	if !record.Empty() {
 		if b.Txs, err = s.Source.Txs(height); err != nil {
-			return errNotKept
+			return whyNotSent(err)
 		}
 	}
 	if err := writeFrame(c, blockFrame, b.Append(nil)); err != nil {
 		return err
 	}
 	return c.flush()
+}
+
+// whyNotSent is what an observer is told of a block that could not be read.
+func whyNotSent(err error) error {
+	if errors.Is(err, coldstore.ErrUnavailable) {
+		return errNotYet
+	}
+	return errNotKept
 }
 
 func (s *Server) serveBatches(c *call) error {

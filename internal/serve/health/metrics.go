@@ -59,6 +59,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.network(r.Network)
 		out.protocols(&r)
 		out.traffic(r.Traffic)
+		out.storage(r.Storage)
 	}
 }
 

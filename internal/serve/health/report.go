@@ -36,6 +36,7 @@ type Report struct {
 	Backfill Backfill `json:"backfill"`
 	Network  Network  `json:"network"`
 	Machine  Machine  `json:"machine"`
+	Storage  Storage  `json:"storage"`
 	Traffic  Traffic  `json:"traffic"`
 }
 
@@ -248,6 +249,7 @@ func (r *Report) String() string {
 	line("Chain:", "block %d, applied %v ago", r.Ledger.Height, r.Ledger.Age.Round(100*time.Millisecond))
 	line("Protocol:", "%s", r.describeProtocol())
 	line("Whole past:", "%s", yesOr(r.WhyNotWhole()))
+	line("Disk:", "%s", r.describeStorage())
 	line("Network:", "of %d validators, %d up, %d lagging, %d catching up, %d down",
 		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
 	verdict := "no"
@@ -299,6 +301,7 @@ func (r *Report) warnings() (all []string) {
 	warn(r.Backfill.Unvouched > 0, "some finished orders cannot be had from the peers, so this node goes without them; "+
 		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
 	warn(r.Machine.DiskLow, "the disk is over 90%% full, with %d MiB left: enlarge it, or lower keep_blocks and history.keep", r.Machine.DiskFreeBytes>>20)
+	r.Storage.warn(warn)
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all
 }

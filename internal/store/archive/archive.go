@@ -7,6 +7,9 @@
 // kept for a limited time. They have a store of their own, so that they cannot
 // delay the ledger's writes.
 //
+// Large values lie in volumes (volumes.go), of which the old ones may move to a cold store (offload.go).
+// A read of an old block can then take seconds, and fail with coldstore.ErrUnavailable.
+//
 // Readers pull: they ask for a height, and wait if it has not come. So the
 // archive holds nothing for any reader, and a slow one delays nobody.
 //
@@ -28,6 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -76,6 +80,8 @@ type Options struct {
 	KeepTxs bool // and those blocks' transactions too; see Txs
 	// Verify checks a commit. Without it, nothing is checked after Distrust.
 	Verify func(commit []byte) (Decision, error)
+	// Store is where Offload moves old blocks to, and where those that have moved are read from. KeepBlocks must then be 0.
+	Store  *coldstore.Store
 	Logger *slog.Logger
 	FS     vfs.FS // nil means the real disk
 }
@@ -87,6 +93,7 @@ type Archive struct {
 	keepOutcomes time.Duration
 	keepBlocks   unit.Height
 	keepTxs      bool
+	hasStore     bool
 	pace         int
 	logger       *slog.Logger
 	verify       func(commit []byte) (Decision, error)
@@ -102,6 +109,10 @@ type Archive struct {
 
 	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.
 	uncheckedTo unit.Height
+
+	sweeping sync.Mutex
+	gathered atomic.Uint64 // see Gathered
+	sealedAt unit.Height   // when Offload last sealed volumes
 
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save
@@ -121,6 +132,7 @@ func Open(dir string, options Options) (*Archive, error) {
 		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
 		keepBlocks:   unit.Height(options.KeepBlocks),
 		keepTxs:      options.KeepTxs,
+		hasStore:     options.Store != nil,
 		verify:       options.Verify,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		unwritten:    make(chan unwritten, unwrittenBooks*pace),
@@ -141,6 +153,9 @@ func Open(dir string, options Options) (*Archive, error) {
 		return errors.Join(a.failure, a.ledgerStore.close(), a.bookStore.close())
 	})
 
+	if err := errors.Join(a.ledgerStore.openVolumes(dir, ledgerClasses, options), a.bookStore.openVolumes(dir, bookClasses, options)); err != nil {
+		return nil, errors.Join(err, a.close())
+	}
 	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
 	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)

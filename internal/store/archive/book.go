@@ -164,7 +164,11 @@ func (a *Archive) writeBooks() {
 		stamp := max(unit.TimeOf(now), a.newestTime())
 		err := a.bookStore.write(func(b *batch) {
 			for _, u := range queued {
-				scratch = u.put(b, stamp, scratch)
+				if u.book != nil {
+					scratch = a.putBook(b, u.book, stamp, scratch)
+				} else if u.fetched != nil {
+					u.fetched.putFetched(b, stamp)
+				}
 			}
 		})
 		for _, u := range queued {
@@ -208,23 +212,25 @@ func (a *Archive) newestTime() unit.Time {
 	return newest.Time
 }
 
-// put returns scratch, for the next to use.
-func (u unwritten) put(b *batch, now unit.Time, scratch []byte) []byte {
-	if u.synced != nil {
-		return scratch
-	}
-	if o := u.fetched; o != nil {
-		b.put(partKey(fetchedSpace, o.Height, stampPart), wire.AppendInt(nil, now))
-		b.put(partKey(fetchedSpace, o.Height, statementsPart), o.bytes())
-		return scratch
-	}
-	h := u.book.Height
+func (o *Outcomes) putFetched(b *batch, now unit.Time) {
+	b.put(partKey(fetchedSpace, o.Height, stampPart), wire.AppendInt(nil, now))
+	b.put(partKey(fetchedSpace, o.Height, statementsPart), o.bytes())
+}
+
+// putBook returns scratch, for the next to use.
+func (a *Archive) putBook(b *batch, book *Book, now unit.Time, scratch []byte) []byte {
+	h := book.Height
 	b.put(partKey(bookSpace, h, stampPart), wire.AppendInt(nil, now))
-	scratch = u.book.append(scratch[:0])
+	putEndings(b, h, book.encodeEndings())
+	if saved, ok := a.savedAsWitnessed(h); ok {
+		b.putStowed(partKey(bookSpace, h, statementsPart), saved.statements)
+		b.putStowed(partKey(bookSpace, h, restPart), saved.rest)
+		return scratch
+	}
+	scratch = book.append(scratch[:0])
 	b.put(partKey(bookSpace, h, statementsPart), scratch)
-	scratch = u.book.appendRest(scratch[:0])
+	scratch = book.appendRest(scratch[:0])
 	b.put(partKey(bookSpace, h, restPart), scratch)
-	putEndings(b, h, u.book.encodeEndings())
 	return scratch
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -58,7 +59,7 @@ func (a *Archive) encodedEndings(h unit.Height) ([]byte, error) {
 func (a *Archive) LastEndings(low, high unit.Height) (last unit.Height, err error) {
 	err = a.bookStore.scan(endingsSpace, func(it *pebble.Iterator) {
 		for it.SeekLT(numbered(endingsSpace, high+1)); it.Valid() && heightOf(it.Key()) >= low; it.Prev() {
-			if count := wire.NewReader(it.Value()).Count(math.MaxInt32); count > 0 {
+			if volume.IsRef(it.Value()) || wire.NewReader(it.Value()).Count(math.MaxInt32) > 0 { // An empty list is too small for a volume.
 				last = heightOf(it.Key())
 				return
 			}

@@ -100,8 +100,10 @@ func (a *Archive) HasRecordsAfter(h unit.Height) (bool, error) {
 		}
 		top = gap.From - 1
 	}
-	oldest, err := a.Encoded(h + 1) // Pruning leaves no gap.
-	return oldest != nil || h >= a.Height(), err
+	if _, isRecent := a.blocks.held(h + 1); isRecent || h >= a.Height() {
+		return true, nil
+	}
+	return a.holds(a.ledgerStore, numbered(blockSpace, h+1)) // Pruning leaves no gap.
 }
 
 // Fill stores records of a gap, whose heights go down one by one. What is left above and below them stays a gap.

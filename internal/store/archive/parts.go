@@ -177,7 +177,7 @@ func (a *Archive) FillTerms(r *Record, item []byte) error {
 
 // fillBook stores the Book of a block that the book has skipped. It is kept as if it had been written at the block's time.
 func (a *Archive) fillBook(r *Record, book *Book) error {
-	return a.bookStore.write(func(b *batch) { unwritten{book: book}.put(b, r.Time, nil) })
+	return a.bookStore.write(func(b *batch) { a.putBook(b, book, r.Time, nil) })
 }
 
 // FillEndings stores the endings of blocks, by height. The caller must know the items to be true.
@@ -257,7 +257,16 @@ func (a *Archive) Holds(part Part, h unit.Height) (bool, error) {
 	if part == Endings {
 		key = numbered(endingsSpace, h)
 	}
-	value, err := a.bookStore.get(key)
+	return a.holds(a.bookStore, key)
+}
+
+// holds reads a volume only if the value came in a restored copy, and so must be checked.
+func (a *Archive) holds(s *store, key []byte) (bool, error) {
+	get := s.getStowed
+	if uint64(heightOf(key)) <= a.distrustedTo.Load() {
+		get = s.get
+	}
+	value, err := get(key)
 	return value != nil, err
 }
 

@@ -17,11 +17,11 @@ func (a *Archive) Prune(ctx context.Context, isEnough func() bool) error {
 		return err
 	}
 	lastDue := a.Height() / pruneEvery * pruneEvery
-	return errors.Join(err, a.ledgerStore.write(func(b *batch) { a.pruneBlocks(b, lastDue) }), a.ledgerStore.db.Reclaim(ctx, isEnough))
+	return errors.Join(err, a.ledgerStore.write(func(b *batch) { a.pruneBlocks(b, lastDue) }), a.sweepVolumes(), a.ledgerStore.db.Reclaim(ctx, isEnough))
 }
 
 // pruneOutcomes drops what is too old from the books' store.
 func (a *Archive) pruneOutcomes(now time.Time) error {
 	cutoff := a.outcomesCutoff(now)
-	return errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings())
+	return errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings(), a.sweepVolumes())
 }

@@ -28,7 +28,10 @@ func (a *Archive) NoteRestore() error {
 	if err := errors.Join(a.DoubtTxsFrom(1), a.Distrust()); err != nil {
 		return err
 	}
-	return a.ledgerStore.write(func(b *batch) { b.put(restoredKey, binary.AppendUvarint(nil, uint64(a.Height()))) })
+	return a.ledgerStore.write(func(b *batch) {
+		b.put(restoredKey, binary.AppendUvarint(nil, uint64(a.Height())))
+		b.put(gatheredKey, nil) // That was another node's engine.
+	})
 }
 
 // RestoredTo is the height that the archive had at the last NoteRestore, or 0.

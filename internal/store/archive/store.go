@@ -15,7 +15,9 @@ import (
 // store is a Pebble database that answers ErrClosed once closed, where Pebble
 // would panic. A client's request may well outlive the node.
 type store struct {
-	db *kv.DB
+	db      *kv.DB
+	classes []*class     // see volumes.go
+	writes  sync.RWMutex // Each write holds it for reading.
 
 	mu     sync.RWMutex
 	closed bool
@@ -56,7 +58,11 @@ func (s *store) close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	return s.db.Close()
+	var err error
+	for _, c := range s.classes {
+		err = errors.Join(err, c.volumes.Close())
+	}
+	return errors.Join(err, s.db.Close())
 }
 
 func (s *store) use(f func(*kv.DB) error) error {
@@ -80,7 +86,16 @@ func (s *store) get(key []byte) ([]byte, error) {
 	return value, nil
 }
 
-func (s *store) getUnchecked(key []byte) (value []byte, err error) {
+func (s *store) getUnchecked(key []byte) ([]byte, error) {
+	stowed, err := s.getStowed(key)
+	if err != nil {
+		return nil, err
+	}
+	return s.resolve(key, stowed)
+}
+
+// getStowed returns what the database holds for a key, which may be a reference to its value.
+func (s *store) getStowed(key []byte) (value []byte, err error) {
 	err = s.use(func(db *kv.DB) error {
 		value, err = db.Get(key)
 		return err
@@ -90,9 +105,12 @@ func (s *store) getUnchecked(key []byte) (value []byte, err error) {
 
 // write applies all that fill asks for, atomically and durably.
 func (s *store) write(fill func(*batch)) error {
+	s.writes.RLock()
+	defer s.writes.RUnlock()
 	return s.use(func(db *kv.DB) error {
-		b := &batch{Batch: db.NewBatch()}
-		if fill(b); b.err == nil {
+		b := &batch{Batch: db.NewBatch(), store: s}
+		fill(b)
+		if b.syncVolumes(); b.err == nil {
 			b.err = b.Commit(pebble.Sync)
 		}
 		return errors.Join(b.err, b.Close())
@@ -134,11 +152,16 @@ func (s *store) nextHeight(space byte, h unit.Height) (next unit.Height, err err
 // batch remembers its errors, so that it can be filled without checks.
 type batch struct {
 	*kv.Batch
-	err error
+	store      *store
+	appendedTo []*class
+	err        error
 }
 
 // put sets a key, or deletes it if value is nil.
-func (b *batch) put(key, value []byte) {
+func (b *batch) put(key, value []byte) { b.putStowed(key, b.stow(key, value)) }
+
+// putStowed is put for what stow has returned.
+func (b *batch) putStowed(key, value []byte) {
 	if value == nil {
 		b.err = errors.Join(b.err, b.Delete(key, nil))
 	} else {

@@ -1,6 +1,7 @@
 package archive
 
-// This file keeps the whole blocks that no consensus engine has: an observer's, and those that a validator jumped over.
+// This file keeps the whole blocks that no consensus engine has: an observer's, those that a validator jumped over,
+// and those that are on their way to a cold store.
 
 import (
 	"errors"
@@ -41,12 +42,15 @@ func decodeTxs(value []byte) ([][]byte, error) {
 	return txs, reader.Close()
 }
 
-func (r *Record) putTxs(b *batch) {
-	var value []byte
-	for _, tx := range r.txs {
+func encodeTxs(txs [][]byte) (value []byte) {
+	for _, tx := range txs {
 		value = wire.AppendBytes(value, tx)
 	}
-	if value != nil {
+	return value
+}
+
+func (r *Record) putTxs(b *batch) {
+	if value := encodeTxs(r.txs); value != nil {
 		b.put(numbered(txsSpace, r.Height), value)
 	}
 }

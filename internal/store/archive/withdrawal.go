@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -13,7 +14,7 @@ import (
 // ErrNoWithdrawal says that no published block has such a withdrawal.
 var ErrNoWithdrawal = errors.New("archive: no such withdrawal")
 
-// Withdrawal finds a withdrawal's block, and its index there. If the block is not kept, the record lacks its fills.
+// Withdrawal finds a withdrawal's block, and its index there. If the block is not to be had, the record lacks its fills.
 func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 	wanted := func(w block.Withdrawal) bool { return w.Number == number }
 	if record, index := a.unsavedWithdrawal(wanted); record != nil {
@@ -24,7 +25,7 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 		return nil, 0, err
 	}
 	record, err := a.Block(unit.Height(height))
-	if _, notKept := errors.AsType[*NotKeptError](err); notKept {
+	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, coldstore.ErrUnavailable) {
 		record, err = a.readReceipt(unit.Height(height))
 	}
 	if err != nil {

@@ -16,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -45,16 +47,35 @@ type witnessed struct {
 
 	mu    sync.Mutex
 	sizes map[candidate]int
+	parts map[candidate]stowedBook // of those that were saved since the start
 }
+
+// A stowedBook is the two parts of a Book, as batch.stow gave them. A candidate's value is one.
+type stowedBook struct{ statements, rest []byte }
+
+func (s stowedBook) encode() []byte {
+	return wire.AppendBytes(wire.AppendBytes(nil, s.statements), s.rest)
+}
+
+func decodeStowedBook(encoded []byte) (stowedBook, error) {
+	r := wire.NewReader(encoded)
+	s := stowedBook{r.Bytes(len(encoded)), r.Bytes(len(encoded))}
+	return s, r.Close()
+}
+
+// size is that of the Book's encoding.
+func (s stowedBook) size() int { return volume.Size(s.statements) + volume.Size(s.rest) }
 
 func (w *witnessed) load(disk *store) error {
 	w.limit = maxOpenBytes
 	w.sizes = map[candidate]int{}
+	w.parts = map[candidate]stowedBook{}
 	return disk.scan(witnessedSpace, func(it *pebble.Iterator) {
 		for it.First(); it.Valid(); it.Next() {
 			key := it.Key()
 			c := candidate{heightOf(key), unit.Hash(key[len(key)-len(unit.Hash{}):])}
-			w.sizes[c] = len(it.Value())
+			stowed, _ := decodeStowedBook(it.Value()) // readWitnessed meets any error
+			w.sizes[c] = stowed.size()
 		}
 	})
 }
@@ -65,16 +86,32 @@ func (w *witnessed) list() map[candidate]int {
 	return maps.Clone(w.sizes)
 }
 
-func (w *witnessed) add(c candidate, size int) {
+func (w *witnessed) add(c candidate, stowed stowedBook) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sizes[c] = size
+	w.sizes[c] = stowed.size()
+	w.parts[c] = stowed
 }
 
 func (w *witnessed) remove(c candidate) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.sizes, c)
+	delete(w.parts, c)
+}
+
+// savedAsWitnessed returns the Book of a recent block if it is on disk already, so that it need not be written twice.
+// Its volume is not deleted meanwhile, since the candidate stays until that Book has been stored.
+func (a *Archive) savedAsWitnessed(h unit.Height) (stowed stowedBook, ok bool) {
+	record, isRecent := a.blocks.held(h)
+	if !isRecent || record.Empty() {
+		return stowed, false
+	}
+	c := candidate{h, record.Header.Hash()}
+	a.witnessed.mu.Lock()
+	defer a.witnessed.mu.Unlock()
+	stowed, ok = a.witnessed.parts[c]
+	return stowed, ok
 }
 
 // SaveWitnessed returns once the outcomes of a block that is not yet committed would survive a loss of power.
@@ -102,11 +139,16 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 	if rest == nil {
 		rest = book.appendRest(nil)
 	}
-	encoded := wire.AppendBytes(wire.AppendBytes(nil, book.bytes()), rest)
-	if err := a.bookStore.write(func(b *batch) { b.put(c.key(), encoded) }); err != nil {
+	statements := book.bytes()
+	var stowed stowedBook
+	err := a.bookStore.write(func(b *batch) {
+		stowed = stowedBook{b.stow(c.key(), statements), b.stow(c.key(), rest)}
+		b.putStowed(c.key(), stowed.encode())
+	})
+	if err != nil {
 		return fmt.Errorf("archive: save the outcomes of a witnessed block: %w", err)
 	}
-	a.witnessed.add(c, len(encoded))
+	a.witnessed.add(c, stowed)
 	return nil
 }
 
@@ -152,6 +194,8 @@ func (a *Archive) settle(c candidate) (settled bool, err error) {
 	record, err := a.Block(c.height)
 	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, ErrNotYet) {
 		return c.height < a.KeptFrom(), nil // If it was jumped over, its record is still to be fetched.
+	} else if errors.Is(err, coldstore.ErrUnavailable) {
+		return false, nil
 	} else if err != nil {
 		return false, err
 	}
@@ -174,13 +218,16 @@ func (a *Archive) settle(c candidate) (settled bool, err error) {
 }
 
 func (a *Archive) readWitnessed(c candidate) (*Book, error) {
-	encoded, err := a.bookStore.get(c.key())
+	encoded, err := a.bookStore.getStowed(c.key())
 	if err != nil {
 		return nil, err
 	}
-	r := wire.NewReader(encoded)
-	statements := r.Bytes(len(encoded))
-	rest := r.Bytes(len(encoded))
+	stowed, err := decodeStowedBook(encoded)
+	statements, statementsErr := a.bookStore.resolve(c.key(), stowed.statements)
+	rest, restErr := a.bookStore.resolve(c.key(), stowed.rest)
+	if err := errors.Join(err, statementsErr, restErr); err != nil {
+		return nil, err
+	}
 	book := new(Book)
-	return book, errors.Join(r.Close(), book.read(statements, math.MaxInt32), book.readRest(rest))
+	return book, errors.Join(book.read(statements, math.MaxInt32), book.readRest(rest))
 }

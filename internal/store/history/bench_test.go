@@ -156,13 +156,13 @@ func (p *peak) play(b *testing.B, indexed bool) {
 			}
 		}
 	}
-	seconds, stored := float64(b.N), x.db.Metrics()
+	seconds := float64(b.N)
+	b.ReportMetric(float64(a.Usage().Written)/seconds/1e6, "MB-archive-written/s")
 	b.ReportMetric((cputime.Used()-began).Seconds()/seconds, "cores")
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/seconds/1e6, "MB-allocated/s")
 	if indexed {
-		total := stored.Total()
-		b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/seconds/1e6, "MB-written/s")
+		b.ReportMetric(float64(x.Usage().Written)/seconds/1e6, "MB-written/s")
 		b.ReportMetric(float64(must(x.db.EstimateDiskUsage([]byte{lasting.space}, []byte{eternal.space})))/seconds/1e6, "MB-lasting/s")
 		b.ReportMetric(float64(must(x.db.EstimateDiskUsage([]byte{fleeting.space}, []byte{fleeting.space + 1})))/1e6, "MB-fleeting")
 		p.query(b, x)

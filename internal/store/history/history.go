@@ -32,7 +32,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -56,8 +58,11 @@ type Options struct {
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
 	// IsFetching reports whether the archive may yet get blocks that it lacks. It may be nil.
 	IsFetching func() bool
-	Logger     *slog.Logger
-	FS         vfs.FS // nil means the real disk
+	// Store, if it is set, gets the entries that are older than Local, or up to twice that.
+	Store  *coldstore.Store
+	Local  time.Duration
+	Logger *slog.Logger
+	FS     vfs.FS // nil means the real disk
 }
 
 // Index is one validator's history.
@@ -78,6 +83,9 @@ type Index struct {
 	replacing            atomic.Bool // No block is indexed meanwhile.
 	unconfirmed          atomic.Bool // It has read blocks that the archive has yet to get: see confirm.go.
 
+	volumes  *volume.Set  // see bundle.go
+	lateFrom atomic.Int64 // the start of the oldest segment that has been stored since the last bundling
+
 	mu sync.RWMutex // held for reading while db is in use by a query
 	db *kv.DB       // nil once closed, and while it is replaced
 }
@@ -89,7 +97,12 @@ var errUnfit = errors.New("the history index is unfit")
 // One that is damaged or of another chain is left for Run to replace, since that can take hours.
 func Open(dir string, g *genesis.Genesis, a *archive.Archive, options Options) (*Index, error) {
 	x := newIndex(dir, g, a, options)
-	if err := x.resume(); err != nil {
+	err := x.resume()
+	if err == nil {
+		newest := max(x.fills.time, x.money.time, x.orders.time, unit.TimeOf(time.Now()))
+		x.volumes, err = volume.Open(dir+VolumesSuffix, volume.Options{FS: x.options.FS, Store: options.Store, Name: "history", Newest: uint64(newest)})
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("history: open %s: %w", dir, err), x.closeStore())
 	}
 	x.replacing.Store(x.db == nil)
@@ -195,10 +208,11 @@ func (x *Index) closeStore() error {
 
 // Close stores what is still in memory. Run must have returned.
 func (x *Index) Close() (err error) {
+	err = x.volumes.Close() // first, since a query may be waiting for the store with the lock
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.db != nil {
-		err = errors.Join(x.fills.seal(), x.money.seal(), x.orders.seal())
+		err = errors.Join(err, x.fills.seal(), x.money.seal(), x.orders.seal())
 	}
 	return errors.Join(err, x.closeStore())
 }
@@ -227,15 +241,22 @@ func (x *Index) Run(ctx context.Context) error {
 
 // follow indexes blocks as they come. It returns only an error.
 func (x *Index) follow(ctx context.Context) error {
-	if err := x.confirm(ctx); err != nil {
+	if err := coldstore.Persist(ctx, func() error { return x.confirm(ctx) }); err != nil {
 		return err
 	}
 	group, following := errgroup.WithContext(ctx)
+	start := func(part func(context.Context) error) {
+		persist := func() error { return coldstore.Persist(following, func() error { return part(following) }) }
+		group.Go(func() error { return contain.Panics(persist) })
+	}
 	for _, s := range x.streams() {
-		group.Go(func() error { return contain.Panics(func() error { return s.follow(following) }) })
+		start(s.follow)
+	}
+	if x.options.Store != nil {
+		start(x.offload)
 	}
 	if x.options.AwaitLedger != nil {
-		group.Go(func() error { return contain.Panics(func() error { return x.values.follow(following) }) })
+		start(x.values.follow)
 	}
 	group.Go(func() error {
 		select {

@@ -127,9 +127,10 @@ func (v *view) walkFiltered(s series, w window, visit func(chunk []byte) bool) e
 		if !slices.ContainsFunc(keys, mayHave) {
 			return skimmed <= maxSkimmedBytes
 		}
-		var chunk []byte
-		chunk, readErr = valueAt(chunks, s.appendKey(nil, start))
-		return readErr == nil && visitChunk(chunk)
+		// The chunk can be absent, where a damaged index was salvaged. That time is then a gap.
+		var goesOn bool
+		goesOn, readErr = v.walkEpoch(chunks, s, window{from: start, to: start}, visitChunk)
+		return goesOn
 	}
 
 	filtered, older := w, w
@@ -152,14 +153,4 @@ func (v *view) walkFiltered(s series, w window, visit func(chunk []byte) bool) e
 		return errTooManyOrders
 	}
 	return err
-}
-
-// valueAt is nil if the key is absent. A chunk can be, where a damaged index was salvaged, and that time is then a gap.
-func valueAt(store *pebble.Iterator, key []byte) ([]byte, error) {
-	store.SetBounds(key, append(bytes.Clone(key), 0))
-	if !store.First() {
-		return nil, nameDamage(store.Error())
-	}
-	value, err := store.ValueAndErr()
-	return value, nameDamage(err)
 }

@@ -118,6 +118,11 @@ type view struct {
 	scanned  int  // bytes so far
 
 	filteredFrom unit.Time // see filteredFromKey
+
+	ctx       context.Context // of the query
+	index     *Index
+	bundleRef string // of the bundle that was read last
+	bundle    []timedChunk
 }
 
 // read lends use a view, once the stream has reached the newest block or the
@@ -137,6 +142,7 @@ func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use
 		return err
 	}
 	defer v.store.Close()
+	v.ctx, v.index = ctx, x
 	v.floors, v.trailing = *x.floors.Load(), v.height < head
 	if err = use(v); errors.Is(err, errUnfit) {
 		x.damage.Store(err)

@@ -206,7 +206,7 @@ func (x *Index) deleteEndsOfSeries(b *kv.Batch, k kind, epoch, cut unit.Time) er
 	for found := keys.First(); found && err == nil; {
 		one := series{k, unit.Address(keys.Key()[len(start):])}
 		after := append(one.appendKey(nil, epoch+k.table().epoch-1), 0)
-		err = b.DeleteRange(one.appendKey(nil, cut), after, nil)
+		err = errors.Join(b.DeleteRange(one.appendKey(nil, cut), after, nil), trimBundle(b, keys, one, cut))
 		found = keys.SeekGE(after)
 	}
 	return nameDamage(errors.Join(err, keys.Close()))

@@ -65,7 +65,7 @@ func (x *Index) replace(ctx context.Context) error {
 	}
 	for _, s := range x.streams() {
 		if since, lost := lostSince[s.name]; lost {
-			if err := s.rewind(since); err != nil {
+			if err := unlessUnavailable(s.rewind(since)); err != nil { // What was lost then stays a gap.
 				return err
 			}
 		}

@@ -11,7 +11,7 @@ import (
 
 // maxSegmentBytes is the size at which a segment is stored, if its minute has
 // not ended before. It may be passed by one block's entries.
-const maxSegmentBytes = 8 << 20
+const maxSegmentBytes = 32 << 20
 
 // Place is where in the chain something happened.
 type Place struct {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -27,6 +28,9 @@ const (
 	// mendBlocks is how many missed blocks are indexed after each new one.
 	mendBlocks = 64
 )
+
+// tableBytes is the size from which a segment is stored as tables of its own, and not through the log.
+var tableBytes = 1 << 20
 
 // A source fetches what a stream needs of a block that is not empty, and
 // returns how to add it to a segment. Its errors are the archive's.
@@ -112,6 +116,14 @@ func notKept(err error) bool {
 	return is
 }
 
+// unlessUnavailable is for work on old blocks that is tried again after each new one, which must not wait for a cold store.
+func unlessUnavailable(err error) error {
+	if errors.Is(err, coldstore.ErrUnavailable) {
+		return nil
+	}
+	return err
+}
+
 // advance indexes the next block, or skips those that the archive lacks.
 func (s *stream) advance() error {
 	record, add, err := s.fetch(s.height + 1)
@@ -127,7 +139,7 @@ func (s *stream) advance() error {
 		return err
 	}
 	s.reached.Store(s.height)
-	if err := s.mend(); err != nil || s != s.index.fills {
+	if err := unlessUnavailable(s.mend()); err != nil || s != s.index.fills {
 		return err
 	}
 	if s.inHole() {
@@ -210,9 +222,17 @@ func (s *stream) store(p progress, g *segment) error {
 			return err
 		}
 	}
+	commit := func() error { return b.Commit(pebble.NoSync) }
+	if g.bytes >= tableBytes {
+		tables, err := db.WriteTables(s.name, b)
+		if err != nil {
+			return err
+		}
+		commit = tables.Commit
+	}
 	// A query must find each entry either in the store or in the tail.
 	s.mu.Lock()
-	err := b.Commit(pebble.NoSync)
+	err := commit()
 	if err == nil {
 		s.progress, s.tail = p, newSegment()
 	}
@@ -220,6 +240,7 @@ func (s *stream) store(p progress, g *segment) error {
 	if err != nil {
 		return err
 	}
+	s.index.noteStored(g.start)
 	return db.Sync()
 }
 

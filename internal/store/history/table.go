@@ -123,20 +123,14 @@ func (v *view) walk(s series, w window, visit func(value []byte) bool) error {
 		return nil
 	}
 	first, last := truncate(from, t.epoch), truncate(to, t.epoch)
-	epoch, stride, begin, next := first, t.epoch, v.store.First, v.store.Next
+	epoch, stride := first, t.epoch
 	if !w.oldest {
-		epoch, stride, begin, next = last, -t.epoch, v.store.Last, v.store.Prev
+		epoch, stride = last, -t.epoch
 	}
 	for ; first <= epoch && epoch <= last; epoch += stride {
-		v.store.SetBounds(s.appendKey(nil, max(from, epoch)), append(s.appendKey(nil, min(to, epoch+t.epoch-1)), 0))
-		for valid := begin(); valid; valid = next() {
-			value, err := v.store.ValueAndErr()
-			if err != nil || !visit(value) {
-				return nameDamage(err)
-			}
-		}
-		if err := v.store.Error(); err != nil {
-			return nameDamage(err)
+		within := window{from: max(from, epoch), to: min(to, epoch+t.epoch-1), oldest: w.oldest}
+		if going, err := v.walkEpoch(v.store, s, within, visit); !going {
+			return err
 		}
 	}
 	return nil

@@ -122,7 +122,7 @@ func (s *sampler) follow(ctx context.Context) error {
 		if err := s.advance(ctx, state, height); err != nil {
 			return err
 		}
-		if err := s.countMissed(ctx); err != nil {
+		if err := unlessUnavailable(s.countMissed(ctx)); err != nil {
 			return err
 		}
 		s.reached.Store(height)

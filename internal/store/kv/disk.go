@@ -11,6 +11,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,8 @@ import (
 type disk struct {
 	vfs.FS
 	check func() error // looks for damage, once no other process can be writing
+
+	written atomic.Uint64 // bytes
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -189,6 +192,7 @@ type file struct {
 }
 
 func (f *file) Write(b []byte) (int, error) {
+	f.disk.written.Add(uint64(len(b)))
 	return len(b), f.disk.change(func() error {
 		_, err := f.File.Write(b)
 		return err

@@ -44,6 +44,7 @@ type Options struct {
 type DB struct {
 	pebble *pebble.DB
 	disk   *disk
+	dir    string
 }
 
 // Open opens or creates the database in dir. ShowsDamage tells whether its error is due to damage.
@@ -61,7 +62,7 @@ func Open(dir string, o Options) (*DB, error) {
 			return nil, err
 		}
 	}
-	db := &DB{disk: newDisk(files, check)}
+	db := &DB{disk: newDisk(files, check), dir: dir}
 	options := o.forPebble(db.disk)
 	raisedFormat := false
 	options.EventListener.FormatUpgrade = func(pebble.FormatMajorVersion) { raisedFormat = true }
@@ -166,6 +167,9 @@ func (db *DB) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) { return 
 
 // Metrics describes the database's files and work.
 func (db *DB) Metrics() *pebble.Metrics { return db.pebble.Metrics() }
+
+// WrittenBytes counts all that the database has written since it was opened.
+func (db *DB) WrittenBytes() uint64 { return db.disk.written.Load() }
 
 // EstimateDiskUsage says about how many bytes of tables a range of keys takes.
 func (db *DB) EstimateDiskUsage(start, end []byte) (uint64, error) {

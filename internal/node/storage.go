@@ -1,0 +1,80 @@
+package node
+
+// This file connects the archive, the history and the engine to the cold store, and reports on the disk.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// openColdStore leaves c.coldStore nil if the settings name none.
+func (c *Config) openColdStore() error {
+	backend, err := c.Settings.Store.Backend()
+	if backend != nil {
+		c.coldStore = coldstore.New(backend, c.Logger)
+	}
+	return err
+}
+
+func (c *Config) archiveOptions() archive.Options {
+	return archive.Options{
+		KeepOutcomes: c.Settings.KeepOutcomes.Duration, KeepBlocks: c.Settings.KeepBlocks, Store: c.coldStore, Logger: c.Logger,
+		Pace: c.Genesis.Rules.Pace(),
+	}
+}
+
+// localSpan is how long the local blocks last at the chain's pace.
+func (c *Config) localSpan() time.Duration {
+	return time.Duration(c.Settings.Store.LocalBlocks) * c.Genesis.Rules.BlockInterval.Duration()
+}
+
+// offload returns nil at once if there is no store. consensus is nil in an observer.
+func (n *node) offload(ctx context.Context, consensus *engine.Engine) error {
+	if n.coldStore == nil {
+		return nil
+	}
+	return n.archive.Offload(ctx, n.Settings.Store.LocalBlocks, func(height unit.Height) ([][]byte, error) {
+		if consensus == nil {
+			return nil, nil
+		}
+		d, err := consensus.Block(uint64(height))
+		if errors.Is(err, engine.ErrNoBlock) {
+			return nil, ctx.Err() // An engine that is stopping may seem to lack any block.
+		}
+		return d.Txs, err
+	})
+}
+
+// fillPast runs the backfill, which waits for the store if it needs a block from there.
+func (n *node) fillPast(ctx context.Context, verify recovery.Verify) error {
+	return coldstore.Persist(ctx, func() error { return n.backfill.Fill(ctx, verify) })
+}
+
+// describeStorage needs a node that has started.
+func (n *node) describeStorage() health.Storage {
+	blocks, index := n.archive.Usage(), n.history.Usage()
+	all := blocks.Plus(index)
+	s := health.Storage{
+		HasStore: n.coldStore != nil, LocalBytes: all.Local, StoredBytes: all.Stored, ArchiveWritten: blocks.Written, HistoryWritten: index.Written,
+	}
+	if n.coldStore == nil {
+		return s
+	}
+	status := n.coldStore.Status()
+	s.Failures, s.SavedBytes, s.ReadBytes = status.Failures, status.SavedBytes, status.ReadBytes
+	if status.SaveError != nil {
+		s.SaveError = status.SaveError.Error()
+	}
+	if status.ReadError != nil {
+		s.ReadError = status.ReadError.Error()
+	}
+	return s
+}

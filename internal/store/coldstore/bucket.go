@@ -1,0 +1,93 @@
+package coldstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// BucketConfig is all that is used to reach a bucket. No credentials or proxy are taken from the environment, from a
+// user's files or from a cloud's metadata service.
+type BucketConfig struct {
+	// URL is http(s)://HOST[:PORT]/BUCKET[/PREFIX].
+	URL                  string
+	Region               string // empty means us-east-1, which most other servers take too
+	AccessKey, SecretKey string
+}
+
+// A Bucket is a Backend on an S3-compatible server.
+type Bucket struct {
+	client       minio.Core
+	name, prefix string
+}
+
+// ParseBucketURL splits a BucketConfig's URL.
+func ParseBucketURL(text string) (server *url.URL, bucket, prefix string, err error) {
+	server, err = url.Parse(text)
+	if err == nil && server.User != nil {
+		return nil, "", "", errors.New("it must not hold credentials, which go in a file of their own")
+	}
+	if err == nil && (server.Scheme == "https" || server.Scheme == "http") && server.Host != "" && server.RawQuery == "" {
+		if bucket, prefix, _ = strings.Cut(strings.Trim(server.Path, "/"), "/"); bucket != "" {
+			return server, bucket, prefix, nil
+		}
+	}
+	return nil, "", "", errors.New("it must be https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, or the same with http")
+}
+
+// NewBucket dials nothing yet.
+func NewBucket(c BucketConfig) (*Bucket, error) {
+	server, name, prefix, err := ParseBucketURL(c.URL)
+	if err != nil {
+		return nil, err
+	}
+	isSecure := server.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.Proxy = nil
+	client, err := minio.NewCore(server.Host, &minio.Options{
+		Creds:        credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+		Secure:       isSecure,
+		Transport:    transport,
+		Region:       cmp.Or(c.Region, "us-east-1"), // With none, the library would ask the server.
+		BucketLookup: minio.BucketLookupPath,
+		MaxRetries:   2,
+	})
+	if err != nil {
+		return nil, err
+	}
+	client.SetS3EnableDualstack(false) // or else the library would dial another of Amazon's hosts than the one named
+	return &Bucket{client: *client, name: name, prefix: prefix}, nil
+}
+
+// Put makes one request, so that a failure leaves no parts behind. Its body is not signed, since it will be read back.
+func (b *Bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	body := io.NewSectionReader(content, 0, content.Size())
+	options := minio.PutObjectOptions{ContentType: "application/octet-stream", DisableContentSha256: true}
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), body, content.Size(), "", "", options)
+	return err
+}
+
+// Get makes one request for the range.
+func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return nil, err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	}
+	return body, err
+}

@@ -1,0 +1,51 @@
+package coldstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+)
+
+// A Folder is a Backend on a file system. The operator must have made it: if a disk has failed to mount, files must
+// not go to the one beneath.
+type Folder string
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+// Put syncs the file and its name.
+func (f Folder) Put(_ context.Context, name string, content *io.SectionReader) error {
+	if _, err := os.Stat(string(f)); err != nil {
+		return fmt.Errorf("the store's folder: %w", err)
+	}
+	path := f.path(name)
+	if err := durable.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	_, err = io.Copy(draft, io.NewSectionReader(content, 0, content.Size()))
+	if err := errors.Join(err, draft.Chmod(0o640), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return durable.Rename(draft.Name(), path)
+}
+
+// Get opens a range of a file.
+func (f Folder) Get(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, nil
+}

@@ -1,0 +1,144 @@
+package volume
+
+// This file takes sealed volumes off the disk: it deletes those that are no longer needed, and moves old ones to the store.
+// Only one goroutine may be doing either to a Set.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+)
+
+// A Sealed is a volume that will get no more values.
+type Sealed struct {
+	Span
+	id id
+}
+
+// Sealed lists them, oldest first, whether they are here or in the store.
+func (s *Set) Sealed() (all []Sealed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.volumes {
+		if !v.isPinned {
+			all = append(all, Sealed{v.span, v.id})
+		}
+	}
+	slices.SortFunc(all, func(a, b Sealed) int { return bytes.Compare(a.id[:], b.id[:]) })
+	return all
+}
+
+// Delete is for a volume to which no reference is left, nor could come back in a crash. A copy in the store stays there.
+func (s *Set) Delete(sealed Sealed) error {
+	v, found := s.lookUp(sealed.id)
+	if !found {
+		return nil
+	}
+	for _, path := range []string{s.path(v.id), s.FS.PathJoin(s.dir, v.markerName())} {
+		if err := s.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.volumes, v.id)
+	return nil
+}
+
+// nameInStore has the size in it, since a copy of a running node's folder may hold the first part of a volume.
+func (s *Set) nameInStore(v volume) string {
+	return fmt.Sprintf("%s/%v-%d%s", s.Name, v.id, v.size, localSuffix)
+}
+
+// MoveBelow moves to the store every sealed volume whose values are all below a position.
+// It drops each only after reading it back. It stops at the first that fails, which then stays here.
+// One that is damaged is reported once, and is passed over until the next start.
+func (s *Set) MoveBelow(ctx context.Context, position uint64) error {
+	for _, v := range s.movable(position) {
+		err := s.move(ctx, v)
+		if errors.Is(err, ErrDamaged) {
+			s.mu.Lock()
+			s.volumes[v.id].isPinned = true
+			s.mu.Unlock()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) movable(below uint64) (all []volume) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.volumes {
+		if !v.isPinned && !v.isStored && v.span.High < below {
+			all = append(all, *v)
+		}
+	}
+	slices.SortFunc(all, func(a, b volume) int { return bytes.Compare(a.id[:], b.id[:]) })
+	return all
+}
+
+func (s *Set) move(ctx context.Context, v volume) error {
+	if v.size <= headerBytes { // A crash came before its first value.
+		return s.Delete(Sealed{id: v.id})
+	}
+	if err := s.save(ctx, v); err != nil {
+		return err
+	}
+	marker, err := s.FS.Create(s.FS.PathJoin(s.dir, v.markerName()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(marker.Sync(), marker.Close(), durable.SyncDirOn(s.FS, s.dir)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.volumes[v.id].isStored = true
+	s.mu.Unlock()
+	return s.FS.Remove(s.path(v.id))
+}
+
+func (s *Set) save(ctx context.Context, v volume) error {
+	file, err := s.FS.Open(s.path(v.id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash, err := checkedHash(file, v.size)
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.path(v.id), err)
+	}
+	return s.Store.Save(ctx, s.nameInStore(v), io.NewSectionReader(file, 0, v.size), hash)
+}
+
+// checkedHash is the SHA-256 of a volume, if that agrees with its trailer. Damage must show while peers can still mend it.
+func checkedHash(file io.ReaderAt, size int64) ([]byte, error) {
+	_, wanted, isSealed, err := trailerOf(file, size)
+	if err != nil {
+		return nil, err
+	}
+	hash, crc := sha256.New(), crc32.New(castagnoli)
+	content := io.TeeReader(io.NewSectionReader(file, 0, size), hash)
+	if _, err := io.CopyN(crc, content, max(size-trailerBytes, 0)); err != nil {
+		return nil, err
+	}
+	if isSealed && crc.Sum32() != wanted {
+		return nil, fmt.Errorf("%w: it fails its checksum", ErrDamaged)
+	}
+	_, err = io.Copy(io.Discard, content)
+	return hash.Sum(nil), err
+}

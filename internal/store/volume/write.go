@@ -1,0 +1,149 @@
+package volume
+
+// This file appends to the one volume of a Set that is open.
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// fullBytes is the size at which a volume is sealed. It goes to a store in one request.
+const fullBytes = 256 << 20
+
+type writer struct {
+	encoder func() *zstd.Encoder
+
+	writing  sync.Mutex // is taken before the Set's other lock
+	open     *volume    // or nil
+	file     vfs.File
+	crc      uint32 // of the file so far
+	frame    []byte // scratch
+	unsynced bool
+	failure  error // After one, nothing more is written: what a failed sync has dropped, a later one would not report.
+}
+
+func newEncoder() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, // fails only for a bad option
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(512<<10),
+		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
+	return encoder
+}
+
+// Append adds a value and returns the reference to it, which must not be made durable before Sync has returned.
+func (s *Set) Append(key []byte, position uint64, value []byte) (reference []byte, err error) {
+	if len(value) > MaxValueBytes {
+		return nil, fmt.Errorf("a value of %d bytes is too large for a volume", len(value))
+	}
+	err = s.write(func() error {
+		if s.open == nil {
+			if err := s.begin(position); err != nil {
+				return err
+			}
+		}
+		s.frame = wire.AppendBytes(s.frame[:0], key)
+		start := len(s.frame)
+		s.frame = s.encoder().EncodeAll(value, s.frame)
+		compressed := s.frame[start:]
+		reference = ref{s.open.id, s.open.size + int64(start), uint32(len(compressed)), uint32(len(value)), digestOf(compressed)}.encode()
+		span := Span{min(s.open.span.Low, position), max(s.open.span.High, position)}
+		if err := s.extend(s.frame, span); err != nil || s.open.size < fullBytes {
+			return err
+		}
+		return s.seal()
+	})
+	return reference, err
+}
+
+// Sync makes all that has been appended durable.
+func (s *Set) Sync() error {
+	return s.write(func() error {
+		if !s.unsynced {
+			return nil
+		}
+		s.unsynced = false
+		return s.file.SyncData()
+	})
+}
+
+// SealBelow seals the open volume if it has any value below a position.
+func (s *Set) SealBelow(position uint64) error {
+	return s.write(func() error {
+		if s.open == nil || s.open.span.Low >= position {
+			return nil
+		}
+		return s.seal()
+	})
+}
+
+func (s *Set) write(change func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.failure == nil {
+		s.failure = change()
+	}
+	return s.failure
+}
+
+func (s *Set) begin(position uint64) (err error) {
+	if err := s.makeFolder(s.dir); err != nil {
+		return err
+	}
+	v := &volume{id: newID(), span: Span{position, position}, isPinned: true}
+	if s.file, err = s.FS.Create(s.path(v.id), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	s.open, s.crc = v, 0
+	s.mu.Lock()
+	s.volumes[v.id] = v
+	s.mu.Unlock()
+	return errors.Join(s.extend(append([]byte(magic), version), v.span), durable.SyncDirOn(s.FS, s.dir))
+}
+
+// makeFolder syncs the two names that may be new: the folder's own, and its parent's.
+func (s *Set) makeFolder(dir string) error {
+	parent := s.FS.PathDir(dir)
+	if err := s.FS.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDirOn(s.FS, parent), durable.SyncDirOn(s.FS, s.FS.PathDir(parent)))
+}
+
+// extend writes to the open volume, which then has that span.
+func (s *Set) extend(b []byte, span Span) error {
+	s.crc = crc32.Update(s.crc, castagnoli, b) // first, since a file may change what it is given
+	s.unsynced = true
+	if _, err := s.file.Write(b); err != nil {
+		return err
+	}
+	s.written.Add(uint64(len(b)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open.size += int64(len(b))
+	s.open.span = span
+	return nil
+}
+
+// seal needs the lock of writing. After a failure it only closes the file, which is left as a crash would leave it.
+func (s *Set) seal() (err error) {
+	v := s.open
+	if v == nil {
+		return nil
+	}
+	if s.failure == nil {
+		err = errors.Join(s.extend(appendTrailer(nil, v.span, s.crc), v.span), s.file.Sync())
+	}
+	err = errors.Join(err, s.file.Close())
+	s.open, s.file, s.unsynced = nil, nil, false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.isPinned = err != nil || s.failure != nil // Its size is then not known, so it must not move before the next start.
+	return err
+}

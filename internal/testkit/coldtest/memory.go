@@ -1,0 +1,89 @@
+// Package coldtest gives tests cold stores that can be made to fail: one in memory, and a real S3 server on loopback.
+package coldtest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+)
+
+// A Fault is one way in which a store misbehaves.
+type Fault int32
+
+// The faults.
+const (
+	None      Fault = iota
+	Down            // every call fails at once
+	Hung            // no call returns before its caller gives up
+	Wrong           // every read has a bit changed
+	Forgetful       // writes seem to succeed, and reads find nothing
+)
+
+// Faults lists all but None.
+var Faults = []Fault{Down, Hung, Wrong, Forgetful}
+
+func (f Fault) String() string { return [...]string{"none", "down", "hung", "wrong", "forgetful"}[f] }
+
+// A Switch holds a store's present fault.
+type Switch struct{ fault atomic.Int32 }
+
+// Set applies to the calls that begin after it.
+func (s *Switch) Set(f Fault) { s.fault.Store(int32(f)) }
+
+func (s *Switch) get() Fault { return Fault(s.fault.Load()) }
+
+// Memory is a coldstore.Backend. Its zero value is empty and healthy.
+type Memory struct {
+	Switch
+	files sync.Map
+}
+
+// Store returns a new store on m, as a node has after a start.
+func (m *Memory) Store() *coldstore.Store { return coldstore.New(m, slog.New(slog.DiscardHandler)) }
+
+func (m *Memory) begin(ctx context.Context) (Fault, error) {
+	switch fault := m.get(); fault {
+	case Down:
+		return fault, errors.New("it is down")
+	case Hung:
+		<-ctx.Done()
+		return fault, ctx.Err()
+	default:
+		return fault, nil
+	}
+}
+
+// Put is that of coldstore.Backend.
+func (m *Memory) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	fault, err := m.begin(ctx)
+	if err != nil || fault == Forgetful {
+		return err
+	}
+	whole, err := io.ReadAll(io.NewSectionReader(content, 0, content.Size()))
+	m.files.Store(name, whole)
+	return err
+}
+
+// Get is that of coldstore.Backend.
+func (m *Memory) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	fault, err := m.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	whole, found := m.files.Load(name)
+	if !found || fault == Forgetful {
+		return nil, fs.ErrNotExist
+	}
+	part := bytes.Clone(whole.([]byte)[offset : offset+length])
+	if fault == Wrong {
+		part[len(part)/2] ^= 1
+	}
+	return io.NopCloser(bytes.NewReader(part)), nil
+}
