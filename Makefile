@@ -41,7 +41,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -106,6 +106,12 @@ storm-undone: go ## Have validators trust a volume that was rolled back, and req
 
 upgrade: build $(FIRST_RELEASE) ## Upgrade networks that the first release made, under load, and check that nothing is lost; pass flags in ARGS
 	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) $(ARGS)
+
+soak: build ## Play the peak for an hour to validators with a cold store, and require a level disk and memory; pass flags in ARGS
+	$(GO) run ./lab/soak $(ARGS)
+
+tree: build ## Have observers form a tree, kill a tenth, and require blocks to reach all within a second; pass flags in ARGS
+	$(GO) run ./lab/tree $(ARGS)
 
 # Only what is built is kept, since other targets would find the old tests.
 $(FIRST_RELEASE):

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -98,11 +99,7 @@ func (o *observer) assemble() error {
 	if err != nil {
 		return err
 	}
-	addresses, err := o.Settings.Follow.Addresses()
-	if err != nil {
-		return err
-	}
-	if o.upstreams, err = follow.NewUpstreams(o.Genesis, o.Key, addresses, o.Logger); err != nil {
+	if err := o.openUpstreams(); err != nil {
 		return err
 	}
 	o.peers = o.upstreams.Mesh()
@@ -145,19 +142,34 @@ func (o *observer) assemble() error {
 		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.JumpAfter(o.Genesis), Previews: o.previews, Logger: o.Logger,
 	})
 
-	nobody := unit.Validator(len(addresses)) // a number that no upstream has
+	nobody := unit.Validator(o.upstreams.Count()) // a number that no upstream has
 	recovering := recovery.Config{
 		Genesis: o.Genesis, Self: nobody, Control: o.peers, Orders: o.peers,
 		Head: o.voter.Head, Replica: o.replica, Dir: o.Dir, Logger: o.Logger,
 	}
-	o.seeker = recovery.NewObserverSeeker(recovering, len(addresses))
-	o.backfill = recovery.NewBackfill(recovering, o.archive, o.Txs, len(addresses))
+	o.seeker = recovery.NewObserverSeeker(recovering, o.upstreams.Count())
+	o.backfill = recovery.NewBackfill(recovering, o.archive, o.Txs, o.upstreams.Count())
 	o.outcomes = outcomes.New(outcomes.Config{
-		Self: nobody, Validators: len(addresses), Control: o.peers, Annex: o.peers, Archive: o.archive, Pace: o.Genesis.Rules.Pace(),
+		Self: nobody, Validators: o.upstreams.Count(), Control: o.peers, Annex: o.peers, Archive: o.archive, Pace: o.Genesis.Rules.Pace(),
 		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },
 		Logger: o.Logger,
 	})
 	return nil
+}
+
+func (o *observer) openUpstreams() error {
+	addresses, seeds, err := o.Settings.Follow.Addresses()
+	if err != nil {
+		return err
+	}
+	if o.upstreams, err = follow.NewUpstreams(o.Genesis, o.Key, addresses, o.Logger); err != nil || len(seeds) == 0 {
+		return err
+	}
+	tree := follow.Tree{Seeds: seeds, IsFollowed: func() bool { return o.downstreams() > 0 }}
+	if o.followPort != nil && o.Settings.Follow.Strangers > 0 {
+		tree.Port = uint16(o.followPort.Addr().(*net.TCPAddr).Port)
+	}
+	return o.upstreams.Join(tree)
 }
 
 // recallBook is node.recallBook for an observer.
@@ -267,7 +279,7 @@ func (o *observer) Status() api.Status {
 }
 
 func (o *observer) describe() *health.Observer {
-	described := &health.Observer{Delay: o.follower.Delay()}
+	described := &health.Observer{Delay: o.follower.Delay(), WorstDelay: o.follower.WorstDelay(), Tier: int(o.upstreams.Tier())}
 	for _, u := range o.upstreams.States() {
 		described.Upstreams = append(described.Upstreams, health.Upstream(u))
 	}
@@ -317,5 +329,7 @@ func (s observerSource) Admit(ctx context.Context, envelopes []gate.Forwarded) [
 }
 
 func (s observerSource) Status() follow.Status {
-	return s.statusForObservers(!s.CatchingUp() || s.KeepsUp())
+	status := s.statusForObservers(!s.CatchingUp() || s.KeepsUp())
+	status.Tier = s.upstreams.Tier()
+	return status
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -64,6 +66,10 @@ func (n *node) describeStorage() health.Storage {
 	all := blocks.Plus(index)
 	s := health.Storage{
 		HasStore: n.coldStore != nil, LocalBytes: all.Local, StoredBytes: all.Stored, ArchiveWritten: blocks.Written, HistoryWritten: index.Written,
+	}
+	if self, err := procfs.Self(); err == nil {
+		counts, _ := self.IO() // They are zero where the kernel keeps none.
+		s.ProcessWritten = counts.WriteBytes
 	}
 	if n.coldStore == nil {
 		return s

@@ -178,7 +178,7 @@ func Default() Config {
 			ConnectionsPerAddress: 512, CallsPerAddress: 4096, RequestsPerSecond: 5000, Fallbacks: []string{},
 			Exempt: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")},
 		},
-		Follow:         Follow{Upstreams: []string{}, Admit: []unit.Key{}},
+		Follow:         Follow{Upstreams: []string{}, Seeds: []string{}, Admit: []unit.Key{}},
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},

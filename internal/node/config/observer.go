@@ -24,6 +24,10 @@ type Follow struct {
 	// two cores. There are none by default, since a node with any does not vote. Set them to add capacity for traders.
 	// See journal/observers.md.
 	Upstreams []string `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas HOST:PORT, or as KEY@HOST:PORT to insist on its node key."`
+	// Seeds make the node an observer that finds two upstreams by itself, and replaces them when they fail. So a few
+	// follow ports can carry any number of observers. There are none by default, since the upstreams that it finds are
+	// strangers', and see its traders' orders. Set them if no operator admits you. See journal/observer-tree.md.
+	Seeds []string `toml:"seeds" comment:"With any of these, too, the node is an observer. It finds two more upstreams by itself, among these nodes and those that follow them."`
 	// Admit gives those observers each block's orders before it commits, so that they match ahead and answer sooner.
 	// The gain was not measured alone. It is empty because that shows them orders early. List the observers that you
 	// run or trust. See journal/observers.md.
@@ -40,19 +44,25 @@ const (
 )
 
 // IsObserver reports whether the node follows the chain without a vote.
-func (c *Config) IsObserver() bool { return len(c.Follow.Upstreams) > 0 }
+func (c *Config) IsObserver() bool { return len(c.Follow.Upstreams)+len(c.Follow.Seeds) > 0 }
 
 // Admission is who may follow.
 func (f Follow) Admission() follow.Admission {
 	return follow.Admission{Keys: f.Admit, Strangers: f.Strangers}
 }
 
-// Addresses parses the upstreams.
-func (f Follow) Addresses() (addresses []follow.Address, err error) {
-	for _, text := range f.Upstreams {
+// Addresses parses the upstreams and the seeds.
+func (f Follow) Addresses() (upstreams, seeds []follow.Address, err error) {
+	upstreams, badUpstream := parseAddresses("follow.upstreams", f.Upstreams)
+	seeds, badSeed := parseAddresses("follow.seeds", f.Seeds)
+	return upstreams, seeds, errors.Join(badUpstream, badSeed)
+}
+
+func parseAddresses(setting string, texts []string) (addresses []follow.Address, err error) {
+	for _, text := range texts {
 		address, err := follow.ParseAddress(text)
 		if err != nil {
-			return nil, fmt.Errorf("follow.upstreams: %w", err)
+			return nil, fmt.Errorf("%s: %w", setting, err)
 		}
 		addresses = append(addresses, address)
 	}
@@ -60,10 +70,11 @@ func (f Follow) Addresses() (addresses []follow.Address, err error) {
 }
 
 func (c *Config) validateFollow() error {
-	_, malformed := c.Follow.Addresses()
+	_, _, malformed := c.Follow.Addresses()
 	problems := []error{
 		malformed,
 		within("the number of follow.upstreams", len(c.Follow.Upstreams), 0, maxUpstreams),
+		within("the number of follow.seeds", len(c.Follow.Seeds), 0, maxUpstreams),
 		within("follow.strangers", c.Follow.Strangers, 0, maxStrangers),
 	}
 	if c.Listen.Follow != "" {

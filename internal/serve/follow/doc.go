@@ -10,6 +10,7 @@
 //	/ask/KIND  a request of package recovery or outcomes, and its answer                          (Upstreams.Mesh)
 //	/index     the height that an answer about the present must take in, and its commit          (IndexAsker)
 //	/status    whether the upstream is current, and what it hears of the validators               (Upstreams)
+//	/directions  whether it has a place, and where the observers that follow it are               (Upstreams.Join)
 //
 // The observer takes an upstream's word for nothing that it serves as a fact. A block comes with its commit, batches
 // are named by the hashes in a block's cut, a ledger by the root in a block, and a book by the signatures of f+1

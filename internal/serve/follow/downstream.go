@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,7 @@ type downstream struct {
 	ordering chan struct{}
 
 	blockStream, ledgerDownload soleCall
+	address                     atomic.Pointer[netip.AddrPort] // of its own follow port, if that may be named to others
 
 	// These belong to the lock of downstreams.
 	calls    int

@@ -42,6 +42,9 @@ const (
 	// redialPause is the wait once every upstream has failed in turn.
 	redialPause = 200 * time.Millisecond
 
+	// keptDelays is how many blocks WorstDelay looks back.
+	keptDelays = 32
+
 	// maxPreviews is how many previews of one height are used. A height has one for each cut that is tried.
 	maxPreviews = 4
 	// After a preview that did not commit, none is matched for restFactor times as long as that one took.
@@ -87,6 +90,8 @@ type Follower struct {
 	matched      *ledger.Result // of the last guess
 	currentUntil time.Time
 	delay        time.Duration
+	delays       [keptDelays]time.Duration // of the newest blocks, as a ring
+	appliedCount int
 }
 
 // A guess is a preview that fits the ledger.
@@ -123,11 +128,20 @@ func (f *Follower) Delay() time.Duration {
 	return f.delay
 }
 
+// WorstDelay is the longest Delay of the last keptDelays blocks.
+func (f *Follower) WorstDelay() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Max(f.delays[:])
+}
+
 func (f *Follower) applied(voted time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
 	f.delay = now.Sub(voted)
+	f.delays[f.appliedCount%keptDelays] = f.delay
+	f.appliedCount++
 	switch {
 	case f.delay < -freshFor: // The clock is wrong, so it cannot show that the observer is current.
 		f.currentUntil = time.Time{}
@@ -182,7 +196,7 @@ func (f *Follower) Run(ctx context.Context) (recovery.Snapshot, error) {
 			if snapshot, err = f.fetchLedger(ctx, u, worthwhile); err == nil || errors.Is(err, genesis.ErrUpgradeNeeded) {
 				return snapshot, err
 			}
-			f.cfg.Logger.Warn("could not fetch the ledger", "upstream", u.HostPort, "err", err)
+			f.cfg.Logger.Warn("could not fetch the ledger", "upstream", u.String(), "err", err)
 		}
 		if ctx.Err() == nil {
 			ups.leave(u, err)
@@ -480,7 +494,7 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	if err != nil {
 		return snapshot, err
 	}
-	f.cfg.Logger.Info("fetched the ledger", "height", b.Height, "upstream", u.HostPort, "took", time.Since(began))
+	f.cfg.Logger.Info("fetched the ledger", "height", b.Height, "upstream", u.String(), "took", time.Since(began))
 	return snapshot, nil
 }
 

@@ -218,6 +218,7 @@ func (m *verdicts) Read(r *wire.Reader) {
 type Status struct {
 	Current   bool // it takes orders
 	Height    unit.Height
+	Tier      uint8 // 0 for a validator: see tree.go
 	Bulletins []census.Relayed
 }
 
@@ -225,6 +226,7 @@ type Status struct {
 func (m *Status) Append(b []byte) []byte {
 	b = wire.AppendBool(b, m.Current)
 	b = wire.AppendUint(b, m.Height)
+	b = wire.AppendUint(b, m.Tier)
 	return wire.AppendList(b, m.Bulletins)
 }
 
@@ -232,5 +234,6 @@ func (m *Status) Append(b []byte) []byte {
 func (m *Status) Read(r *wire.Reader) {
 	m.Current = r.Bool()
 	m.Height = wire.Uint[unit.Height](r)
+	m.Tier = wire.Uint[uint8](r)
 	m.Bulletins = wire.List[census.Relayed](r, genesis.MaxValidators)
 }

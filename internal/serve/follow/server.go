@@ -137,6 +137,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /index", s.handle(0, s.serveIndex))
 	mux.Handle("POST /index/{number}", s.handle(0, s.serveProvedIndex))
 	mux.Handle("POST /status", s.handle(0, s.serveStatus))
+	mux.HandleFunc("POST /directions", s.serveDirections)
 	return mux
 }
 
@@ -182,6 +183,7 @@ func (s *Server) handle(limit int, serve func(*call) error) http.HandlerFunc {
 			return
 		}
 		defer s.downstreams.leave(c.from)
+		c.from.noteAddress(r)
 		if limit > maxAskBytes {
 			select {
 			case c.from.ordering <- struct{}{}:

@@ -506,7 +506,7 @@ func (t *tracker) noteLost(x *tracked) {
 	}
 	isShunned := u.shunForLosses()
 	if isShunned {
-		t.ups.logger.Warn("an upstream loses the orders that it is given", "upstream", u.HostPort)
+		t.ups.logger.Warn("an upstream loses the orders that it is given", "upstream", u.String())
 	}
 }
 

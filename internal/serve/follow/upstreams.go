@@ -18,8 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -51,35 +54,51 @@ func lie(err error) error { return fmt.Errorf("%w: %w", errFalse, err) }
 
 // An upstream is one node that the observer may follow.
 type upstream struct {
-	Address
+	address  atomic.Pointer[Address] // It changes only if isFound.
+	isFound  bool                    // It is a place for a parent: see tree.go.
+	port     uint16                  // see portHeader
 	index    int
 	greeting greeting
 	client   *http.Client
 	received *atomic.Uint64
 
-	mu           sync.Mutex
-	trouble      error     // why it is taken to be down; nil while it is up
+	mu      sync.Mutex
+	trouble error // why it is taken to be down; nil while it is up
+	grudges
+
+	lastRun string        // its runHeader at the last poll, or empty if that found it down. Only its poller uses it.
+	doubted chan struct{} // has its poller ask at once
+
+	tier      atomic.Uint32        // as it last claimed
+	height    atomic.Uint64        // likewise
+	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
+	nearest   func() time.Duration // the shortest of any upstream
+}
+
+// grudges are what an observer holds against an upstream.
+type grudges struct {
 	shunnedUntil time.Time // for a lie
 	losingUntil  time.Time // it is shunned for lost envelopes, which are no proof
 	sparedUntil  time.Time // it has been taken back, and is not shunned for those again
 	slowUntil    time.Time
 	left         time.Time // when it was last left as the source of blocks
 	lateUntil    time.Time // when it will have been forgiven for its late answers about orders
-
-	lastRun string // its runHeader at the last poll, or empty if that found it down. Only poll uses it.
-
-	height    atomic.Uint64        // as it last claimed
-	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
-	nearest   func() time.Duration // the shortest of any upstream
 }
 
 // open makes a call, and returns the answer for the caller to read and close.
 func (u *upstream) open(ctx context.Context, path string, request []byte) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+u.HostPort+path, bytes.NewReader(request))
+	address := u.address.Load().HostPort
+	if address == "" {
+		return nil, errVacant
+	}
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(request))
 	if err != nil {
 		return nil, err
 	}
 	u.greeting.addTo(r.Header)
+	if u.port != 0 {
+		r.Header.Set(portHeader, fmt.Sprint(u.port))
+	}
 	r.Header["Idempotency-Key"] = nil // lets net/http repeat a call that met a connection which had just been closed
 	response, err := u.client.Do(r)
 	if err != nil {
@@ -216,7 +235,7 @@ func (ups *Upstreams) noteOrdersTook(u *upstream, took time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if time.Now().After(u.slowUntil) {
-		ups.logger.Warn("an upstream is slow to answer about orders", "upstream", u.HostPort)
+		ups.logger.Warn("an upstream is slow to answer about orders", "upstream", u.String())
 		u.slowUntil = time.Now().Add(loserShunned)
 	}
 }
@@ -263,44 +282,61 @@ type Upstreams struct {
 	received atomic.Uint64
 	source   *watch.Value[*upstream] // the one that blocks come from
 	leaving  sync.Mutex
+
+	key      ed25519.PrivateKey
+	self     unit.Key
+	greeting greeting
+
+	tree         Tree
+	tier         atomic.Uint32
+	adopting     sync.Mutex // guards changes of the tier, and of any upstream's address
+	seedWarnings rate.Sometimes
 }
 
-// NewUpstreams dials nothing yet. Blocks are first sought from the first address.
+// NewUpstreams dials nothing yet. Blocks are first sought from the first address. If there is none, Join must follow.
 func NewUpstreams(
 	g *genesis.Genesis, key ed25519.PrivateKey, addresses []Address, logger *slog.Logger,
 ) (*Upstreams, error) {
-	ups := &Upstreams{logger: logger}
-	greeting := greetingOf(g)
+	ups := &Upstreams{logger: logger, key: key, self: signature.KeyOf(key), greeting: greetingOf(g), source: watch.New[*upstream](nil)}
+	ups.seedWarnings.Interval = time.Minute
 	for i, address := range addresses {
-		config, err := tlsConfig(key, func(shown unit.Key) error {
-			if address.Key != (unit.Key{}) && address.Key != shown {
-				return fmt.Errorf("its key is %v, not %v", shown, address.Key)
-			}
-			return nil
-		})
+		u, err := ups.newUpstream(address, errUntried)
 		if err != nil {
 			return nil, err
 		}
-		// HTTP/1 gives each call in progress a connection of its own, so that a download cannot hold up a cancel.
-		transport := &http.Transport{
-			DialContext:            (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			TLSClientConfig:        config,
-			TLSHandshakeTimeout:    dialTimeout,
-			DisableCompression:     true,
-			MaxIdleConnsPerHost:    16,
-			IdleConnTimeout:        30 * time.Second,
-			MaxResponseHeaderBytes: 4 << 10,
-		}
-		stayHere := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-		ups.all = append(ups.all, &upstream{
-			Address: address, index: i, greeting: greeting, received: &ups.received, trouble: errUntried,
-			nearest: ups.nearest,
-			client:  &http.Client{Transport: transport, CheckRedirect: stayHere},
-		})
+		u.index = i
+		ups.all = append(ups.all, u)
+		ups.source.Store(ups.all[0])
 	}
-	ups.source = watch.New(ups.all[0])
 	return ups, nil
 }
+
+func (ups *Upstreams) newUpstream(address Address, trouble error) (*upstream, error) {
+	u := &upstream{greeting: ups.greeting, received: &ups.received, trouble: trouble, nearest: ups.nearest, doubted: make(chan struct{}, 1)}
+	u.address.Store(&address)
+	config, err := tlsConfig(ups.key, func(shown unit.Key) error {
+		if wanted := u.address.Load().Key; wanted != (unit.Key{}) && wanted != shown {
+			return fmt.Errorf("its key is %v, not %v", shown, wanted)
+		}
+		return nil
+	})
+	// HTTP/1 gives each call in progress a connection of its own, so that a download cannot hold up a cancel.
+	transport := &http.Transport{
+		DialContext:            (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:        config,
+		TLSHandshakeTimeout:    dialTimeout,
+		DisableCompression:     true,
+		MaxIdleConnsPerHost:    16,
+		IdleConnTimeout:        30 * time.Second,
+		MaxResponseHeaderBytes: 4 << 10,
+	}
+	stayHere := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	u.client = &http.Client{Transport: transport, CheckRedirect: stayHere}
+	return u, err
+}
+
+// Count is how many upstreams there are, with the places for parents.
+func (ups *Upstreams) Count() int { return len(ups.all) }
 
 // Watch keeps asking every upstream how it is, until ctx ends. It gives hear what the source of blocks says.
 func (ups *Upstreams) Watch(ctx context.Context, hear func(*Status)) error {
@@ -308,16 +344,33 @@ func (ups *Upstreams) Watch(ctx context.Context, hear func(*Status)) error {
 	for _, u := range ups.all {
 		watching.Go(func() {
 			defer u.client.CloseIdleConnections()
+			replacer := replacer{rejected: map[unit.Key]time.Time{}}
 			for ctx.Err() == nil {
 				if status := ups.poll(ctx, u); status != nil && u == ups.source.Load() {
 					hear(status)
 				}
-				_ = watch.Sleep(ctx, statusEvery) // the loop looks at ctx
+				if u.isFound {
+					replacer.tend(ctx, ups, u)
+				}
+				u.awaitNextPoll(ctx)
 			}
 		})
 	}
 	watching.Wait()
 	return ctx.Err()
+}
+
+// awaitNextPoll never cuts short the time for which an upstream is down, in which the tracker must see that.
+func (u *upstream) awaitNextPoll(ctx context.Context) {
+	doubted := u.doubted
+	if u.standing() == down {
+		doubted = nil
+	}
+	select {
+	case <-doubted:
+	case <-time.After(statusEvery):
+	case <-ctx.Done():
+	}
 }
 
 func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
@@ -337,6 +390,9 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	if err == nil && !status.Current {
 		err = errBehind
 	}
+	if err == nil {
+		err = ups.judgeTier(u, status.Tier)
+	}
 	if err == nil && u.lastRun != "" && run != u.lastRun {
 		err = errRestarted
 	}
@@ -346,6 +402,7 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	if ctx.Err() == nil {
 		u.lastRun = run
 		ups.note(u, err)
+		ups.settleTier()
 	}
 	return status
 }
@@ -390,9 +447,9 @@ func (ups *Upstreams) hasOther(u *upstream) bool {
 func (ups *Upstreams) note(u *upstream, trouble error) {
 	changed := u.setTrouble(trouble)
 	if changed && trouble == nil {
-		ups.logger.Info("an upstream is up", "upstream", u.HostPort)
+		ups.logger.Info("an upstream is up", "upstream", u.String())
 	} else if changed {
-		ups.logger.Warn("an upstream is of no use for now", "upstream", u.HostPort, "why", trouble)
+		ups.logger.Warn("an upstream is of no use for now", "upstream", u.String(), "why", trouble)
 	}
 }
 
@@ -412,8 +469,14 @@ func (ups *Upstreams) after(u *upstream) *upstream {
 // leave takes blocks from another upstream, if they now come from u.
 func (ups *Upstreams) leave(u *upstream, why error) {
 	if errors.Is(why, errFalse) {
-		ups.logger.Warn("an upstream is lying or broken", "upstream", u.HostPort, "why", why)
+		ups.logger.Warn("an upstream is lying or broken", "upstream", u.String(), "why", why)
 		u.shun(liarShunned)
+	}
+	if u.isFound && u.standing() != down { // so that a search begins at once if it has died
+		select {
+		case u.doubted <- struct{}{}:
+		default:
+		}
 	}
 	ups.leaving.Lock()
 	defer ups.leaving.Unlock()
@@ -422,7 +485,7 @@ func (ups *Upstreams) leave(u *upstream, why error) {
 		return
 	}
 	if u.standing() != down || u.untried() {
-		ups.logger.Info("leaving an upstream", "upstream", u.HostPort, "for", next.HostPort, "why", why)
+		ups.logger.Info("leaving an upstream", "upstream", u.String(), "for", next.String(), "why", why)
 	}
 	u.mu.Lock()
 	u.left = time.Now()
@@ -440,7 +503,7 @@ type UpstreamState struct {
 // States describes every upstream.
 func (ups *Upstreams) States() (states []UpstreamState) {
 	for _, u := range ups.all {
-		state := UpstreamState{Address: u.HostPort, Source: u == ups.source.Load()}
+		state := UpstreamState{Address: u.String(), Source: u == ups.source.Load()}
 		switch u.standing() {
 		case shunned:
 			state.Trouble = "it has lately lied, or lost orders"

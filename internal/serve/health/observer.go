@@ -10,6 +10,10 @@ type Observer struct {
 	Upstreams []Upstream `json:"upstreams"`
 	// Delay is how long after its votes the newest block was applied.
 	Delay time.Duration `json:"delay_ns"`
+	// WorstDelay is the longest of the last 32 blocks.
+	WorstDelay time.Duration `json:"worst_delay_ns"`
+	// Tier is how many links lie between it and the validators.
+	Tier int `json:"tier"`
 }
 
 // Upstream is one node that an observer may follow.
@@ -47,6 +51,9 @@ func (r *Report) whyNotServing() string {
 // describeObserver is the lines of String that are an observer's.
 func (r *Report) describeObserver(line func(label, format string, args ...any)) {
 	line("Serving:", "%s", yesOr(r.whyNotServing()))
+	if r.Observer.Tier > 1 {
+		line("Tier:", "%d links from the validators", r.Observer.Tier)
+	}
 	for _, u := range r.Observer.Upstreams {
 		switch {
 		case u.Trouble != "":
@@ -61,7 +68,9 @@ func (r *Report) describeObserver(line func(label, format string, args ...any)) 
 }
 
 func (e exporter) observer(o *Observer) {
-	e.gauge("observer_upstreams", "Upstreams that this observer is given.", float64(len(o.Upstreams)))
+	e.gauge("observer_upstreams", "Upstreams that this observer is given, and its places for those that it finds.", float64(len(o.Upstreams)))
 	e.gauge("observer_upstreams_up", "Those that are up, and have not lately lied or lost orders.", float64(o.Up()))
 	e.gauge("observer_delay_seconds", "How long after its votes the newest block was applied.", o.Delay.Seconds())
+	e.gauge("observer_worst_delay_seconds", "The longest such delay of the last 32 blocks.", o.WorstDelay.Seconds())
+	e.gauge("observer_tier", "How many links lie between this observer and the validators.", float64(o.Tier))
 }

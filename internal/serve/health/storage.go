@@ -16,6 +16,8 @@ type Storage struct {
 
 	ArchiveWritten uint64 `json:"archive_written_bytes"`
 	HistoryWritten uint64 `json:"history_written_bytes"`
+	// ProcessWritten is all that the process has had written to any disk, as Linux counts it.
+	ProcessWritten uint64 `json:"process_written_bytes"`
 
 	HasStore   bool   `json:"has_store"`
 	SavedBytes uint64 `json:"saved_bytes"`
@@ -57,6 +59,7 @@ func (e exporter) storage(s Storage) {
 	e.gauge("volume_bytes", volumes, float64(s.StoredBytes), "where", "store")
 	e.send(prometheus.CounterValue, "disk_written_bytes_total", written, float64(s.ArchiveWritten), "part", "archive")
 	e.send(prometheus.CounterValue, "disk_written_bytes_total", written, float64(s.HistoryWritten), "part", "history")
+	e.send(prometheus.CounterValue, "process_written_bytes_total", "Bytes that the process has had written to any disk, a store's folder included.", float64(s.ProcessWritten))
 	e.send(prometheus.CounterValue, "store_bytes_total", moved, float64(s.SavedBytes), "call", "save")
 	e.send(prometheus.CounterValue, "store_bytes_total", moved, float64(s.ReadBytes), "call", "read")
 	e.send(prometheus.CounterValue, "store_failures_total", "Calls to the cold store that failed, ran out of time or gave wrong bytes.", float64(s.Failures))
