@@ -30,7 +30,7 @@ var (
 	lab         = flag.String("lab", "bin/halyard-lab", "the lab's binary; arguments after -- are passed to it")
 	outDir      = flag.String("out", "out/soak", "the folder for the run and the store, which is replaced")
 	duration    = flag.Duration("for", time.Hour, "how long the peak's load lasts")
-	localBlocks = flag.Int("local-blocks", 1024, "store.local_blocks")
+	localBlocks = flag.Int("local-blocks", 4096, "store.local_blocks")
 	keep        = flag.Duration("keep", 5*time.Minute, "keep_outcomes and history.keep_unfilled; the disk is level only once they are full")
 	growth      = flag.Float64("growth", 0.1, "by how much the last quarter's mean may pass the third's")
 )

@@ -20,8 +20,8 @@ const (
 	// Bounds on one write of gathered blocks.
 	gatherBlocks = 256
 	gatherBytes  = 8 << 20
-	// movesPerWindow is how many volumes the local blocks are spread over, at least.
-	movesPerWindow = 4
+	// The local blocks are so many strides. The engine keeps one stride of blocks, and a volume is sealed after one.
+	stridesPerWindow = 4
 )
 
 // gatheredKey holds the height that Gathered gives.
@@ -45,14 +45,15 @@ func (a *Archive) Offload(ctx context.Context, local uint64, engineTxs TxsSource
 		if saved, err = a.savedHeight(); err != nil {
 			break
 		}
-		oldUpTo := saved - min(unit.Height(local), saved)
+		stride := unit.Height(local / stridesPerWindow)
+		gatherUpTo := saved - min(stride, saved)
 		began := time.Now()
-		err = a.gatherSome(oldUpTo, engineTxs)
+		err = a.gatherSome(gatherUpTo, engineTxs)
 		rest := time.Since(began) // A long past is gathered on half a core.
 		if err == nil {
-			err = a.moveVolumes(ctx, oldUpTo, unit.Height(local/movesPerWindow))
+			err = a.moveVolumes(ctx, saved-min(unit.Height(local), saved), stride)
 		}
-		if a.Gathered() >= oldUpTo || errors.Is(err, coldstore.ErrUnavailable) {
+		if a.Gathered() >= gatherUpTo || errors.Is(err, coldstore.ErrUnavailable) {
 			rest = offloadEvery
 		}
 		if err == nil || errors.Is(err, coldstore.ErrUnavailable) {

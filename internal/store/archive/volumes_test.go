@@ -67,12 +67,14 @@ func TestBlocksThatWereInTheDatabasesAndTheEngineMoveToTheStoreWhole(t *testing.
 	c.reopen(options)
 	c.stowFrom(16)
 	backend.Set(coldtest.Down)
-	c.offloadUntil("a failed move", func() bool { return c.Gathered() == old && options.Store.Status().Failures > 0 })
+	c.offloadUntil("the gathering", func() bool { return c.Gathered() > old })
+	c.trade(MaxUnsaved, true)
+	c.offloadUntil("a failed move", func() bool { return options.Store.Status().Failures > 0 })
 	if usage := c.Usage(); usage.Stored != 0 || usage.Local == 0 {
 		t.Fatalf("with the store down, the volumes are %+v", usage)
 	}
 	backend.Set(coldtest.None)
-	c.offloadUntil("the move", func() bool { return c.Usage().Local == 0 })
+	c.offloadUntil("the move", func() bool { return c.bookStore.classOf([]byte{endingsSpace}).volumes.Usage().Stored > 0 })
 
 	c.reopen(options)
 	backend.Set(coldtest.Wrong)
