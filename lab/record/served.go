@@ -139,7 +139,7 @@ func WriteAccounts(dir string, accounts []*halyardv1.GetAccountResponse) error {
 	return writeJSON(filepath.Join(dir, ServedDir, accountsFile), accounts)
 }
 
-// ReadAccounts reads every account of the genesis, in its order, as some validator
+// ReadAccounts reads every account of the genesis, or a sample of a very large one, in its order, as some validator
 // served it after the load. Each names its own height, which is at most Served.Final.
 func ReadAccounts(dir string) ([]*halyardv1.GetAccountResponse, error) {
 	return readJSON[[]*halyardv1.GetAccountResponse](filepath.Join(dir, ServedDir, accountsFile))

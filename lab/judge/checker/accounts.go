@@ -37,7 +37,7 @@ type accounts struct {
 type account struct {
 	address   unit.Address
 	balance   unit.Micros
-	positions []position // by market
+	positions []position // by market; none where it has never had one
 	cross     *account   // set if this is an isolated pool
 
 	// The rest is only a cross pool's.
@@ -46,11 +46,6 @@ type account struct {
 	keys      map[unit.Address]grant
 	allowance allowance
 	wasDust   bool // it has been stripped of keys or settings
-}
-
-type position struct {
-	size          unit.Lots
-	cost, funding unit.Micros
 }
 
 // standing is an account's figures at the present indexes.
@@ -70,7 +65,7 @@ func newAccounts(c *checker) (*accounts, error) {
 		l.custody += start.Collateral
 		for _, p := range start.Positions {
 			m := &l.markets[p.Market]
-			a.positions[p.Market] = position{size: p.Size, cost: unit.Micros(p.Size) * m.value(m.index)}
+			a.setPosition(position{market: p.Market, size: p.Size, cost: unit.Micros(p.Size) * m.value(m.index)})
 			m.openInterest += max(0, p.Size)
 		}
 	}
@@ -80,7 +75,7 @@ func newAccounts(c *checker) (*accounts, error) {
 func (l *accounts) account(address unit.Address) *account {
 	a := l.byAddress[address]
 	if a == nil {
-		a = &account{address: address, positions: make([]position, len(l.markets))}
+		a = &account{address: address}
 		l.byAddress[address], l.all = a, append(l.all, a)
 	}
 	return a
@@ -88,12 +83,12 @@ func (l *accounts) account(address unit.Address) *account {
 
 func (l *accounts) standing(a *account) standing {
 	s := standing{equity: a.balance}
-	for i, p := range a.positions {
+	for _, p := range a.positions {
 		if p.size != 0 {
-			m, size := &l.markets[i], unit.Micros(p.size)
+			m, size := &l.markets[p.market], unit.Micros(p.size)
 			s.unrealised += size*m.lot - p.cost
 			s.equity -= size * (m.funding - p.funding)
-			maintenance, initial := m.margins(abs(p.size), a.leverage(unit.Market(i)))
+			maintenance, initial := m.margins(abs(p.size), a.leverage(p.market))
 			s.maintenance += maintenance
 			s.initial += max(initial, m.volatility(p.size))
 		}
@@ -317,7 +312,7 @@ func (l *accounts) checkPriceIsAffordable(h unit.Height, sequence int, f *block.
 // settle applies one side of any fill, and checks that it leaves the account solvent.
 func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side) (after standing, reduced bool) {
 	a, m, change := l.pool(party.Account, f.Market), &l.markets[f.Market], side.Signed(f.Size)
-	p := a.positions[f.Market]
+	p := a.position(f.Market)
 	var before standing
 	if a.cross != nil {
 		before = l.standing(a)
@@ -325,7 +320,7 @@ func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party bloc
 	if party.Order == 0 && l.fails(NoIdleLoss, p.size != 0) {
 		l.broke(NoIdleLoss, h, "fill %d, %+v, is forced on %v, which has no position there", sequence, *f, a.address)
 	}
-	next := position{p.size + change, p.cost + unit.Micros(change)*m.value(f.Price), m.funding}
+	next := position{f.Market, p.size + change, p.cost + unit.Micros(change)*m.value(f.Price), m.funding}
 	paid := next.cost
 	if opposed := p.size != 0 && (p.size < 0) != (change < 0); opposed && f.Size <= abs(p.size) {
 		cost := times(p.cost, abs(next.size))
@@ -334,7 +329,7 @@ func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party bloc
 		next.cost = unit.Micros(next.size) * m.value(f.Price)
 	}
 	a.balance += next.cost - paid - unit.Micros(p.size)*(m.funding-p.funding) - party.Fee
-	a.positions[f.Market] = next
+	a.setPosition(next)
 	m.openInterest += max(0, next.size) - max(0, p.size)
 	if p.size != 0 && (next.size == 0 || (next.size > 0) != (p.size > 0)) {
 		l.closed[closedPosition{a.address, f.Market, side}] = true

@@ -72,9 +72,9 @@ func (l *accounts) compareMarkets(h unit.Height, served *halyardv1.GetMarketsRes
 	longs, shorts := make([]unit.Lots, len(l.markets)), make([]unit.Lots, len(l.markets))
 	for _, a := range l.all {
 		equity += l.standing(a).equity
-		for i, p := range a.positions {
-			longs[i] += max(0, p.size)
-			shorts[i] += max(0, -p.size)
+		for _, p := range a.positions {
+			longs[p.market] += max(0, p.size)
+			shorts[p.market] += max(0, -p.size)
 		}
 	}
 	l.expect(Conserved, is(served.InsuranceFund, l.insurance) && is(served.Treasury, l.treasury) && is(served.Custody, l.custody) &&

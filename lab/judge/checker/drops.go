@@ -116,7 +116,7 @@ func (l *accounts) surelyCovers(a *account, orders []*order) bool {
 		lots += o.size - o.filled
 		cost += unit.Micros(o.size-o.filled) * (m.value(abs(limit-m.index)) + fee)
 	}
-	held := abs(a.positions[market].size)
+	held := abs(a.position(market).size)
 	_, initial := m.margins(held+lots, a.leverage(market))
 	_, initialNow := m.tieredMargins(held, a.leverage(market))
 	return s.equity-s.initial >= max(initial-initialNow, m.volatility(orders[0].side.Signed(lots)))+cost

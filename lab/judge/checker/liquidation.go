@@ -125,8 +125,8 @@ func (l *accounts) liable(a *account) bool {
 	if !l.standing(a).due() {
 		return false
 	}
-	for i, p := range a.positions {
-		if p.size != 0 && !l.markets[i].stale {
+	for _, p := range a.positions {
+		if p.size != 0 && !l.markets[p.market].stale {
 			return true
 		}
 	}
@@ -179,8 +179,8 @@ func (c *closing) offersOf(a *account) []positionOffer {
 		return offers
 	}
 	var offers []positionOffer
-	for i, p := range a.positions {
-		m := &c.markets[i]
+	for _, p := range a.positions {
+		m := &c.markets[p.market]
 		if p.size == 0 || m.stale {
 			continue
 		}
@@ -188,10 +188,10 @@ func (c *closing) offersOf(a *account) []positionOffer {
 		if p.size < 0 {
 			side = unit.Buy
 		}
-		offers = append(offers, positionOffer{market: unit.Market(i), side: side, limit: c.limit(a, m, side)})
+		offers = append(offers, positionOffer{market: p.market, side: side, limit: c.limit(a, m, side)})
 	}
 	maintenanceOf := func(o positionOffer) unit.Micros {
-		maintenance, _ := c.markets[o.market].margins(abs(a.positions[o.market].size), 0)
+		maintenance, _ := c.markets[o.market].margins(abs(a.position(o.market).size), 0)
 		return maintenance
 	}
 	slices.SortStableFunc(offers, func(x, y positionOffer) int { return cmp.Compare(maintenanceOf(y), maintenanceOf(x)) })
@@ -215,7 +215,7 @@ func (c *closing) setLimitsFrom(market unit.Market, a *account) {
 func (c *closing) checkSize(sequence int, f *block.Fill, a *account, s standing) {
 	m := &c.markets[f.Market]
 	loss := m.value(f.Price-m.index) * unit.Micros(f.TakerSide.Signed(1))
-	most := m.lotsToRestore(abs(a.positions[f.Market].size), s, m.perLot(c.Genesis.Rules.LiquidationFee)+loss)
+	most := m.lotsToRestore(abs(a.position(f.Market).size), s, m.perLot(c.Genesis.Rules.LiquidationFee)+loss)
 	if f.Kind == block.Deleverage {
 		if c.turn == a && c.turnMarket == f.Market {
 			most = c.turnLots
@@ -289,7 +289,7 @@ func (c *closing) buyer(a *account, resting *book) *order {
 		return nil
 	}
 	for _, offer := range c.offersOf(a) {
-		if a.positions[offer.market].size == 0 {
+		if a.position(offer.market).size == 0 {
 			continue
 		}
 		o := resting.best(offer.market, offer.side.Opposite())

@@ -28,7 +28,7 @@ func (l *accounts) pool(address unit.Address, m unit.Market) *account {
 		if cross.isolated == nil {
 			cross.isolated = map[unit.Market]*account{}
 		}
-		cross.isolated[m] = &account{address: address, cross: cross, positions: make([]position, len(l.markets))}
+		cross.isolated[m] = &account{address: address, cross: cross}
 		l.all = append(l.all, cross.isolated[m])
 	}
 	return cross.isolated[m]
@@ -63,17 +63,17 @@ func (l *accounts) collateral(a *account) unit.Micros {
 // held is the size of the position that the account whose cross pool is a has in a market.
 func (a *account) held(m unit.Market) unit.Lots {
 	if pool := a.isolated[m]; pool != nil {
-		return a.positions[m].size + pool.positions[m].size
+		return a.position(m).size + pool.position(m).size
 	}
-	return a.positions[m].size
+	return a.position(m).size
 }
 
 func (s standing) withdrawable() unit.Micros { return max(0, s.equity-s.initial-max(0, s.unrealised)) }
 
 // staleValue is that of a pool's positions in stale markets.
 func (l *accounts) staleValue(pool *account) (value unit.Micros) {
-	for i, p := range pool.positions {
-		if m := &l.markets[i]; m.stale {
+	for _, p := range pool.positions {
+		if m := &l.markets[p.market]; m.stale {
 			value += unit.Micros(abs(p.size)) * m.lot
 		}
 	}
@@ -82,8 +82,8 @@ func (l *accounts) staleValue(pool *account) (value unit.Micros) {
 
 // mayPay reports whether an amount may leave a pool: it must be free, at prices that are fresh.
 func (l *accounts) mayPay(pool *account, amount unit.Micros) bool {
-	for i, p := range pool.positions {
-		if p.size != 0 && l.markets[i].stale {
+	for _, p := range pool.positions {
+		if p.size != 0 && l.markets[p.market].stale {
 			return false
 		}
 	}
@@ -164,7 +164,7 @@ func (l *accounts) afterIsolatedFill(h unit.Height, f *block.Fill, pool *account
 	} else {
 		l.Effects[IsolatedFilled]++
 	}
-	if pool.positions[f.Market].size == 0 {
+	if pool.position(f.Market).size == 0 {
 		pool.cross.balance += pool.balance
 		pool.balance = 0
 	}

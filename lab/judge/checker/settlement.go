@@ -70,7 +70,7 @@ func sortPools(pools []*account, key func(*account) *big.Int) {
 		if a.cross == nil {
 			return -1
 		}
-		return slices.IndexFunc(a.positions, func(p position) bool { return p.size != 0 })
+		return int(a.positions[0].market)
 	}
 	slices.SortFunc(pools, func(a, b *account) int {
 		if order := cmp.Or(keys[a].Cmp(keys[b]), bytes.Compare(a.address[:], b.address[:])); order != 0 {
@@ -88,14 +88,14 @@ func (m *market) lossPerLot(size unit.Lots) unit.Micros {
 func (s *settlement) equity(a *account) unit.Micros { return s.standing(a).equity + s.received[a] }
 
 func (s *settlement) lotsLeft(a *account, m unit.Market) unit.Lots {
-	return abs(a.positions[m].size) - s.closed[holding{a, m}]
+	return abs(a.position(m).size) - s.closed[holding{a, m}]
 }
 
 func (s *settlement) planTurn(a *account) {
 	var netLoss unit.Micros
 	weights := map[unit.Market]unit.Micros{} // of the losing positions
-	for i, p := range a.positions {
-		m := unit.Market(i)
+	for _, p := range a.positions {
+		m := p.market
 		perLot := s.markets[m].lossPerLot(p.size)
 		netLoss += unit.Micros(s.lotsLeft(a, m)) * perLot
 		if perLot > 0 {
@@ -141,7 +141,7 @@ func (s *settlement) planTurn(a *account) {
 func (s *settlement) nextWinner(m unit.Market) *account {
 	ranked, known := s.winners[m]
 	if !known {
-		ranked = s.accountsThat(func(a *account) bool { return s.markets[m].lossPerLot(a.positions[m].size) < 0 })
+		ranked = s.accountsThat(func(a *account) bool { return s.markets[m].lossPerLot(a.position(m).size) < 0 })
 		sortPools(ranked, func(a *account) *big.Int { return new(big.Int).Neg(s.score(a, m)) })
 	}
 	for len(ranked) > 0 && s.lotsLeft(ranked[0], m) == 0 {
@@ -160,15 +160,15 @@ func (l *accounts) score(a *account, m unit.Market) *big.Int {
 	if equity <= 0 {
 		return new(big.Int).Lsh(big.NewInt(-1), 200)
 	}
-	p := a.positions[m]
+	p := a.position(m)
 	score := times(unit.Micros(p.size)*l.markets[m].lot-p.cost, int64(unit.Million))
 	score.Div(score, big.NewInt(int64(max(abs(p.cost), 1))))
 	if score.Sign() <= 0 {
 		return score
 	}
 	var notional unit.Micros
-	for i, each := range a.positions {
-		notional += unit.Micros(abs(each.size)) * l.markets[i].lot
+	for _, each := range a.positions {
+		notional += unit.Micros(abs(each.size)) * l.markets[each.market].lot
 	}
 	score.Mul(score, big.NewInt(int64(notional)))
 	return score.Div(score, big.NewInt(int64(equity)))

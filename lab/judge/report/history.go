@@ -67,9 +67,9 @@ func readHistory(
 		dust:        newDustCount(),
 		timeline:    newTimeline(w.Duration()),
 	}
-	for i := range w.Population {
+	for i, address := range keyring.Addresses(w) {
 		h.accounts[i] = account{Account: &w.Population[i]}
-		h.byAddress[keyring.Address(w.Seed, i+1, w.Population[i].Wallet)] = &h.accounts[i]
+		h.byAddress[address] = &h.accounts[i]
 	}
 	for range w.Phases {
 		h.tallies = append(h.tallies, newTally())

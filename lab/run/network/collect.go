@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -113,6 +114,17 @@ func (n *Network) tip(ctx context.Context) unit.Height {
 	return max(n.Progress().Height, slices.Max(heights))
 }
 
+// accountsToCollect is all of them, unless asking would take many minutes. It is then the busiest, and an even sample of the others.
+func accountsToCollect(all []genesis.Account) []genesis.Account {
+	const busiest, sampled = 25_000, 25_000
+	chosen := slices.Clone(all[:min(len(all), busiest)])
+	for i := len(all) - 1; i >= busiest; i -= 1 + (len(all)-busiest-1)/sampled {
+		chosen = append(chosen, all[i])
+	}
+	slices.Reverse(chosen[min(len(all), busiest):])
+	return chosen
+}
+
 func (n *Network) collectAccounts(ctx context.Context, from []*validator) error {
 	if len(from) == 0 {
 		return nil
@@ -121,10 +133,11 @@ func (n *Network) collectAccounts(ctx context.Context, from []*validator) error 
 	if err != nil {
 		return fmt.Errorf("validator %d: markets: %w", from[0].index, err)
 	}
-	accounts := make([]*halyardv1.GetAccountResponse, len(n.Genesis.Accounts))
+	chosen := accountsToCollect(n.Genesis.Accounts)
+	accounts := make([]*halyardv1.GetAccountResponse, len(chosen))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(accountReaders)
-	for i, a := range n.Genesis.Accounts {
+	for i, a := range chosen {
 		group.Go(func() (err error) {
 			v := from[i%len(from)]
 			if accounts[i], err = askUntilCurrent(ctx, v.api.GetAccount, &halyardv1.GetAccountRequest{Account: a.Address.String()}); err != nil {

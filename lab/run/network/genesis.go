@@ -38,9 +38,9 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 		g.Markets = append(g.Markets, m)
 	}
 	addVarietyMarkets(g, w)
-	for _, a := range w.Population {
-		if a.Collateral > 0 {
-			g.Accounts = append(g.Accounts, account(w.Seed, a))
+	for i, address := range keyring.Addresses(w) {
+		if a := w.Population[i]; a.Collateral > 0 {
+			g.Accounts = append(g.Accounts, account(address, a))
 		}
 	}
 	boundRisk(g)
@@ -90,9 +90,9 @@ func addVarietyMarkets(g *genesis.Genesis, w *workload.Workload) {
 	}
 }
 
-func account(seed int64, a workload.Account) genesis.Account {
+func account(address unit.Address, a workload.Account) genesis.Account {
 	out := genesis.Account{
-		Address:    keyring.Address(seed, a.Number, a.Wallet),
+		Address:    address,
 		Collateral: unit.Micros(a.Collateral),
 	}
 	for _, p := range a.Positions {

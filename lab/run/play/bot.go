@@ -43,7 +43,7 @@ type bot struct {
 func (p *Player) newBot(a *account) *bot {
 	b := &bot{player: p, account: a, requests: map[unit.ID]*request{}}
 	config := client.Config{
-		Genesis: p.Genesis, Key: a.key, Verifier: p.prover.verifier,
+		Genesis: p.Genesis, Key: a.ownKey(p.Workload.Seed), Verifier: p.prover.verifier,
 		Trace: client.Trace{
 			Signed: b.signed, Answered: b.answered, Proved: b.proved,
 			Settled: b.settled, Failed: b.failed, Moved: b.moved,

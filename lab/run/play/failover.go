@@ -23,7 +23,7 @@ type waitingTaker struct {
 }
 
 func (p *Player) watch() {
-	for watch.Sleep(p.ctx, watchInterval) == nil {
+	for tick := 0; watch.Sleep(p.ctx, watchInterval) == nil; tick++ {
 		p.locked(func() {
 			if p.ctx.Err() != nil {
 				return // lines that Close took down are nobody's failure
@@ -34,6 +34,11 @@ func (p *Player) watch() {
 			}
 			p.subscribe(fillFeed)
 			p.subscribe(outcomeFeed)
+			if tick%visitorTicks == 0 {
+				p.dismissVisitors()
+				p.subscribeVisitors(fillFeed)
+				p.subscribeVisitors(outcomeFeed)
+			}
 		})
 	}
 }

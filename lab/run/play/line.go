@@ -49,6 +49,7 @@ type line struct {
 	// Guarded by Player.mu.
 	queue         []*request
 	subscriptions [feeds][]*subscription // oldest first
+	visits        [feeds][]*subscription // those of visitors
 	subscribed    int                    // how many it has ever had
 }
 

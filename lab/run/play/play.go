@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,7 +102,7 @@ type Player struct {
 	// mu guards the rest, and the parts of accounts and lines that say so. Nothing
 	// is signed, verified or waited for under it.
 	mu       sync.Mutex
-	accounts []*account // those that it plays over lines
+	accounts []*account // those that it plays over lines, and that are connected
 	lines    map[lineKey]*line
 	hasMoved [feeds]bool // some account has, since the subscriptions were brought up to date
 	random   *rand.Rand
@@ -113,7 +114,7 @@ type Player struct {
 // An account is one of the workload's accounts, with its client's state.
 type account struct {
 	*workload.Account
-	key     ed25519.PrivateKey
+	key     ed25519.PrivateKey   // nil until its signer needs it
 	wallet  *signature.WalletKey // in its place, if Wallet
 	address unit.Address
 	region  int
@@ -127,6 +128,7 @@ type account struct {
 	recent []*request
 	takers []waitingTaker
 	places [feeds]place
+	visit  *visit // nil unless it is a visitor, and connected
 }
 
 // New connects every account to its validators.
@@ -141,12 +143,12 @@ func New(c Config) *Player {
 		random:   rand.New(rand.NewPCG(uint64(w.Seed), 0)),
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	for i := range w.Population {
-		a := &account{Account: &w.Population[i], key: keyring.Account(w.Seed, i+1)}
+	for i, address := range keyring.Addresses(w) {
+		a := &account{Account: &w.Population[i]}
 		if a.Wallet {
 			a.wallet = keyring.Wallet(w.Seed, i+1)
 		}
-		a.address, a.region = keyring.Address(w.Seed, i+1, a.Wallet), w.Network.RegionOf[a.Validators[0]]
+		a.address, a.region = address, w.Network.RegionOf[a.Validators[0]]
 		a.places = [feeds]place{{next: 1}, {next: 1}}
 		if a.played = c.Plays == nil || c.Plays(a.Account); a.played {
 			p.accounts = append(p.accounts, a)
@@ -160,12 +162,13 @@ func New(c Config) *Player {
 	if c.Plays != nil && len(p.accounts) > 0 {
 		p.random = rand.New(rand.NewPCG(uint64(w.Seed), uint64(p.accounts[0].Number))) // or all players would flee alike
 	}
+	p.startSigners()
 	p.locked(func() {
+		p.accounts = slices.DeleteFunc(p.accounts, p.isVisitor)
 		for _, a := range p.accounts {
 			p.connect(a, a.Validators, time.Now())
 		}
 	})
-	p.startSigners()
 	p.workers.Go(p.watch)
 	return p
 }

@@ -139,7 +139,7 @@ func (r *reader) deliverFills(b *client.Block) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clock := time.Now()
-	r.advance(r.height, clock)
+	r.advance(r.height, b.Header.Time, clock)
 	var held []record.HeldFill
 	for _, fill := range fills {
 		maker, taker := r.told(fill.Maker.Account, r.height), r.told(fill.Taker.Account, r.height)
@@ -170,7 +170,7 @@ func (r *reader) deliverStatements(b *client.Block) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.advance(r.height, time.Now())
+	r.advance(r.height, b.Header.Time, time.Now())
 	var held []block.Statement
 	for _, statement := range statements {
 		if a := r.told(statement.Account, r.height); a != nil {
@@ -186,7 +186,7 @@ func (r *reader) deliverStatements(b *client.Block) error {
 
 func (p *Player) noteOutcomes(a *account, outcomes []block.Outcome) {
 	if !p.progress.Running {
-		p.progress.Preloaded += len(outcomes) // nothing trades or expires yet, so an order has just one
+		p.notePreloaded(a, len(outcomes)) // nothing trades or expires yet, so an order has just one
 	}
 	for i := 0; i < len(outcomes) && len(a.takers) > 0; i++ {
 		a.answer(outcomes[i].ID)

@@ -2,6 +2,7 @@ package play
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -142,7 +143,7 @@ func (p *Player) sign(d *draft) (raw []byte) {
 		}
 		return p.composer.wrap(d, wallet.Sign(d.message.Digest())).Raw
 	}
-	key := d.account.key
+	key := d.account.ownKey(p.Workload.Seed)
 	if d.key != 0 {
 		key = keyring.TradingKey(p.Workload.Seed, d.account.Number, d.key)
 	}
@@ -156,9 +157,21 @@ func (p *Player) sign(d *draft) (raw []byte) {
 	return e.Raw
 }
 
+// ownKey derives the account's key when it is first needed, since most of a million never sign.
+func (a *account) ownKey(seed int64) ed25519.PrivateKey {
+	if a.key == nil {
+		a.key = keyring.Account(seed, a.Number)
+	}
+	return a.key
+}
+
 func (p *Player) send(d *draft) {
 	r, a := new(d.request), d.account
 	r.sent = time.Now()
+	var away *record.Gap
+	if p.isVisitor(a) {
+		away = p.welcome(a, r)
+	}
 	if a.bot == nil {
 		p.lure(a, r.sent)
 	}
@@ -169,6 +182,9 @@ func (p *Player) send(d *draft) {
 		Address: a.address, Key: uint32(d.key), Nonce: d.nonce, Actions: d.actions,
 		Wallet: a.Wallet, ExpiresAfter: d.expiresAfter(),
 	})
+	if away != nil { // The checker knows an account by its first request.
+		p.Record.Add(away)
+	}
 	if !d.goesByBot() {
 		a.submit(r)
 	}
@@ -220,7 +236,7 @@ func (p *Player) refuse(r *request, code refusal.Code) {
 		p.progress.Refused -= r.cancels // the validator took those
 	}
 	if preload {
-		p.progress.Preloaded += r.messages
+		p.notePreloaded(r.account, r.messages)
 	}
 }
 

@@ -25,10 +25,15 @@ const mergeAt = 4
 // A place is how far an account has read in a feed.
 type place struct {
 	next         unit.Height
+	readTo       unit.Time     // of the last block that it has read
 	subscription *subscription // the newest that has served it; nil if it needs one
 	toldBy       *subscription // which told it of the height before next
 	notKept      int           // how often it has been refused as not kept since it last read a height
 	behind       int           // and as catching up
+}
+
+func (p *place) needsSubscription() bool {
+	return p.subscription == nil || p.subscription.ctx.Err() != nil
 }
 
 // A subscription reads one feed over one line, for a fixed set of accounts.
@@ -72,7 +77,7 @@ func (s *subscription) useless() bool {
 	return true
 }
 
-// subscribe brings every line's subscriptions to a feed up to date with its accounts.
+// subscribe brings every line's subscriptions to a feed up to date with its accounts, but for visitors.
 func (p *Player) subscribe(f feed) {
 	joiners, crowded := map[*line][]*account{}, map[*line][]*account{}
 	hasChanged := p.hasMoved[f]
@@ -88,11 +93,11 @@ func (p *Player) subscribe(f feed) {
 		return // Every send would wait for the pass over all accounts.
 	}
 	for _, a := range p.accounts {
-		l, current := a.lines[0], a.places[f].subscription
-		if !p.reads(a) || l.down() {
+		l := a.lines[0]
+		if a.visit != nil || !p.reads(a) || l.down() {
 			continue
 		}
-		if current == nil || current.ctx.Err() != nil {
+		if a.places[f].needsSubscription() {
 			joiners[l] = append(joiners[l], a)
 		} else if members, ok := crowded[l]; ok {
 			crowded[l] = append(members, a)
@@ -100,11 +105,13 @@ func (p *Player) subscribe(f feed) {
 	}
 	for l, accounts := range crowded {
 		if len(accounts) > 0 {
-			p.openSubscription(l, f, accounts).merging = true
+			s := p.openSubscription(l, f, accounts)
+			s.merging, l.subscriptions[f] = true, append(l.subscriptions[f], s)
 		}
 	}
 	for l, accounts := range joiners {
 		s := p.openSubscription(l, f, accounts)
+		l.subscriptions[f] = append(l.subscriptions[f], s)
 		for _, a := range accounts {
 			a.places[f].subscription = s
 		}
@@ -112,12 +119,13 @@ func (p *Player) subscribe(f feed) {
 }
 
 func (l *line) prune(f feed) {
-	l.subscriptions[f] = slices.DeleteFunc(l.subscriptions[f], func(s *subscription) bool {
+	hasEnded := func(s *subscription) bool {
 		if s.useless() {
 			s.end()
 		}
 		return s.ctx.Err() != nil
-	})
+	}
+	l.subscriptions[f], l.visits[f] = slices.DeleteFunc(l.subscriptions[f], hasEnded), slices.DeleteFunc(l.visits[f], hasEnded)
 }
 
 // merging reports whether a merge has yet to replace the subscriptions before it.
@@ -134,14 +142,13 @@ func (p *Player) openSubscription(l *line, f feed, accounts []*account) *subscri
 		s.byAddress[a.address] = a
 		from = min(from, a.places[f].next)
 	}
-	l.subscriptions[f] = append(l.subscriptions[f], s)
 	p.workers.Go(func() { p.read(s, from) })
 	return s
 }
 
 // advance moves the accounts that were waiting for height past it.
 // It also takes over those that an older subscription has just told of that height.
-func (s *subscription) advance(height unit.Height, now time.Time) {
+func (s *subscription) advance(height unit.Height, cut unit.Time, now time.Time) {
 	for _, a := range s.accounts {
 		if !s.serves(a) {
 			continue
@@ -149,6 +156,7 @@ func (s *subscription) advance(height unit.Height, now time.Time) {
 		place := &a.places[s.feed]
 		if place.next == height {
 			place.next, place.toldBy, place.notKept, place.behind = height+1, s, 0, 0
+			place.readTo = max(place.readTo, cut)
 			if s.feed == fillFeed {
 				a.heard = now
 			}
