@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"sort"
 
 	"github.com/tidwall/btree"
@@ -286,17 +287,26 @@ func (b *Book) NextDeadline(shard int) (unit.Address, Scope, unit.Time, bool) {
 	return n.account, n.scope, n.id.Time(), ok
 }
 
-// CountDue is how many deadlines have been reached by a time.
-func (b *Book) CountDue(now unit.Time) (due int) {
+// CountDue is how many deadlines have been reached by a time, or limit if that is fewer.
+func (b *Book) CountDue(now unit.Time, limit int) (due int) {
 	for _, deadlines := range b.deadlines {
 		for n := range deadlines.byTime.Scan {
-			if n.id.Time() > now {
+			if n.id.Time() > now || due == limit {
 				break
 			}
 			due++
 		}
 	}
 	return due
+}
+
+// Deadlines yields a shard's deadlines in a scope that are after one time and not after another. None may be set meanwhile.
+func (b *Book) Deadlines(shard int, scope Scope, after, upTo unit.Time) iter.Seq2[unit.Address, unit.Time] {
+	return func(yield func(unit.Address, unit.Time) bool) {
+		b.deadlines[shard].byTime.Ascend(note{id: unit.ID(after + 1)}, func(n note) bool {
+			return n.id.Time() <= upTo && (n.scope != scope || yield(n.account, n.id.Time()))
+		})
+	}
 }
 
 // WatchesKeys reports whether an account has a deadline in the scope KeyExpiry. It is quicker than finding the account.

@@ -51,9 +51,9 @@ func TestOneBankruptPoolDoesNotMakeALargeExchangeSettle(t *testing.T) {
 // crowds take turns at being the worse, and no pool is listed in two blocks in a row.
 func TestDuePoolsThatTakeTurnsOnTheListAreDeleveraged(t *testing.T) {
 	g := testkit.Genesis(1, 2)
-	short := []genesis.Position{{Market: 0, Size: -block.MaxMatches}, {Market: 1, Size: -block.MaxMatches}}
+	short := []genesis.Position{{Market: 0, Size: -ledger.MaxListed}, {Market: 1, Size: -ledger.MaxListed}}
 	g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address("whale"), Collateral: 1_000_000 * unit.USD, Positions: short})
-	for i := range 2 * block.MaxMatches {
+	for i := range 2 * ledger.MaxListed {
 		position := genesis.Position{Market: unit.Market(i % 2), Size: 1}
 		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(i), Collateral: unit.USD, Positions: []genesis.Position{position}})
 	}
@@ -68,6 +68,39 @@ func TestDuePoolsThatTakeTurnsOnTheListAreDeleveraged(t *testing.T) {
 		}
 		if w.blocks == int(g.Rules.LiquidationGrace) {
 			w.state = reloaded(w.state)
+		}
+	}
+	if err := w.state.Audit(); err != nil {
+		t.Error(err)
+	}
+}
+
+// Each due pool needs three counterparties, so the block's share of fills ends before its list does.
+func TestAMassLiquidationTakesABoundedShareOfEachBlockWorstFirst(t *testing.T) {
+	const pools, lots = 2 * ledger.MaxListed, 3
+	g := testkit.Genesis(1, 1)
+	rank := map[unit.Address]int{}
+	for i := range pools { // The later, the more money.
+		long := genesis.Account{Address: numbered(pools - i), Collateral: 3*unit.USD + unit.Micros(2*i), Positions: []genesis.Position{{Size: lots}}}
+		g.Accounts, rank[long.Address] = append(g.Accounts, long), i
+	}
+	for i := range lots * pools {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(pools + 1 + i), Collateral: 10 * unit.USD, Positions: []genesis.Position{{Size: -1}}})
+	}
+	w := stopwatch{state: ledger.New(g)}
+	last := 0
+	for w.state.Market(0).OpenInterest > 0 {
+		fills := w.block(0, []unit.Ticks{start * 91 / 100}).Fills
+		// The last pools to be listed get a grace of their own, once the list is no longer full.
+		isOnTime := w.blocks <= 2*int(g.Rules.LiquidationGrace)+lots*pools/ledger.MaxForcedFills+1
+		if len(fills) > ledger.MaxForcedFills || !isOnTime || w.state.Funds().Settling {
+			t.Fatalf("block %d has %d fills", w.blocks, len(fills))
+		}
+		for _, f := range fills {
+			if f.Kind != block.Deleverage || rank[f.Taker.Account] < last {
+				t.Fatalf("block %d closes pool %d after pool %d: %+v", w.blocks, rank[f.Taker.Account], last, f)
+			}
+			last = rank[f.Taker.Account]
 		}
 	}
 	if err := w.state.Audit(); err != nil {

@@ -13,7 +13,8 @@ import (
 
 // deleverage closes, at the index, those of the due pools that have no equity or have
 // waited too long for the book. They are solvent, so their counterparties pay nothing.
-func (d *Draft) deleverage(due []pool) {
+// It stops when the block has end fills.
+func (d *Draft) deleverage(due []pool, end int) {
 	due = slices.DeleteFunc(due, func(p pool) bool {
 		h := p.health()
 		waited := max(p.trader.account.overdue, d.listOverdue)
@@ -29,13 +30,13 @@ func (d *Draft) deleverage(due []pool) {
 			continue // it has been the counterparty to a worse pool
 		}
 		for _, position := range p.closable() {
-			d.deleveragePosition(p, &position, others)
+			d.deleveragePosition(p, &position, others, end)
 		}
 	}
 }
 
 // deleveragePosition closes as much of one position as its pool's shortfall calls for.
-func (d *Draft) deleveragePosition(p pool, position *margin.Position, others *counterparties) {
+func (d *Draft) deleveragePosition(p pool, position *margin.Position, others *counterparties, end int) {
 	shortfall := p.health().Shortfall()
 	if !shortfall.Remains() {
 		return
@@ -44,7 +45,7 @@ func (d *Draft) deleveragePosition(p pool, position *margin.Position, others *co
 	side := position.ClosingSide()
 	feePerLot := d.liquidationFee(m)
 	left := shortfall.Close(&m.mark, feePerLot, position.Lots())
-	for left > 0 && len(d.fills) < block.MaxMatches {
+	for left > 0 && len(d.fills) < end {
 		to, lots := others.next(position.Market, side, left)
 		taker, maker := p.trader.stake(position.Market), to.stake(position.Market)
 		fee := taker.close(lots, m.index, wide.Product(lots, feePerLot))

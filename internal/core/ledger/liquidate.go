@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -15,8 +16,21 @@ import (
 // each of which costs every voter a signature check.
 const maxLiquidationFills = block.MaxLiquidations
 
-// maxListed bounds the due pools that one block deals with. It could not close more.
-const maxListed = block.MaxMatches
+// A block's share of a mass liquidation is small enough to leave it time for trading. The rest waits for later blocks.
+const (
+	// MaxListed bounds the due pools that one block deals with.
+	MaxListed = 8192
+	// MaxForcedFills bounds the fills that it makes for them, with the book and by deleveraging.
+	MaxForcedFills = 2 * MaxListed
+)
+
+// liquidationShare is those two bounds. Protocol 1 has none but the block's own.
+func (d *Draft) liquidationShare() (pools, fills int) {
+	if d.protocol < genesis.Protocol2 {
+		return block.MaxMatches, block.MaxMatches
+	}
+	return MaxListed, MaxForcedFills
+}
 
 // Liquidate deals with the pools that are below their maintenance margin, worst
 // first. It has sweep offer each position to the book, and then deleverages
@@ -35,6 +49,8 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	if d.liquidationsWait() {
 		return
 	}
+	_, share := d.liquidationShare()
+	lastEnd := min(len(d.fills)+share, block.MaxMatches)
 	// Half the room is kept for deleveraging.
 	end := len(d.fills) + min(maxLiquidationFills, (block.MaxMatches-len(d.fills))/2)
 	for _, p := range due {
@@ -50,7 +66,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 			}
 		}
 	}
-	d.deleverage(due)
+	d.deleverage(due, lastEnd)
 }
 
 // liquidationsWait reports whether the block offers no pool to the book. In a cancel-only
@@ -110,8 +126,9 @@ func (d *Draft) suspects() []addressedAccount {
 	return suspects
 }
 
-// worstDue finds the worst maxListed of the pools that are due and have a position to close, and reports whether there are more.
+// worstDue lists the worst of the pools that are due and have a position to close, and reports whether there are more.
 func (d *Draft) worstDue(suspects []addressedAccount) (worst []ratedPool, leftOut bool) {
+	most, _ := d.liquidationShare()
 	kept := ranking[ratedPool]{compare: func(a, b *ratedPool) int { return worstFirst(b, a) }}
 	for _, a := range suspects {
 		for id, health := range d.poolsOf(a.address, a.Account) {
@@ -119,7 +136,7 @@ func (d *Draft) worstDue(suspects []addressedAccount) (worst []ratedPool, leftOu
 				continue
 			}
 			p := rate(id, health)
-			if len(kept.items) == maxListed {
+			if len(kept.items) == most {
 				leftOut = true
 				if worstFirst(kept.first(), &p) < 0 {
 					continue

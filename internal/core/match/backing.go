@@ -22,7 +22,8 @@ import (
 // A reviewer restores those rules at the end of a block.
 type reviewer struct {
 	*frame
-	sweeper *sweeper
+	sweeper  *sweeper
+	switches *switchKeeper
 }
 
 // A cut takes lots off a reduce-only order, which keeps its place.
@@ -77,6 +78,7 @@ func (r *reviewer) listReviews(d *desk) {
 	for _, t := range d.roster {
 		r.disarmIfEmptied(t)
 		if r.needsReview(t) {
+			r.switches.fireIfLapsed(t)
 			d.toReview = append(d.toReview, t)
 		}
 	}
@@ -326,6 +328,7 @@ func (r *reviewer) excessOrders(t *trader) int {
 // Otherwise one deposit, passed from account to account, could leave a switch in each.
 func (r *reviewer) disarmIfEmptied(t *trader) {
 	if t.mayBePoorer && r.funds(t) != nil && t.funds.Equity() == 0 {
+		r.switches.fireIfLapsed(t)
 		r.book.SetDeadline(t.Account, book.DeadMan, 0)
 	}
 }

@@ -364,21 +364,3 @@ func (r *canceller) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason 
 		id < r.book.Marked(t.Account, book.InMarket(o.Market)) ||
 		id < r.book.Marked(t.Account, book.Named(o.ClientID))
 }
-
-// fireDeadlines trips the dead-man switches that this block did not renew, and notes
-// the accounts with a key that has expired.
-func (r *canceller) fireDeadlines(d *desk) {
-	for {
-		account, scope, deadline, ok := r.book.NextDeadline(d.shard)
-		if !ok || deadline > r.time {
-			return
-		}
-		t := r.trader(account)
-		r.book.SetDeadline(t.Account, scope, 0)
-		if scope == book.KeyExpiry {
-			t.keysChanged = true
-		} else {
-			r.cancelWide(t, book.DeadMan, unit.ID(deadline))
-		}
-	}
-}

@@ -15,9 +15,11 @@ import (
 // The book holds the dead-man switches and fires them. Each setting also goes into the block,
 // so that the ledger can give the switches to the empty book that follows a reset.
 
-// A switchKeeper sets the dead-man switches that a block's envelopes ask for.
+// A switchKeeper sets the dead-man switches that a block's envelopes ask for, and fires those that are due.
 type switchKeeper struct {
 	*frame
+	ids     *idKeeper
+	sweeper *sweeper
 
 	switchesLeftOut map[unit.Address]bool // see rationSwitches
 }

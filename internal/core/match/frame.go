@@ -16,13 +16,17 @@ import (
 
 // A frame is what all parts of a run share: the book, the ledger's draft, and the block's traders and outcomes.
 type frame struct {
-	genesis *genesis.Genesis // the block's terms
-	book    *book.Book
-	draft   *ledger.Draft
-	height  unit.Height
-	time    unit.Time
-	newest  unit.ID // the highest ID that is not too far ahead
-	room    limits  // what the block has left
+	genesis  *genesis.Genesis // the block's terms
+	book     *book.Book
+	draft    *ledger.Draft
+	height   unit.Height
+	time     unit.Time
+	lastTime unit.Time // of the last block that was matched
+	newest   unit.ID   // the highest ID that is not too far ahead
+	room     limits    // what the block has left
+
+	deadlinesPassed   unit.Time // see firing.go
+	hasLapsedSwitches bool
 
 	crew     shard.Crew
 	crewFor  func(envelopes int) shard.Crew

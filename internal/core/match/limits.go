@@ -30,6 +30,9 @@ type limits struct {
 	// sweepsEach is how many of one account's orders a sweep removes in a block, since one goroutine does
 	// all of that. An account that has more uses up the block's room for sweeps, and goes on in the next.
 	sweepsEach int
+	// firings is how many dead-man switches each shard fires, besides those of the accounts that act.
+	// The others fire in later blocks, and their orders are dead meanwhile: see firing.go.
+	firings int
 	// namesakes is how many orders one cancel by client ID ends in its turn. It leaves any others to a sweep.
 	namesakes int
 	// reviews is how many open orders the accounts that are reviewed may have in all.
@@ -71,6 +74,7 @@ var blockLimits = limits{
 	expiries:     1 << 17,
 	sweeps:       1 << 17,
 	sweepsEach:   1 << 15,
+	firings:      1 << 11,
 	tied:         1 << 17,
 	namesakes:    64,
 	reviews:      1 << 17,

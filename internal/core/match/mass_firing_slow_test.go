@@ -6,7 +6,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -16,9 +15,6 @@ import (
 // Once their orders fill a block's room for sweeps, more switches should take more blocks, and not make the first one slower.
 // The bytes that a block allocates stand for its work.
 func TestABlocksWorkIsBoundedHoweverManySwitchesFire(t *testing.T) {
-	if knownbug.Open(t, 129, "the block in which the switches fire allocates") {
-		return
-	}
 	const deadline = 20
 	firingBytes := func(accounts int) uint64 {
 		g := testkit.Genesis(1, 1)

@@ -112,7 +112,7 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 		}
 		// The model defers no work. TestDeferredWorkIsDoneAndDeadOrdersNeverFill has these bounds small.
 		bounds.sweeps, bounds.tied = blockLimits.sweeps, blockLimits.tied
-		bounds.sweepsEach = blockLimits.sweepsEach
+		bounds.sweepsEach, bounds.firings = blockLimits.sweepsEach, blockLimits.firings
 		bounds.namesakes, bounds.reviews = blockLimits.namesakes, blockLimits.reviews
 	}
 	c := &comparison{

@@ -139,6 +139,12 @@ func (r *frame) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead
 
 // deathIn is deathOf, given the trader's sweep, which may be nil.
 func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead bool) {
+	if r.hasLapsedSwitches {
+		_, owner := r.book.Order(h)
+		if limit := unit.ID(r.lapsedSwitch(owner)); o.ID < limit && (s == nil || s.all < limit) {
+			return death{block.Cancelled, refusal.DeadMan}, true
+		}
+	}
 	switch {
 	case s == nil:
 		return death{}, false

@@ -45,7 +45,7 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	m.spare.fit(len(draft.Terms().Markets))
 	return newRun(&frame{
 		genesis: draft.Terms(), book: m.book, draft: draft,
-		height: in.Height, time: in.Time, newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
+		height: in.Height, time: in.Time, lastTime: state.Time(), newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
 		crew: m.book.Crew, crewFor: m.crew, excerpts: newExcerptReader(m.book), buffers: m.spare,
 	})
 }
@@ -55,7 +55,7 @@ func newRun(f *frame) *run {
 	r.ids = &idKeeper{frame: f}
 	r.capacity = &capacity{frame: f}
 	r.sweeper = &sweeper{frame: f}
-	r.switches = &switchKeeper{frame: f}
+	r.switches = &switchKeeper{frame: f, ids: r.ids, sweeper: r.sweeper}
 	r.impact = &impactMeter{frame: f, sweeper: r.sweeper}
 	r.forecaster = &forecaster{frame: f}
 	r.accounts = &accountActor{frame: f, ids: r.ids}
@@ -66,7 +66,7 @@ func newRun(f *frame) *run {
 	r.placer = &placer{frame: f, capacity: r.capacity, exits: r.exits, walker: r.walker}
 	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
 	r.liquidator = &liquidator{frame: f, exits: r.exits, walker: r.walker}
-	r.reviews = &reviewer{frame: f, sweeper: r.sweeper}
+	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches}
 	return r
 }
 
@@ -85,6 +85,7 @@ func (r *run) play(in Input) {
 func (r *run) openBlock(in Input) {
 	r.lapsed, _ = expiringLots(r.book, 0, r.height)
 	r.resumeDeferredWork()
+	r.switches.noteLapsedSwitches(r.lastTime)
 	r.draft.Open(in.Reports, r.impact.impacts())
 	r.genesis = r.draft.Terms()
 	r.draft.Fold(r.closedSpans())
@@ -139,6 +140,7 @@ func (r *run) closeBlock() {
 		r.exits.dropOrphans(d)
 		r.ids.closeThrottles(d)
 		r.sweeper.deferSweeps(d)
+		r.switches.listLapsedOrders(d)
 	})
 	r.sweeper.markDead()
 	r.exits.hideSecondExits()
@@ -163,15 +165,17 @@ func (r *run) finish() *Result {
 
 // prepare is the part of expireAndCancel that the desks do side by side. It ends with the pre-trade checks.
 func (r *run) prepare(in Input) {
-	r.enlargeCrew(r.book.CountDue(r.time))
+	r.enlargeCrew(r.book.CountDue(r.time, r.room.sweeps))
 	r.byShard(func(d *desk) {
 		r.endAll(d, d.expired, block.Expired, refusal.None)
+		r.switches.fireBeforeCancels(d)
 		r.cancels.cancelAt(d)
 		r.switches.listSwitches(d)
-		r.cancels.fireDeadlines(d)
+		r.switches.fireDeadlines(d)
 		r.sweeper.countDead(d)
 		r.prechecks.precheckUnlessSweeping(d)
 	})
+	r.switches.noteLapsedSwitches(r.time)
 	r.switches.recordSwitches()
 	if in.Shadowed {
 		r.draft.BeginShadow()

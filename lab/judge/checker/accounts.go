@@ -25,6 +25,7 @@ type accounts struct {
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
 	crowded uint32                  // and how many have left a due pool off the list
+	waits   waits
 	shared  allowance
 	closed  map[closedPosition]bool // so far in this block, or turned round
 
@@ -56,6 +57,7 @@ func (s standing) due() bool { return s.equity < s.maintenance }
 func newAccounts(c *checker) (*accounts, error) {
 	l := &accounts{
 		prices: newPrices(c), byAddress: map[unit.Address]*account{}, deposits: map[uint64]bool{},
+		waits:     waits{closed: map[*account]bool{}},
 		advances:  map[*account]unit.Micros{},
 		insurance: c.Genesis.Insurance, custody: c.Genesis.Insurance,
 	}
@@ -123,12 +125,12 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 	l.checkRationing(b)
 	if settling {
 		l.expect(Margin, trades == len(b.fills) && l.custody == custody, b.height, "money moved while bankruptcies were open")
-		l.holdOverdue()
+		l.holdOverdue(b.height)
 		return
 	}
 	if b.Header.CancelOnly {
 		l.expect(CancelsFirst, trades == len(b.fills), b.height, "a cancel-only block took liquidity")
-		l.holdOverdue()
+		l.holdOverdue(b.height)
 		return
 	}
 	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {

@@ -95,6 +95,10 @@ func (l *accounts) compareMarkets(h unit.Height, served *halyardv1.GetMarketsRes
 
 // finish objects to answers of heights that the chain never reached.
 func (l *accounts) finish() {
+	if w := &l.waits; len(w.closed) > 0 {
+		l.measured("%d pools were closed by force, wholly or in part. At most %d were due at once, and none for longer than %v",
+			len(w.closed), w.most, w.longest.Duration())
+	}
 	for h, served := range l.servedAccounts {
 		l.broke(Conserved, h, "%d accounts are served at a height that has no block", len(served))
 	}

@@ -74,6 +74,7 @@ func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, planned 
 	m.paidIn -= planned.insured
 	m.insured += planned.insured
 	share = planned.insured + planned.haircut
+	l.waits.closed[planned.taker] = true
 
 	sameParties := f.Taker.Account == planned.taker.address && f.Maker.Account == planned.maker.address
 	sameTerms := f.Market == planned.market && f.Size == planned.lots && f.Price == m.index

@@ -12,8 +12,13 @@ import (
 // maxLiquidations bounds one block's liquidation fills, in docs/trading/liquidation.md.
 const maxLiquidations = 4096
 
-// maxListed bounds one block's list of due pools.
-const maxListed = 65_536
+// liquidationShare bounds a block's list of due pools, and the fills that it makes for them.
+func (l *accounts) liquidationShare(h unit.Height) (pools, fills int) {
+	if l.Genesis.IsProtocol1(h) {
+		return block.MaxMatches, block.MaxMatches
+	}
+	return 8192, 16_384
+}
 
 // A closing is the part of a block after its trades.
 type closing struct {
@@ -45,7 +50,7 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 		accounts: l, height: b.height, offers: map[*account][]positionOffer{},
 		listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{},
 	}
-	for _, a := range l.listDue() {
+	for _, a := range l.listDue(b.height) {
 		c.listed[a] = true
 	}
 	for i := trades; i < len(b.fills); i++ {
@@ -56,14 +61,17 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	if c.liquidations >= min(maxLiquidations, (block.MaxMatches-trades)/2) {
 		resting = nil // the block could take no more from it
 	}
+	_, share := l.liquidationShare(b.height)
+	room := min(trades+share, block.MaxMatches) - len(b.fills)
+	l.expect(OnlyDue, room >= 0, b.height, "%d fills close positions by force, which is over the block's share", len(b.fills)-trades)
 	for a := range c.listed {
-		c.checkDealtWith(a, resting, block.MaxMatches-len(b.fills))
+		c.checkDealtWith(a, resting, room)
 	}
 }
 
 // listDue finds the pools to liquidate, and counts how long each of their accounts has waited.
-func (l *accounts) listDue() []*account {
-	due, leftOut := l.worstDue()
+func (l *accounts) listDue(h unit.Height) []*account {
+	due, leftOut := l.worstDue(h)
 	l.crowded++
 	if !leftOut {
 		l.crowded = 0
@@ -77,8 +85,8 @@ func (l *accounts) listDue() []*account {
 }
 
 // holdOverdue is for a block in which liquidations wait. It starts a due account's count, and raises none.
-func (l *accounts) holdOverdue() {
-	due, leftOut := l.worstDue()
+func (l *accounts) holdOverdue(h unit.Height) {
+	due, leftOut := l.worstDue(h)
 	l.crowded = max(l.crowded, 1)
 	if !leftOut {
 		l.crowded = 0
@@ -91,13 +99,15 @@ func (l *accounts) holdOverdue() {
 }
 
 // worstDue is the pools that a block lists, and whether more are due.
-func (l *accounts) worstDue() (listed []*account, leftOut bool) {
+func (l *accounts) worstDue(h unit.Height) (listed []*account, leftOut bool) {
 	due := l.accountsThat(l.liable)
-	if len(due) <= maxListed {
+	l.waits.note(due, l.time)
+	most, _ := l.liquidationShare(h)
+	if len(due) <= most {
 		return due, false
 	}
 	sortPools(due, l.ratio)
-	return due[:maxListed], true
+	return due[:most], true
 }
 
 // ratio is that of a pool's equity to its maintenance margin, in millionths.
@@ -168,6 +178,7 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)
 	c.expect(Fees, f.Taker.Fee == charge && charge >= 0, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
 	c.closed[a], c.took[maker] = true, true
+	c.waits.closed[a] = true
 	if f.Kind == block.Liquidation {
 		c.setLimitsFrom(f.Market, a)
 	}
@@ -275,7 +286,7 @@ func (c *closing) checkDealtWith(a *account, resting *book, room int) {
 		return
 	}
 	s := c.standing(a)
-	if c.pastGrace(a, s) && room > block.MaxMatches/2 {
+	if c.pastGrace(a, s) && room > 0 {
 		c.broke(AllDue, c.height,
 			"%v was not deleveraged: %+v, overdue by %d blocks", a.address, s, c.overdue[a.address])
 	} else if o := c.buyer(a, resting); o != nil {
@@ -298,4 +309,22 @@ func (c *closing) buyer(a *account, resting *book) *order {
 		}
 	}
 	return nil
+}
+
+// waits measures for how long pools are due.
+type waits struct {
+	since   map[*account]unit.Time // of those that were due after the last block's trades
+	closed  map[*account]bool      // all that have had a position closed by force
+	most    int
+	longest unit.Time
+}
+
+// note takes all the pools that are due after a block's trades. A wait ends with the last block that has the pool among them.
+func (w *waits) note(due []*account, now unit.Time) {
+	since := make(map[*account]unit.Time, len(due))
+	for _, pool := range due {
+		since[pool] = cmp.Or(w.since[pool], now)
+		w.longest = max(w.longest, now-since[pool])
+	}
+	w.since, w.most = since, max(w.most, len(due))
 }
