@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -30,6 +31,7 @@ func nodeCommand() *cobra.Command {
 		Example: "  halyard node --home observer --genesis genesis.json --upstream a.example:8085",
 		Args:    usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			began := time.Now()
 			home, err := observer.load(dir)
 			if err != nil {
 				return err
@@ -43,6 +45,8 @@ func nodeCommand() *cobra.Command {
 				}()
 			}
 			logger := home.Config.Logger(cmd.ErrOrStderr())
+			home.Genesis.Freeze()
+			logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", time.Since(began))
 			go collector.Pace(ctx, collector.Given(uint64(home.Config.MemoryMiB)<<20), logger)
 			return runNode(ctx, home, logger)
 		},

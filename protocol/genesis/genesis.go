@@ -29,6 +29,13 @@ type Genesis struct {
 	Upgrade Upgrade `json:"-"`
 
 	founding *Genesis // nil, except in an Amendable
+	frozen   frozenHash
+}
+
+// A frozenHash is that of one Genesis, and not of its copies, which may have been changed.
+type frozenHash struct {
+	genesis *Genesis
+	hash    unit.Hash
 }
 
 // Custodians are the keys that vouch for deposits, Threshold of them at a time.
@@ -67,6 +74,9 @@ func (g *Genesis) Marshal() ([]byte, error) { return json.MarshalIndent(g.Foundi
 // Hash identifies the genesis, however its file is laid out.
 func (g *Genesis) Hash() unit.Hash {
 	g = g.Founding()
+	if g.frozen.genesis == g {
+		return g.frozen.hash
+	}
 	plain := *g
 	plain.Time = g.Time.UTC()
 	if len(g.Accounts) == 0 {
@@ -81,6 +91,10 @@ func (g *Genesis) Hash() unit.Hash {
 	text, _ := json.Marshal(&plain) // only a time beyond year 9999 can fail, and Validate refuses it
 	return unit.Sum(text)
 }
+
+// Freeze has Hash remember its answer, which takes a second for each million accounts. Nothing
+// that the file holds may change afterwards. Call it before other goroutines have g.
+func (g *Genesis) Freeze() { g.frozen = frozenHash{g, g.Hash()} }
 
 // Turns lists the validators in the order in which those of equal power propose:
 // by the hash of Draw and then their key.

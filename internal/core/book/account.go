@@ -23,7 +23,7 @@ type Account struct {
 	prefix     prefix
 	hasPrefix  bool
 	address    unit.Address
-	totals     []Totals              // by market and side
+	totals     marketTotals
 	names      *btree.BTreeG[naming] // of the open orders that have a client ID
 	ties       *btree.BTreeG[tie]    // of those that are tied to a position or a bracket
 

@@ -57,7 +57,7 @@ func (b *Book) PrefetchAccounts(addresses []unit.Address) {
 		var sum uint64
 		for _, a := range accounts[:len(some)] {
 			if a != nil {
-				sum += uint64(a.ids.last) + a.hash + uint64(a.address[0]) + uint64(len(a.totals))
+				sum += uint64(a.ids.last) + a.hash + uint64(a.address[0]) + a.totals.used[0]
 			}
 		}
 		b.sections[shard.Of(some[0])].prefetched += sum

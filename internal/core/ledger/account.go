@@ -26,13 +26,14 @@ type Account struct {
 
 // plainFields are all of an Account that has no pointer. A page packs only these and the positions: see fitsInPage.
 type plainFields struct {
-	owner    unit.Address // of a subaccount; otherwise zero
-	overdue  uint32       // for how many blocks it has been due for liquidation; see overdueAfter
-	balance  wide.Int     // the cross pool's
-	held     uint64       // bit m is set if positions has market m, for the first heldBits markets
-	since    unit.ID      // orders with lower IDs are from before it was opened, and their records may be gone
-	ownSince unit.ID      // requests with lower IDs that name no account were signed as another's wallet
-	spent    unit.Time    // of ownAllowance
+	owner     unit.Address // of a subaccount; otherwise zero
+	overdue   uint32       // for how many blocks it has been due for liquidation; see overdueAfter
+	balance   wide.Int     // the cross pool's
+	held      uint64       // bit m is set if positions has market m, for the first heldBits markets
+	since     unit.ID      // orders with lower IDs are from before it was opened, and their records may be gone
+	ownSince  unit.ID      // requests with lower IDs that name no account were signed as another's wallet
+	spent     unit.Time    // of ownAllowance
+	calledFor unit.Time    // the payment of funding in whose roll it was last called ahead of its turn, or 0
 	// unrecorded is above every ID that the table of records covers for this address.
 	// Most orders that fill are newer than that, and so need no search of the table.
 	unrecorded unit.ID
@@ -151,7 +152,11 @@ func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(b, a.unrecorded)
 	b = wire.AppendUint(b, a.ownSince)
 	b = a.subaccounts.append(b)
-	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
+	b = wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
+	if a.calledFor != 0 { // which it never is in protocol 1
+		b = wire.AppendInt(b, a.calledFor)
+	}
+	return b
 }
 
 func readAccount(r *wire.Reader) *Account {
@@ -164,6 +169,9 @@ func readAccount(r *wire.Reader) *Account {
 	a.spent = wire.Int[unit.Time](r)
 	a.setPositions(wire.List[margin.Position](r, genesis.MaxMarkets))
 	a.keys = wire.List[Key](r, MaxKeys)
+	if len(r.Rest()) > 0 {
+		a.calledFor = wire.Int[unit.Time](r)
+	}
 	for i, p := range a.positions {
 		if i > 0 && p.Market <= a.positions[i-1].Market {
 			r.Fail("market %d is out of order", p.Market)

@@ -30,6 +30,7 @@ type accountPage struct {
 // A pageEntry is one account of a page.
 type pageEntry struct {
 	address   unit.Address
+	open      uint16 // how many of its positions have a size
 	isPacked  bool
 	positions uint8 // how many it has, if it is packed
 	first     uint8 // the index of its first position, or else its own among the unpacked
@@ -54,11 +55,13 @@ const (
 // holds is the trait of an open position in a market.
 func holds(m unit.Market) traits { return firstMarketTrait << (m % marketTraits) }
 
-func traitsOf(a *Account) traits {
-	all := isPresent
+// traitsOf also counts the open positions.
+func traitsOf(a *Account) (all traits, open uint16) {
+	all = isPresent
 	for i := range a.positions {
 		if p := &a.positions[i]; p.Size != 0 {
 			all |= holds(p.Market)
+			open++
 		}
 	}
 	if a.overdue > 0 {
@@ -67,7 +70,7 @@ func traitsOf(a *Account) traits {
 	if a.empty() {
 		all |= isEmpty
 	}
-	return all
+	return all, open
 }
 
 // account returns the account of one of the page's entries. It may use room for that.
@@ -134,9 +137,8 @@ func (k *packer) pack(items []pageItem) accountPage {
 			*e, a = *item.entry, item.page.account(item.entry, &room)
 		} else {
 			k.encoded = a.AppendTo(trie.LeafPrefix(k.encoded[:0], item.address[:]))
-			*e = pageEntry{
-				address: item.address, isPacked: a.fitsInPage(), traits: traitsOf(a), hash: sha256.Sum256(k.encoded), plainFields: a.plainFields,
-			}
+			*e = pageEntry{address: item.address, isPacked: a.fitsInPage(), hash: sha256.Sum256(k.encoded), plainFields: a.plainFields}
+			e.traits, e.open = traitsOf(a)
 		}
 		if e.isPacked {
 			e.first, e.positions = uint8(len(k.positions)), uint8(len(a.positions))

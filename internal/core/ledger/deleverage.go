@@ -126,23 +126,30 @@ type scoredPosition struct {
 
 // score lists the positions of some accounts for which there is a queue.
 func (c *counterparties) score(accounts iter.Seq2[unit.Address, *Account]) (scored []scoredPosition) {
-	d := c.draft
+	queueOf := func(p *margin.Position) *queue { return c.queues[p.Market][p.ClosingSide().Opposite()] }
+	isWanted := func(p *margin.Position) bool { return p.Size != 0 && queueOf(p) != nil }
+	c.draft.scorePositions(accounts, isWanted, func(h holder, p *margin.Position) {
+		scored = grow.Append(scored, scoredPosition{h, queueOf(p)})
+	})
+	return scored
+}
+
+// scorePositions tells found of each wanted position of some accounts.
+func (h *head) scorePositions(accounts iter.Seq2[unit.Address, *Account], isWanted func(*margin.Position) bool, found func(holder, *margin.Position)) {
 	for address, a := range accounts {
 		var equity, notional wide.Int
 		isValued := false
 		for i := range a.positions {
 			p := &a.positions[i]
-			q := c.queues[p.Market][p.ClosingSide().Opposite()]
-			if q == nil || p.Size == 0 {
+			if !isWanted(p) {
 				continue
 			}
 			if !isValued {
-				equity, notional, isValued = d.standing(a).cross.Equity, d.crossNotional(a), true
+				equity, notional, isValued = h.standing(a).cross.Equity, h.crossNotional(a), true
 			}
-			scored = grow.Append(scored, scoredPosition{holder{address, score(p, &d.markets[p.Market].mark, equity, notional)}, q})
+			found(holder{address, score(p, &h.markets[p.Market].mark, equity, notional)}, p)
 		}
 	}
-	return scored
 }
 
 func (h *head) crossNotional(a *Account) (sum wide.Int) {

@@ -24,9 +24,9 @@ type directory struct {
 // A directoryNode has the accounts that share as many first bits as it is deep.
 // They are in its page, or else in its children by their next bit. One child may be nil.
 type directoryNode struct {
-	child  [2]*directoryNode
-	count  int
-	traits traits // of all its accounts
+	child       [2]*directoryNode
+	count, open uint32 // of its accounts, and of their open positions
+	traits      traits // of all its accounts
 	accountPage
 	hash [32]byte
 }
@@ -46,7 +46,7 @@ func (n *directoryNode) len() int {
 	if n == nil {
 		return 0
 	}
-	return n.count
+	return int(n.count)
 }
 
 func (d directory) len() int { return d.top.len() }
@@ -103,6 +103,29 @@ func (d directory) scan(wanted traits) iter.Seq2[unit.Address, *Account] {
 			}
 			return true
 		})
+	}
+}
+
+// scanFrom is scan of the addresses that are not below first.
+func (d directory) scanFrom(first unit.Address, wanted traits) iter.Seq2[unit.Address, *Account] {
+	var later []*directoryNode // from the last to the first
+	n := d.top
+	for depth := 0; n != nil && !n.isPage(); depth++ {
+		side := bitOf(&first, depth)
+		if side == 0 {
+			later = append(later, n.child[1])
+		}
+		n = n.child[side]
+	}
+	later = append(later, n)
+	return func(yield func(unit.Address, *Account) bool) {
+		for _, part := range slices.Backward(later) {
+			for address, a := range (directory{part}).scan(wanted) {
+				if (part != n || compareAddresses(address, first) >= 0) && !yield(address, a) {
+					return
+				}
+			}
+		}
 	}
 }
 
@@ -206,10 +229,11 @@ func (k *packer) build(items []pageItem, depth int) *directoryNode {
 		half := sort.Search(len(items), func(i int) bool { return bitOf(&items[i].address, depth) == 1 })
 		return newBranch([2]*directoryNode{k.build(items[:half], depth+1), k.build(items[half:], depth+1)}, depth)
 	}
-	n := &directoryNode{count: len(items), accountPage: k.pack(items)}
+	n := &directoryNode{count: uint32(len(items)), accountPage: k.pack(items)}
 	n.hash = rootOfEntries(n.entries)
 	for i := range n.entries {
 		n.traits |= n.entries[i].traits
+		n.open += uint32(n.entries[i].open)
 	}
 	return n
 }
@@ -227,7 +251,7 @@ func newBranch(child [2]*directoryNode, depth int) *directoryNode {
 	n := &directoryNode{child: child}
 	for _, c := range child {
 		if c != nil {
-			n.count, n.traits, n.hash = n.count+c.count, n.traits|c.traits, c.hash
+			n.count, n.open, n.traits, n.hash = n.count+c.count, n.open+c.open, n.traits|c.traits, c.hash
 		}
 	}
 	if child[0] != nil && child[1] != nil { // A trie has no branch with one child.

@@ -80,7 +80,7 @@ func requireSameAccounts(t *testing.T, d directory, twin trie.Trie[*Account]) {
 	if d.root() != twin.Root() || d.len() != twin.Len() {
 		t.Fatalf("%d accounts under %x, where the trie has %d under %x", d.len(), d.root(), twin.Len(), twin.Root())
 	}
-	var got, want []unit.Address
+	var got, want, wantAll []unit.Address
 	for key, a := range twin.Range(nil) {
 		if found, _ := d.find(unit.Address(key)); !bytes.Equal(encodeChange(key, found), encodeChange(key, a)) {
 			t.Fatalf("account %x is %+v, and should be %+v", key, found, a)
@@ -92,7 +92,14 @@ func requireSameAccounts(t *testing.T, d directory, twin trie.Trie[*Account]) {
 	for address := range d.scan(isOverdue | isEmpty | holds(3)) {
 		got = append(got, address)
 	}
-	if !slices.Equal(got, want) {
+	for _, first := range []unit.Address{{}, {0x30, 9: 2, 19: 17}, {0x81}} {
+		later := slices.DeleteFunc(slices.Clone(want), func(a unit.Address) bool { return compareAddresses(a, first) < 0 })
+		for address := range d.scanFrom(first, isOverdue|isEmpty|holds(3)) {
+			got = append(got, address)
+		}
+		wantAll = append(wantAll, later...)
+	}
+	if want = append(want, wantAll...); !slices.Equal(got, want) {
 		t.Fatalf("a scan finds %d accounts, and should find %d", len(got), len(want))
 	}
 }

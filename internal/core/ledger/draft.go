@@ -145,7 +145,7 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 func (d *Draft) movePrices() {
 	d.updateIndexes()
 	d.noteStaleness()
-	if d.enters(d.rules.FundingInterval) {
+	if d.paysFunding() {
 		d.payFunding()
 	}
 	for i := range d.markets {
@@ -189,6 +189,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	}
 	d.useFilledWallets()
 	parties := d.parties()
+	d.advanceRoll(parties)
 	d.stripDust(parties)
 	d.resetAllowances(parties)
 	d.disarmEmptied(parties)

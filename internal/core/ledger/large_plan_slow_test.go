@@ -7,7 +7,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -120,12 +119,12 @@ func dueCrowd(pools int) *genesis.Genesis {
 }
 
 func TestABlockChangesABoundedNumberOfAccountsHoweverManyAreDue(t *testing.T) {
-	w := stopwatch{state: ledger.New(dueCrowd(2*block.MaxMatches + 1))}
+	w := stopwatch{state: ledger.New(dueCrowd(2*ledger.MaxListed + 1))}
 	for w.state.Market(0).OpenInterest > 0 {
 		parent := w.state
 		w.block(0, []unit.Ticks{start * 91 / 100})
 		// Those that are listed, those that the last block closed, and a few other records.
-		if changed := changedRecords(w.state, parent); changed > 2*block.MaxMatches+3 || w.blocks == 1 && changed > block.MaxMatches+3 {
+		if changed := changedRecords(w.state, parent); changed > 2*ledger.MaxListed+3 || w.blocks == 1 && changed > ledger.MaxListed+3 {
 			t.Fatalf("block %d changes %d records", w.blocks, changed)
 		}
 		if rounds := 3; w.blocks > rounds*int(w.state.Genesis().Rules.LiquidationGrace+1) {
@@ -158,9 +157,6 @@ func TestADuePoolThatIsNotListedIsClosedInTheBlockThatBankruptsIt(t *testing.T) 
 
 // The size of a block's notes stands for its work: every voter makes and hashes them.
 func TestABlocksWorkIsBoundedHoweverManyAccountsPayFunding(t *testing.T) {
-	if knownbug.Open(t, 129, "the block that pays funding has") {
-		return
-	}
 	notesBytes := func(accounts int) int {
 		g := longsAndShorts(accounts, 2*unit.USD)
 		w := stopwatch{state: ledger.New(g)}

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -79,8 +80,48 @@ func BenchmarkManyPools(b *testing.B) {
 			w := stopwatch{state: ledger.New(g)}
 			w.block(0, nil)
 			r := w.block(g.Rules.FundingInterval, nil, block.Impact{Bid: start + start/200})
+			for w.state.IsCallingRoll() {
+				w.block(0, nil)
+			}
 			w.report(b)
 			b.ReportMetric(float64(len(r.ProvenNotes))/1e6, "notes-MB")
+		})
+	}
+}
+
+// BenchmarkAccounts gives what each of a million accounts costs a ledger of 400 markets: its memory, and the time to
+// collect garbage and to make a quiet block. Run it with -benchtime 1x.
+func BenchmarkAccounts(b *testing.B) {
+	const accounts, markets = 1_000_000, 400
+	liveBytes := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	for _, positions := range []int{0, 3, 30} {
+		b.Run(fmt.Sprint("positions/", positions), func(b *testing.B) {
+			g := testkit.Genesis(1, markets)
+			for i := range accounts {
+				a := genesis.Account{Address: numbered(i), Collateral: 1000 * unit.USD}
+				for n := range positions {
+					a.Positions = append(a.Positions, genesis.Position{Market: unit.Market(i/2%(markets-positions) + n), Size: unit.Lots(10 - i%2*20)})
+				}
+				g.Accounts = append(g.Accounts, a)
+			}
+			before := liveBytes()
+			w := stopwatch{state: ledger.New(g)}
+			b.ReportMetric((liveBytes()-before)/accounts, "B/account")
+			runtime.KeepAlive(g.Accounts)
+			g.Accounts = nil // The collector is to follow the ledger alone.
+			began := time.Now()
+			runtime.GC()
+			b.ReportMetric(time.Since(began).Seconds()*1000, "collect-ms")
+			for range 20 {
+				w.block(0, nil)
+			}
+			b.ReportMetric(w.total.Seconds()*1000/20, "block-ms")
+			b.ReportMetric(0, "ns/op")
 		})
 	}
 }

@@ -19,8 +19,10 @@ import (
 type Notes struct {
 	Fills     []FillNote // by sequence
 	Transfers []Transfer
-	Funding   []FundingPaid // by market, if this block paid it
+	Funding   []FundingPaid // by market, if this block paid it or continues its roll
 	Holders   []Holder      // of positions that paid or received some, by account
+	// ContinuesRoll says that an earlier block paid that funding, and had no room for all its holders. See roll.go.
+	ContinuesRoll bool
 
 	// Digests is nil in a reset, and in a block of protocol 1. Only the ProvenNotes have it.
 	Digests *Digests
@@ -106,20 +108,9 @@ func (d *Draft) accountBefore(address unit.Address) (*Account, bool) {
 func (r *Result) notes(parent *State, before accountFinder) *Notes {
 	parent = parent.knowing(r.State.genesis)
 	n := &Notes{Fills: r.fillNotes(before), Transfers: r.transfers()}
-	if r.State.time < parent.Market(0).NextFunding {
-		return n
+	if called := r.State.rollOf(parent); called != nil && !r.Header.Reset {
+		n.Funding, n.Holders, n.ContinuesRoll = called.paid, r.holders(parent, called), parent.IsCallingRoll()
 	}
-	for i := range r.State.markets {
-		m := &r.State.markets[i]
-		paid := FundingPaid{Price: m.index}
-		// A stale market pays nothing, and nor does any during a settlement. Its last premium is then that of an earlier payment.
-		if !m.stale && !parent.unsettled {
-			paid.Premium = m.funding.last
-			paid.PerLot = m.funding.total.Sub(parent.markets[i].funding.total).Micros()
-		}
-		n.Funding = append(n.Funding, paid)
-	}
-	n.Holders = parent.holders(n.Funding) // funding is paid before any of the block's fills
 	return n
 }
 
@@ -225,24 +216,12 @@ func (r *Result) transfers() (transfers []Transfer) {
 	return transfers
 }
 
-func (s *State) holders(paid []FundingPaid) (holders []Holder) {
-	for address, a := range s.directory.scan(holdsAny) {
-		var holdings []Holding
-		for i := range a.positions {
-			if p := &a.positions[i]; p.Size != 0 && paid[p.Market].PerLot != 0 {
-				holdings = append(holdings, Holding{p.Market, p.Size})
-			}
-		}
-		if holdings != nil {
-			holders = append(holders, Holder{address, holdings})
-		}
-	}
-	return holders
-}
-
 // Append encodes n.
 func (n *Notes) Append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendList(wire.AppendList(wire.AppendList(b, n.Fills), n.Transfers), n.Funding), n.Holders)
+	if n.ContinuesRoll {
+		b = wire.AppendBool(b, true)
+	}
 	if n.Digests != nil {
 		b = n.Digests.Append(b)
 	}
@@ -253,6 +232,7 @@ func (n *Notes) Append(b []byte) []byte {
 func (n *Notes) Read(r *wire.Reader) {
 	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, len(r.Rest()))
 	n.Funding, n.Holders = wire.List[FundingPaid](r, genesis.MaxMarkets), wire.List[Holder](r, math.MaxInt32)
+	n.ContinuesRoll = len(r.Rest())%len(unit.Hash{}) == 1 && r.Bool() // Only hashes may follow, and both are optional.
 	n.Digests = nil
 	if len(r.Rest()) > 0 {
 		n.Digests = new(Digests)

@@ -43,7 +43,7 @@ func (s *sharedPlan) writtenWithin(d *Draft, work int64) (written []*handover, a
 	if s.planner == nil {
 		frozen := d.head
 		frozen.markets = slices.Clone(d.markets)
-		s.planner = newPlanner(&frozen, d.parent.directory)
+		s.planner = newPlanner(&frozen, d.parent.directory, d.survey().suspects)
 	}
 	p := s.planner
 	for !p.finished && (p.work <= work || p.mayFitOneBlock()) {

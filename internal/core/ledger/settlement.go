@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -31,10 +32,11 @@ type planner struct {
 	work      int64 // done so far; see planning.go
 	finished  bool
 
-	unexamined    []directory // its parts
-	bankruptFound int         // pools, in the other parts
+	unexamined    []directory // its parts whose winners are yet to be ranked
+	bankruptFound int         // pools
 	bankrupt      ranking[ratedPool]
 	winners       []ranking[winner] // by market
+	isRanked      []bool            // likewise: whether its winners are wanted, since a bankrupt pool has lost there
 
 	pools     map[poolID]*plannedPool
 	turns     []*plannedPool // those begun
@@ -97,7 +99,8 @@ type payment struct {
 }
 
 // newPlanner begins the plan that leaves none of those accounts' pools below zero. The head must not change.
-func newPlanner(h *head, accounts directory) *planner {
+// The suspects must include every bankrupt account.
+func newPlanner(h *head, accounts directory, suspects []addressedAccount) *planner {
 	p := &planner{
 		head:       h,
 		directory:  accounts,
@@ -111,6 +114,10 @@ func newPlanner(h *head, accounts directory) *planner {
 	for i := range h.markets {
 		p.insurable = append(p.insurable, h.markets[i].insurable())
 		p.winners = append(p.winners, ranking[winner]{compare: byRank})
+	}
+	p.isRanked = make([]bool, len(h.markets))
+	for _, a := range suspects {
+		p.addIfBankrupt(a)
 	}
 	return p
 }
@@ -133,60 +140,57 @@ func (p *planner) step() {
 	}
 }
 
+// addIfBankrupt ranks an account's bankrupt pools, and notes where it has lost.
+func (p *planner) addIfBankrupt(a addressedAccount) {
+	for id, health := range p.poolsOf(a.address, a.Account) {
+		if !health.Equity.Negative() {
+			continue
+		}
+		p.bankrupt.add(rate(id, health))
+		p.bankruptFound++
+		for i := range a.positions {
+			if position := &a.positions[i]; wide.Product(position.Size, p.markets[position.Market].move).Negative() {
+				p.isRanked[position.Market] = true
+			}
+		}
+	}
+}
+
 // partsPerStep is how many parts of the directory one step examines, side by side.
 const partsPerStep = 2 * int(scanCrew)
 
-// examineMore ranks the bankrupt pools and the winning positions of the next accounts.
+// examineMore ranks the winners among the next accounts. Its work counts all their positions, whether or not it reads them.
 func (p *planner) examineMore() {
-	found := make([]findings, min(partsPerStep, len(p.unexamined)))
-	scanCrew.Each(len(found), func(i int) {
-		var f findings
-		for address, a := range p.unexamined[i].scan(isPresent) {
-			f.examine(p.head, address, a)
+	parts := p.unexamined[:min(partsPerStep, len(p.unexamined))]
+	p.unexamined = p.unexamined[len(parts):]
+	p.rankWinners(parts, p.isRanked)
+	for _, part := range parts {
+		p.work += workPerPosition * int64(part.top.open)
+	}
+}
+
+// rankWinners ranks the positions of some accounts that gained in the chosen markets.
+func (p *planner) rankWinners(parts []directory, isChosen []bool) {
+	var wanted traits
+	for m := range isChosen {
+		if isChosen[m] {
+			wanted |= holds(unit.Market(m))
 		}
-		found[i] = f
+	}
+	found := make([][]winner, len(parts))
+	scanCrew.Each(len(parts), func(i int) {
+		var winners []winner
+		gained := func(position *margin.Position) bool {
+			return isChosen[position.Market] && wide.Product(position.Size, p.markets[position.Market].move).Positive()
+		}
+		p.scorePositions(parts[i].scan(wanted), gained, func(h holder, position *margin.Position) {
+			winners = grow.Append(winners, winner{h, position.Market, position.Lots()})
+		})
+		found[i] = winners
 	})
-	p.unexamined = p.unexamined[len(found):]
-	for _, f := range found {
-		for _, pool := range f.bankrupt {
-			p.bankrupt.add(pool)
-		}
-		for _, w := range f.winners {
+	for _, winners := range found {
+		for _, w := range winners {
 			p.winners[w.market].add(w)
-		}
-		p.bankruptFound += len(f.bankrupt)
-		p.work += workPerPosition * f.positions
-	}
-}
-
-// findings are what a plan needs to know of some accounts.
-type findings struct {
-	bankrupt  []ratedPool
-	winners   []winner
-	positions int64 // that are open
-}
-
-func (f *findings) examine(h *head, address unit.Address, a *Account) {
-	var crossEquity wide.Int
-	for id, health := range h.poolsOf(address, a) {
-		if !id.isolated {
-			crossEquity = health.Equity
-		}
-		if health.Equity.Negative() {
-			f.bankrupt = append(f.bankrupt, rate(id, health))
-		}
-	}
-	notional := h.crossNotional(a)
-	for i := range a.positions {
-		position := &a.positions[i]
-		if position.Size == 0 {
-			continue
-		}
-		f.positions++
-		m := &h.markets[position.Market]
-		if wide.Product(position.Size, m.move).Positive() {
-			ranked := holder{address, score(position, &m.mark, crossEquity, notional)}
-			f.winners = grow.Append(f.winners, winner{ranked, position.Market, position.Lots()})
 		}
 	}
 }
@@ -260,6 +264,12 @@ func (p *planner) continueTurn() {
 
 // takeWinningLots takes up to the wanted lots from the first winner in a market.
 func (p *planner) takeWinningLots(market unit.Market, wanted unit.Lots) (*plannedPool, unit.Lots) {
+	if !p.isRanked[market] { // A haircut has ruined a pool that lost here.
+		p.isRanked[market] = true
+		only := make([]bool, len(p.markets))
+		only[market] = true
+		p.rankWinners(p.directory.parts(), only)
+	}
 	first := p.winners[market].first()
 	a, _ := p.directory.find(first.address)
 	position := a.position(market)

@@ -84,6 +84,9 @@ type head struct {
 	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.
 	listOverdue uint32
 
+	// roll is set while the notes have yet to list some holders of the last payment of funding. See roll.go.
+	roll *roll
+
 	// shutOut is set if the last block may have turned takers away. See funding.go.
 	shutOut bool
 

@@ -217,6 +217,9 @@ func (h *head) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, h.planningBlocks), h.listOverdue)
 	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
 	b = wire.AppendBool(b, h.shutOut)
+	if h.protocol >= genesis.Protocol2 {
+		b = h.roll.append(b)
+	}
 	b = h.mode.Append(h.budget.Append(b))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -245,6 +248,9 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	h.pausedUntil = wire.Int[unit.Time](r)
 	h.outflow = wire.Int[unit.Micros](r)
 	h.shutOut = r.Bool()
+	if h.protocol >= genesis.Protocol2 {
+		h.roll = readRoll(r)
+	}
 	h.budget = budget.Read(r, len(g.Validators))
 	h.mode = budget.ReadMode(r)
 	h.markets = make([]market, len(g.Markets))

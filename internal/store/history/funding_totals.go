@@ -76,7 +76,7 @@ func (x *Index) FundingOfAllTime(account unit.Address, upTo *ledger.State) (Fund
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	missesPayment := s.missedFunding && slices.ContainsFunc(s.absences, absence.isOpen)
-	if s.state == nil || missesPayment || lastFundingDue(s.state) != lastFundingDue(upTo) {
+	if s.state == nil || missesPayment || s.state.IsCallingRoll() || lastFundingDue(s.state) != lastFundingDue(upTo) {
 		return nil, false
 	}
 	totals, err := s.storedFunding(account)

@@ -88,7 +88,7 @@ func (x *Index) readMoney(r *archive.Record) (func(*segment), error) {
 
 func (g *segment) addFunding(b *Block) {
 	paid := b.notes.Funding
-	for m := range paid {
+	for m := 0; m < len(paid) && !b.notes.ContinuesRoll; m++ {
 		g.add(g.chunk(inMarket(fundingRates, unit.Market(m))), b.place(uint32(m)), paid[m].Append(g.scratch[:0]))
 	}
 	for _, holder := range b.notes.Holders {

@@ -83,7 +83,7 @@ type lastSample struct {
 	resumed unit.Time // the end of the last gap
 	missed  unit.Time // the length of all gaps
 
-	missedFunding bool // a payment of funding lay in a gap
+	missedFunding bool // a payment of funding lay in a gap, or may have
 }
 
 const lastValuationPrefix = "value/"
@@ -232,6 +232,7 @@ func (s *sampler) store(
 ) error {
 	accounts := accountsOf(state, flows)
 	next.sampled, next.time = height, state.Time()
+	next.missedFunding = next.missedFunding || state.IsCallingRoll() // The rest of it may lie in a gap that begins here.
 	pause := pauseFor(len(accounts))
 	next.nextDue = truncate(next.time, pause) + pause
 	b := s.index.db.NewBatch()
