@@ -2,11 +2,8 @@ package ledger
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
-
-	"github.com/tidwall/btree"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
@@ -22,10 +19,9 @@ import (
 // at its liquidation price. Funding and a change of margins only move the Worth, and need no alarm to be set again.
 //
 // An alarm may ring early, or be of an account that has changed since. So validators' indexes can differ, and the
-// index is no part of the ledger's root. It never changes once a State has it.
+// index is no part of the ledger's root. It never changes.
 type dueIndex struct {
-	byLevel   *btree.BTreeG[alarm]
-	byAccount *btree.BTreeG[alarm]
+	byLevel, byAccount alarmTree
 }
 
 // An alarm rings while its class's Worth is at or below its level. It has no pointers, for the collector's sake.
@@ -50,64 +46,55 @@ func ringsFirst(a, b alarm) int {
 }
 
 func byOwner(a, b alarm) int {
-	return cmp.Or(compareAddresses(a.address, b.address), cmp.Compare(a.market, b.market))
-}
-
-// newDueIndex indexes some alarms, which are in order of account. It sorts them.
-func newDueIndex(alarms []alarm) dueIndex {
-	load := func(compare func(a, b alarm) int) *btree.BTreeG[alarm] {
-		tree := btree.NewBTreeGOptions(func(a, b alarm) bool { return compare(a, b) < 0 }, btree.Options{Degree: 16})
-		for _, a := range alarms {
-			tree.Load(a)
-		}
-		return tree
+	if order := compareAddresses(a.address, b.address); order != 0 {
+		return order
 	}
-	index := dueIndex{byAccount: load(byOwner)}
-	slices.SortFunc(alarms, ringsFirst)
-	index.byLevel = load(ringsFirst)
-	return index
+	return ringsFirst(a, b)
 }
 
-// clone returns an index that may be changed. It copies nodes only as they are written.
-func (x dueIndex) clone() dueIndex { return dueIndex{x.byLevel.Copy(), x.byAccount.Copy()} }
+// with returns the index after some edits, which it reorders.
+func (x dueIndex) with(edits []alarmEdit) dueIndex {
+	x.byAccount = x.byAccount.with(edits)
+	x.byLevel = x.byLevel.with(edits)
+	return x
+}
 
-// replace gives an account new alarms, which may be none. It returns how many alarms it has removed or set.
-func (x dueIndex) replace(address unit.Address, alarms []alarm) int {
-	var old []alarm
-	x.byAccount.Ascend(alarm{address: address}, func(a alarm) bool {
-		if a.address == address {
-			old = append(old, a)
+// appendEdits appends the edits that leave an account with just those alarms.
+func (x dueIndex) appendEdits(edits []alarmEdit, address unit.Address, alarms []alarm) []alarmEdit {
+	x.byAccount.ascend(alarm{address: address, level: math.MaxInt64}, func(old alarm) bool {
+		if old.address != address {
+			return false
 		}
-		return a.address == address
+		for ; len(alarms) > 0 && byOwner(alarms[0], old) < 0; alarms = alarms[1:] {
+			edits = append(edits, alarmEdit{alarm: alarms[0]})
+		}
+		if len(alarms) > 0 && alarms[0] == old {
+			alarms = alarms[1:]
+		} else {
+			edits = append(edits, alarmEdit{old, true})
+		}
+		return true
 	})
-	for _, a := range old {
-		x.byAccount.Delete(a)
-		x.byLevel.Delete(a)
-	}
 	for _, a := range alarms {
-		x.byAccount.Set(a)
-		x.byLevel.Set(a)
+		edits = append(edits, alarmEdit{alarm: a})
 	}
-	return len(old) + len(alarms)
+	return edits
 }
 
-// ringing yields the owner of each alarm that rings at the markets' marks. It reads one more in each class that has any.
-func (x dueIndex) ringing(markets []market) iter.Seq[unit.Address] {
-	return func(yield func(unit.Address) bool) {
-		cursor := x.byLevel.Iter()
-		defer cursor.Release()
-		for found := cursor.First(); found; {
-			first := cursor.Item()
-			worth := markets[first.market].mark.Worth(first.class).Int64()
-			for a := first; found && a.market == first.market && a.class == first.class && a.level >= worth; a = cursor.Item() {
-				if !yield(a.address) {
-					return
-				}
-				found = cursor.Next()
+// ringing lists the owner of each alarm that rings at the markets' marks. It reads one more in each class that has any.
+func (x dueIndex) ringing(markets []market) (owners []watched) {
+	for next, isLast := (alarm{level: math.MaxInt64}), false; !isLast; {
+		isLast = true
+		x.byLevel.ascend(next, func(a alarm) bool {
+			if a.level < markets[a.market].mark.Worth(a.class).Int64() {
+				next, isLast = alarm{market: a.market, class: a.class + 1, level: math.MaxInt64}, false
+				return false
 			}
-			found = cursor.Seek(alarm{market: first.market, class: first.class + 1, level: math.MaxInt64})
-		}
+			owners = grow.Append(owners, watched{address: a.address})
+			return true
+		})
 	}
+	return owners
 }
 
 // appendAlarms appends an account's alarms, by market. It reports false, and appends
@@ -151,14 +138,20 @@ func (h *head) appendAlarms(alarms []alarm, address unit.Address, a *Account) ([
 // watchAccounts makes the watchlist of a new or loaded state.
 func (s *State) watchAccounts() {
 	parts := s.directory.parts()
-	alarms, unindexed := make([][]alarm, len(parts)), make([][]watched, len(parts))
+	edits, unindexed := make([][]alarmEdit, len(parts)), make([][]watched, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
+		var alarms []alarm
 		for address, a := range parts[i].scan(isPresent) {
 			var isIndexed bool
-			if alarms[i], isIndexed = s.appendAlarms(alarms[i], address, a); !isIndexed {
+			if alarms, isIndexed = s.appendAlarms(alarms, address, a); !isIndexed {
 				unindexed[i] = append(unindexed[i], watched{address: address})
 			}
 		}
+		edits[i] = make([]alarmEdit, len(alarms))
+		for j, a := range alarms {
+			edits[i][j].alarm = a
+		}
 	})
-	s.watchlist = watchlist{index: newDueIndex(slices.Concat(alarms...)), accounts: slices.Concat(unindexed...)}
+	empty := dueIndex{alarmTree{compare: ringsFirst}, alarmTree{compare: byOwner}}
+	s.watchlist = watchlist{index: empty.with(slices.Concat(edits...)), accounts: slices.Concat(unindexed...)}
 }

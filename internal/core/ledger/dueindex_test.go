@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -28,6 +29,34 @@ func leveragedAccount(random *rand.Rand, markets []market, positions int) *Accou
 		a.setPosition(p)
 	}
 	return a
+}
+
+func TestAnAlarmTreeIsASortedSetWhoseOldVersionsStay(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	trees, sets := []alarmTree{{compare: ringsFirst}}, [][]alarm{nil}
+	for round := range 60 {
+		has := map[alarm]bool{}
+		for _, a := range sets[round] {
+			has[a] = true
+		}
+		var edits []alarmEdit
+		for _, level := range random.Perm(20_000)[:random.IntN(min(20_000, 1<<random.IntN(17)))] {
+			a := alarm{level: int64(level)}
+			if shrinks := round/15%2 == 1; has[a] || !shrinks {
+				edits, has[a] = append(edits, alarmEdit{a, has[a]}), !has[a]
+			}
+		}
+		maps.DeleteFunc(has, func(_ alarm, is bool) bool { return !is })
+		trees, sets = append(trees, trees[round].with(edits)), append(sets, slices.SortedFunc(maps.Keys(has), ringsFirst))
+		for _, version := range []int{round + 1, random.IntN(round + 1)} {
+			first := alarm{level: random.Int64N(30_000)}
+			var got []alarm
+			trees[version].ascend(first, func(a alarm) bool { got = append(got, a); return true })
+			if start, _ := slices.BinarySearchFunc(sets[version], first, ringsFirst); !slices.Equal(got, sets[version][start:]) {
+				t.Fatalf("version %d has %d alarms from level %d down, not %d", version, len(got), first.level, len(sets[version])-start)
+			}
+		}
+	}
 }
 
 // Prices wander, funding is paid, margins are amended and accounts change. The survey must find just what a pass

@@ -73,10 +73,7 @@ type survey struct {
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.
 func (d *Draft) takeSurvey() survey {
-	var ringing []watched
-	for address := range d.parent.watchlist.index.ringing(d.markets) {
-		ringing = grow.Append(ringing, watched{address: address})
-	}
+	ringing := d.parent.watchlist.index.ringing(d.markets)
 	slices.SortFunc(ringing, func(a, b watched) int { return compareAddresses(a.address, b.address) })
 	valued := mergeWatched(d.parent.watchlist.accounts, ringing)
 
@@ -102,16 +99,17 @@ func (d *Draft) takeSurvey() survey {
 // It reads what takeSurvey does, and so knows nothing of this block's changes.
 func (d *Draft) renewWatchlist() watchlist {
 	s := d.survey()
-	next := watchlist{index: d.parent.watchlist.index.clone(), accounts: make([]watched, 0, len(s.valued))}
-	suspects, room := s.suspects, alarmsPerBlock
+	next := watchlist{index: d.parent.watchlist.index, accounts: make([]watched, 0, len(s.valued))}
+	suspects := s.suspects
 	var alarms []alarm
+	var edits []alarmEdit
 	var account Account
 	for _, w := range s.valued {
 		isSuspect := len(suspects) > 0 && suspects[0].address == w.address
 		if isSuspect {
 			suspects = suspects[1:]
 		}
-		isIndexed := !isSuspect && w.wait == 0 && room > 0
+		isIndexed := !isSuspect && w.wait == 0 && len(edits) < alarmsPerBlock
 		if isIndexed {
 			alarms = alarms[:0]
 			if a := d.parent.directory.peek(w.address, &account); a != nil {
@@ -119,10 +117,11 @@ func (d *Draft) renewWatchlist() watchlist {
 			}
 		}
 		if isIndexed {
-			room -= next.index.replace(w.address, alarms)
+			edits = next.index.appendEdits(edits, w.address, alarms)
 		} else {
 			next.accounts = append(next.accounts, watched{w.address, max(w.wait, 1) - 1})
 		}
 	}
+	next.index = next.index.with(edits)
 	return next
 }
