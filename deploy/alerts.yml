@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: The data disk is over 90% full, or will be full within a day.
 
+      - alert: HalyardStoreFailing
+        expr: halyard_store_failing == 1 or increase(halyard_store_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cold store does not take old blocks, or does not give them back.
+
       - alert: HalyardSlowBlocks
         expr: rate(halyard_blocks_total[5m]) - rate(halyard_empty_blocks_total[5m]) < 0.5
         for: 10m

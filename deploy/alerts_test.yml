@@ -144,6 +144,23 @@ tests:
           - exp_labels: {severity: page, job: halyard, instance: ill}
             exp_annotations: {summary: "The data disk is over 90% full, or will be full within a day."}
 
+  - name: HalyardStoreFailing
+    interval: 30s
+    input_series:
+      - {series: 'halyard_store_failing{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_store_failures_total{job="halyard", instance="well"}', values: '0 1x60'}
+      - {series: 'halyard_store_failing{job="halyard", instance="unsaved"}', values: '1x60'}
+      - {series: 'halyard_store_failures_total{job="halyard", instance="unread"}', values: '0+1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardStoreFailing, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardStoreFailing
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: unsaved}
+            exp_annotations: {summary: "The cold store does not take old blocks, or does not give them back."}
+          - exp_labels: {severity: ticket, job: halyard, instance: unread}
+            exp_annotations: {summary: "The cold store does not take old blocks, or does not give them back."}
+
   - name: HalyardSlowBlocks
     interval: 30s
     input_series:

@@ -63,6 +63,6 @@ func (e exporter) storage(s Storage) {
 	e.send(prometheus.CounterValue, "store_bytes_total", moved, float64(s.SavedBytes), "call", "save")
 	e.send(prometheus.CounterValue, "store_bytes_total", moved, float64(s.ReadBytes), "call", "read")
 	e.send(prometheus.CounterValue, "store_failures_total", "Calls to the cold store that failed, ran out of time or gave wrong bytes.", float64(s.Failures))
-	e.gauge("store_failing", "1 if the last save in the cold store or the last read from it failed, or it is no longer named.",
-		oneIf(s.SaveError != "" || s.ReadError != "" || s.isCutOff()))
+	e.gauge("store_failing", "1 if the last save in the cold store failed, or that is no longer named.",
+		oneIf(s.SaveError != "" || s.isCutOff()))
 }
