@@ -22,10 +22,30 @@ type unsigned interface {
 }
 
 // AppendUint appends an unsigned varint.
-func AppendUint[N unsigned](b []byte, n N) []byte { return binary.AppendUvarint(b, uint64(n)) }
+func AppendUint[N unsigned](b []byte, n N) []byte {
+	if n < 0x80 {
+		return append(b, byte(n))
+	}
+	return appendLong(b, uint64(n))
+}
+
+// appendLong has a shortcut for the varints of eight bytes, which every time and every ID is.
+func appendLong(b []byte, n uint64) []byte {
+	if n>>49 == 0 || n>>56 != 0 {
+		return binary.AppendUvarint(b, n)
+	}
+	// Each step moves the upper half of every group of bits up, until each seven have a byte.
+	n = n&0x0000_0000_0fff_ffff | n&0x00ff_ffff_f000_0000<<4
+	n = n&0x0000_3fff_0000_3fff | n&0x0fff_c000_0fff_c000<<2
+	n = n&0x007f_007f_007f_007f | n&0x3f80_3f80_3f80_3f80<<1
+	return binary.LittleEndian.AppendUint64(b, n|moreBits)
+}
+
+// moreBits are those that say, in a varint of eight bytes, that another byte follows.
+const moreBits = 0x0080_8080_8080_8080
 
 // AppendInt appends a zigzag varint.
-func AppendInt[N ~int64](b []byte, n N) []byte { return binary.AppendVarint(b, int64(n)) }
+func AppendInt[N ~int64](b []byte, n N) []byte { return AppendUint(b, uint64(n<<1^n>>63)) }
 
 // AppendBool appends 0 or 1.
 func AppendBool(b []byte, v bool) []byte {
@@ -127,6 +147,15 @@ func (r *Reader) take(n int) []byte {
 }
 
 func (r *Reader) varint() uint64 {
+	if len(r.rest) >= 8 {
+		// This undoes appendLong. A last byte of zero is not the shortest form.
+		if n := binary.LittleEndian.Uint64(r.rest); n&(moreBits|1<<63) == moreBits && n>>56 != 0 {
+			r.rest = r.rest[8:]
+			n = n&0x007f_007f_007f_007f | n&0x7f00_7f00_7f00_7f00>>1
+			n = n&0x0000_3fff_0000_3fff | n&0x3fff_0000_3fff_0000>>2
+			return n&0x0000_0000_0fff_ffff | n&0x0fff_ffff_0000_0000>>4
+		}
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 || (n > 1 && r.rest[n-1] == 0) {
 		r.Fail("bad or missing integer")

@@ -64,7 +64,15 @@ func search(run []entry, id unit.ID) (int, bool) {
 	case id == run[n-1].id:
 		return n - 1, true
 	}
+	// The orders of one envelope have neighbouring IDs, so the guess can be far out. Strides of a cache line come first.
+	const stride = 4
 	i := guess(run, id)
+	for i+stride < len(run) && run[i+stride].id <= id {
+		i += stride
+	}
+	for i >= stride && run[i-stride].id >= id {
+		i -= stride
+	}
 	for run[i].id < id {
 		i++
 	}

@@ -23,3 +23,28 @@ func Reuse[T any](s []T) []T {
 	}
 	return s[:0]
 }
+
+// A Slab hands out items that are all dropped together, many to an allocation. The zero Slab is ready for use.
+type Slab[T any] struct{ room []T }
+
+// leastSlab is how many items a Slab first makes room for.
+const leastSlab = 8
+
+// New returns an item that is zero.
+func (s *Slab[T]) New() *T { return &s.Take(1)[0] }
+
+// Take returns n items that are zero. They never move.
+func (s *Slab[T]) Take(n int) []T {
+	if cap(s.room)-len(s.room) < n {
+		s.room = make([]T, 0, max(n, 2*cap(s.room), leastSlab))
+	}
+	first := len(s.room)
+	s.room = s.room[:first+n]
+	return s.room[first : first+n : first+n]
+}
+
+// Reuse lets the Slab hand out its latest room again. Nobody may still use an item from before.
+func (s *Slab[T]) Reuse() {
+	clear(s.room)
+	s.room = Reuse(s.room)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -60,7 +61,7 @@ type Draft struct {
 	requests     requests
 	orderBytes   int // the sum of block.OrderBytes over body.Orders
 	orderScratch [block.MaxOrderBytes]byte
-	pathRoom     []unit.Hash // see copyPath
+	pathRoom     grow.Slab[unit.Hash] // see copyPath
 
 	anyStale     bool // some market is
 	marked       bool

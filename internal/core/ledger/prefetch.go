@@ -6,8 +6,6 @@ package ledger
 // the caller must keep it, or the compiler would drop the loads.
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
@@ -20,8 +18,8 @@ const ahead = trie.Ahead
 
 // PrefetchAccounts prepares for the first call of Trader with each address. Any goroutine may call it.
 func (d *Draft) PrefetchAccounts(addresses []unit.Address) (sum uint64) {
-	for some := range slices.Chunk(addresses, ahead) {
-		sum += d.parent.directory.prefetch(some)
+	for first := 0; first < len(addresses); first += ahead {
+		sum += d.parent.directory.prefetch(addresses[first:min(first+ahead, len(addresses))])
 	}
 	return sum
 }
@@ -139,9 +137,9 @@ type Expected struct {
 // PrefetchRecords prepares for ExpectFill, and may be called wherever that may.
 func (d *Draft) PrefetchRecords(orders []Expected) (sum uint64) {
 	var room [ahead]orderKey
-	for some := range slices.Chunk(orders, ahead) {
+	for first := 0; first < len(orders); first += ahead {
 		keys := room[:0]
-		for _, o := range some {
+		for _, o := range orders[first:min(first+ahead, len(orders))] {
 			if o.ID < o.Trader.account.unrecorded {
 				keys = append(keys, orderKey{o.Trader.address, o.ID})
 			}

@@ -255,17 +255,10 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 
 // copyPath puts many paths in one allocation.
 func (d *Draft) copyPath(path []unit.Hash) []unit.Hash {
-	const hashesAtOnce = 512
 	if len(path) == 0 {
 		return nil
 	}
-	if len(d.pathRoom) < len(path) {
-		d.pathRoom = make([]unit.Hash, max(hashesAtOnce, len(path)))
-	}
-	copied := d.pathRoom[:len(path):len(path)]
-	d.pathRoom = d.pathRoom[len(path):]
-	copy(copied, path)
-	return copied
+	return append(d.pathRoom.Take(len(path))[:0], path...)
 }
 
 func cloneExcerpt(x *envelope.Excerpt) envelope.Excerpt {

@@ -4,7 +4,7 @@ package match
 
 import (
 	"bytes"
-	"slices"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -37,10 +37,12 @@ func (e *Ending) Read(r *wire.Reader) {
 
 // EncodeEndings lists a block's endings. The terms are those of its outcomes, by sequence.
 func EncodeEndings(statements []block.Statement, terms []Terms) []byte {
-	return wire.AppendList(nil, endingsIn(statements, terms))
+	items, count := appendEndings(nil, statements, terms)
+	return joinList(count, [][]byte{items})
 }
 
-func endingsIn(statements []block.Statement, terms []Terms) (endings []Ending) {
+// appendEndings encodes the endings in some statements, and counts them.
+func appendEndings(b []byte, statements []block.Statement, terms []Terms) (_ []byte, count int) {
 	for i := range statements {
 		statement := &statements[i]
 		for j := range statement.Outcomes {
@@ -49,11 +51,18 @@ func endingsIn(statements []block.Statement, terms []Terms) (endings []Ending) {
 				continue
 			}
 			if its := &terms[sequence]; outcome.Filled > 0 || its.IsTWAP() {
-				endings = append(endings, Ending{statement.Account, sequence, *outcome, *its})
+				ending := Ending{statement.Account, sequence, *outcome, *its}
+				b = ending.Append(b)
+				count++
 			}
 		}
 	}
-	return endings
+	return b, count
+}
+
+// joinList gives what wire.AppendList would, from the count of the items and their encodings in stretches.
+func joinList(count int, stretches [][]byte) []byte {
+	return bytes.Join(append([][]byte{wire.AppendUint(nil, uint64(count))}, stretches...), nil)
 }
 
 // AppendTerms encodes the terms of a block's outcomes, and its changes of depth.
@@ -64,19 +73,21 @@ func AppendTerms(b []byte, terms []Terms, depth []block.Level) []byte {
 // digestsOf sets a result's EncodedTerms, and returns the hashes of those and of its endings.
 // Every vote waits for it, so the crew encodes both lists in stretches.
 func (r *run) digestsOf(result *Result) block.BookDigests {
-	var endings [shard.Count][]Ending
+	var endings atomic.Int64
 	r.crew.Each(shard.Count, func(i int) {
 		encoded, terms := r.encodedTerms[i][:0], stretchOf(result.Terms, i)
 		for j := range terms {
 			encoded = terms[j].Append(encoded)
 		}
 		r.encodedTerms[i] = encoded
-		endings[i] = endingsIn(stretchOf(result.Statements, i), result.Terms)
+		var count int
+		r.encodedEndings[i], count = appendEndings(r.encodedEndings[i][:0], stretchOf(result.Statements, i), result.Terms)
+		endings.Add(int64(count))
 	})
-	parts := append([][]byte{wire.AppendUint(nil, uint64(len(result.Terms)))}, r.encodedTerms[:]...)
-	result.EncodedTerms = bytes.Join(append(parts, wire.AppendList(nil, result.Depth)), nil)
-	encodedEndings := wire.AppendList(nil, slices.Concat(endings[:]...))
-	return block.BookDigests{Terms: unit.Sum(result.EncodedTerms), Endings: unit.Sum(encodedEndings)}
+	const levelBytes = 8 // about; only to spare regrowing
+	depth := wire.AppendList(make([]byte, 0, levelBytes*len(result.Depth)), result.Depth)
+	result.EncodedTerms = joinList(len(result.Terms), append(r.encodedTerms[:], depth))
+	return block.BookDigests{Terms: unit.Sum(result.EncodedTerms), Endings: unit.Sum(joinList(int(endings.Load()), r.encodedEndings[:]))}
 }
 
 // stretchOf is the i-th of shard.Count nearly equal parts of a list.

@@ -138,7 +138,10 @@ func (r *excerptReader) read(h book.Handle) *envelope.Excerpt {
 
 // mustDecode reads evidence that this package encoded, or that Restore checked.
 func mustDecode(evidence []byte) *envelope.Excerpt {
-	x := new(envelope.Excerpt)
+	return mustDecodeInto(new(envelope.Excerpt), evidence)
+}
+
+func mustDecodeInto(x *envelope.Excerpt, evidence []byte) *envelope.Excerpt {
 	if err := readEvidence(wire.NewReader(evidence), x); err != nil {
 		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
 	}

@@ -153,9 +153,10 @@ func (r *forecaster) isWithinReach(o *book.Staged) bool {
 func fetchNewMaker(d *desk, t *turn) {
 	p := &d.placements[t.placement]
 	p.trader.funds.ExpectFill(p.id)
-	x := p.excerpt(&d.scratch)
-	x.Path = slices.Clone(x.Path)
-	d.makers[t.staged.Handle] = maker{trader: p.trader, excerpt: &x}
+	x := d.excerptRoom.New()
+	*x = p.excerpt(&d.scratch)
+	x.Path = append(d.pathRoom.Take(len(x.Path))[:0], x.Path...)
+	d.makers[t.staged.Handle] = maker{trader: p.trader, excerpt: x}
 }
 
 func (r *forecaster) fetchMaker(d *desk, h book.Handle) {
@@ -166,7 +167,7 @@ func (r *forecaster) fetchMaker(d *desk, h book.Handle) {
 	}
 	d.evidence = r.book.AppendEvidence(d.evidence[:0], h)
 	if len(d.evidence) < longEvidence { // the excerptReader decodes a long one only once for all its siblings
-		d.makers[h] = maker{trader: t, excerpt: mustDecode(d.evidence)}
+		d.makers[h] = maker{trader: t, excerpt: mustDecodeInto(d.excerptRoom.New(), d.evidence)}
 	}
 }
 

@@ -48,7 +48,7 @@ type buffers struct {
 	steps     []step
 	forecasts []forecast // by demandIndex
 
-	encodedTerms [shard.Count][]byte // see digestsOf
+	encodedTerms, encodedEndings [shard.Count][]byte // see digestsOf
 
 	scratch
 }
@@ -74,6 +74,9 @@ type desk struct {
 	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
 	demands     []demand              // by demandIndex
 	makers      map[book.Handle]maker // see fetchMakers
+	traderRoom  grow.Slab[trader]
+	excerptRoom grow.Slab[envelope.Excerpt] // for makers
+	pathRoom    grow.Slab[unit.Hash]        // likewise
 	reports     []report
 	ended       []ending
 	outcomes    int // in reports, and of approved orders
@@ -106,6 +109,7 @@ type scratch struct {
 	path       []unit.Hash
 	hints      []book.Hint
 	expected   []ledger.Expected
+	addresses  []unit.Address
 	prefetched uint32 // see prefetch.go
 }
 
@@ -139,6 +143,9 @@ func (d *desk) empty() {
 	clear(d.placements)
 	clear(d.demands)
 	clear(d.makers)
+	d.traderRoom.Reuse()
+	d.excerptRoom.Reuse()
+	d.pathRoom.Reuse()
 	*d = desk{
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
@@ -147,6 +154,7 @@ func (d *desk) empty() {
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
 		demands: d.demands, makers: d.makers, scratch: d.scratch,
+		traderRoom: d.traderRoom, excerptRoom: d.excerptRoom, pathRoom: d.pathRoom,
 	}
 }
 

@@ -26,15 +26,15 @@ func (r *frame) prefetchSenders(d *desk, envelopes []posting) {
 		sum += uint32(e.Actions[0].Kind)
 		known[i] = d.traders[e.Account]
 	}
-	unknown := make([]unit.Address, 0, envelopesAhead)
+	d.addresses = d.addresses[:0]
 	for i, t := range known[:len(envelopes)] {
 		if t != nil {
 			sum += t.number
 		} else {
-			unknown = append(unknown, envelopes[i].Account)
+			d.addresses = append(d.addresses, envelopes[i].Account)
 		}
 	}
-	sum += r.prefetchAccounts(unknown)
+	sum += r.prefetchAccounts(d.addresses)
 	for i, t := range known {
 		if t != nil && t.funds != nil && t.funds.MayTrade(envelopes[i].Signer) {
 			sum += uint32(t.funds.Equity())
@@ -81,6 +81,7 @@ func (r *frame) prefetchPlacements(d *desk, placements []placement) {
 	}
 	for i := range placements {
 		p := &placements[i]
+		sum += uint32(p.Actions[p.index].Kind) + uint32(p.Actions[p.index].Deadline)
 		d.path = p.Tree.AppendPath(d.path[:0], p.index)
 	}
 	d.hints = d.hints[:0]
@@ -96,13 +97,13 @@ func (r *frame) prefetchPlacements(d *desk, placements []placement) {
 // prefetchMakers looks over resting orders of one desk that the forecast is about to fetch.
 func (r *frame) prefetchMakers(d *desk, makers []book.Handle) {
 	r.book.PrefetchEvidence(makers)
-	unknown := make([]unit.Address, 0, dropsAhead)
+	d.addresses = d.addresses[:0]
 	for _, h := range makers {
 		if _, owner := r.book.Order(h); d.traders[owner.Address()] == nil {
-			unknown = append(unknown, owner.Address())
+			d.addresses = append(d.addresses, owner.Address())
 		}
 	}
-	d.prefetched += r.prefetchAccounts(unknown)
+	d.prefetched += r.prefetchAccounts(d.addresses)
 	d.expected = d.expected[:0]
 	for _, h := range makers {
 		o, owner := r.book.Order(h)

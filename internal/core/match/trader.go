@@ -45,7 +45,8 @@ func (r *frame) trader(address unit.Address) *trader {
 	d := r.desk(address)
 	t := d.traders[address]
 	if t == nil {
-		t = &trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
+		t = d.traderRoom.New()
+		*t = trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
 		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
 			t.throttle = r.book.Marked(t.Account, book.Throttle)
 			t.lastExcess = r.book.Marked(t.Account, book.LastExcess)

@@ -22,7 +22,7 @@ type stage struct {
 var stages = []stage{
 	{"collector", regexp.MustCompile(`gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge|gcStart`)},
 	{"checkpoints", regexp.MustCompile(`Checkpoint|recovery\.|savedbook\.|idList\)\.own`)},
-	{"voter's check", regexp.MustCompile(`voter\.|checkSignatures|ledger\.\(\*State\)\.(Check|execute|check|verify)|ledger\.\(\*[aA]udit`)},
+	{"voter's check", regexp.MustCompile(`voter\.|checkSignatures|ledger\.\(\*State\)\.(Check|execute|check|verify)|ledger\.\(\*shadow`)},
 	{"admit", regexp.MustCompile(`gate\.|admitAll|exchange\)\.Submit`)},
 	{"verify", regexp.MustCompile(`lane\.(Verify|\(\*Checked\)).*signature\.`)},
 	{"decode", regexp.MustCompile(`lane\.Verify|lane\.\(\*Batch\)\.decode`)},
