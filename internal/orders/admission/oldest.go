@@ -4,6 +4,7 @@ package admission
 // lower ID than its own. So once it has done its work there is none, and a replay of it is seen to end nothing.
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 
@@ -42,6 +43,35 @@ type marketOrders struct {
 	ids    idHeap
 }
 
+// accountOrders is the orders of one account. Most accounts never send a wide cancel, and each heap is a
+// cache miss. So a new order is only listed, and joins its market's heap when a wide cancel asks.
+type accountOrders struct {
+	markets []marketOrders
+	unfiled []listedOrder
+}
+
+type listedOrder struct {
+	id     unit.ID
+	market unit.Market
+}
+
+// filed returns all the orders, by market. A nil a has none.
+func (a *accountOrders) filed() []marketOrders {
+	if a == nil {
+		return nil
+	}
+	for _, listed := range a.unfiled {
+		i := slices.IndexFunc(a.markets, func(m marketOrders) bool { return m.market == listed.market })
+		if i < 0 {
+			i = len(a.markets)
+			a.markets = append(a.markets, marketOrders{market: listed.market})
+		}
+		a.markets[i].ids.add(listed.id)
+	}
+	a.unfiled = nil
+	return a.markets
+}
+
 func (o *openOrders) isInBook(account key, id unit.ID) bool {
 	l, _ := o.keys.find(orderKey(account, id))
 	return l == forever
@@ -57,7 +87,7 @@ func (o *openOrders) hasOlderOrder(t target) bool {
 		id, isInUse := o.named[t.orders]
 		return isInUse && id < t.id
 	case envelope.CancelMarket, envelope.CancelAll:
-		markets := o.byMarket[t.account]
+		markets := o.byMarket[t.account].filed()
 		for i := range markets {
 			isReached := t.kind == envelope.CancelAll || markets[i].market == t.market
 			if isReached && o.hasOrderBelow(&markets[i].ids, t) {
@@ -87,14 +117,12 @@ func (o *openOrders) withoutEnded(account key, ids idHeap) idHeap {
 
 // noteMarket records the market of an open order. It may be told of one order more than once.
 func (o *openOrders) noteMarket(account key, id unit.ID, market unit.Market) {
-	markets := o.byMarket[account]
-	i := slices.IndexFunc(markets, func(m marketOrders) bool { return m.market == market })
-	if i < 0 {
-		i = len(markets)
-		markets = append(markets, marketOrders{market: market})
-		o.byMarket[account] = markets
+	a := o.byMarket[account]
+	if a == nil {
+		a = new(accountOrders)
+		o.byMarket[account] = a
 	}
-	markets[i].ids.add(id)
+	a.unfiled = append(a.unfiled, listedOrder{id, market})
 }
 
 // pruneMarkets forgets an account's orders that have ended, if those are most of what is kept of it.
@@ -104,17 +132,26 @@ func (o *openOrders) pruneMarkets(account key) {
 		delete(o.byMarket, account)
 		return
 	}
-	markets := o.byMarket[account]
-	kept := 0
-	for _, m := range markets {
+	a := o.byMarket[account]
+	if a == nil {
+		return
+	}
+	kept := len(a.unfiled)
+	for _, m := range a.markets {
 		kept += len(m.ids)
 	}
 	if kept <= 2*open+spareIDs {
 		return
 	}
-	for i := range markets {
-		markets[i].ids = o.withoutEnded(account, markets[i].ids)
+	for i := range a.markets {
+		a.markets[i].ids = o.withoutEnded(account, a.markets[i].ids)
 	}
+	unfiled := slices.DeleteFunc(a.unfiled, func(listed listedOrder) bool { return !o.isInBook(account, listed.id) })
+	if len(unfiled) > open { // so some were noted twice
+		slices.SortFunc(unfiled, func(x, y listedOrder) int { return cmp.Or(cmp.Compare(x.id, y.id), cmp.Compare(x.market, y.market)) })
+		unfiled = slices.Compact(unfiled)
+	}
+	a.unfiled = slices.Clone(unfiled)
 }
 
 // openName notes an order that has just opened under a client ID.

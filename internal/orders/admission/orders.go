@@ -51,7 +51,7 @@ type openOrders struct {
 	// counts is how many orders the book has of each account, and under each client ID.
 	counts map[key]int32
 	// byMarket has the orders of each account, but for those that are known only from fetched outcomes.
-	byMarket map[key][]marketOrders
+	byMarket map[key]*accountOrders
 	// named has the order under each client ID in counts. Once two have been open together, namesakes has them all.
 	named     map[key]unit.ID
 	namesakes map[key]*idHeap
@@ -99,7 +99,7 @@ type target struct {
 func newOpenOrders(nonceBehind unit.Time) *openOrders {
 	return &openOrders{
 		keys: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
-		byMarket: map[key][]marketOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
+		byMarket: map[key]*accountOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
 		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
 	}
 }

@@ -39,8 +39,16 @@ func (o *Outcomes) read(encoded []byte, limit int) error {
 
 // bytes encodes o once for all who ask.
 func (o *Outcomes) bytes() []byte {
-	const usualStatementBytes = 56
-	return o.encoded.get(func() []byte { return o.append(make([]byte, 0, usualStatementBytes*len(o.Statements))) })
+	return o.encoded.get(func() []byte { return o.append(make([]byte, 0, o.usualBytes())) })
+}
+
+// usualBytes is about the length of the encoding, if orders have no client ID.
+func (o *Outcomes) usualBytes() (n int) {
+	const statementBytes, outcomeBytes = 25, 18
+	for i := range o.Statements {
+		n += statementBytes + outcomeBytes*len(o.Statements[i].Outcomes)
+	}
+	return n
 }
 
 // Outcomes returns the statements of the block of record r, from this validator's
