@@ -104,7 +104,7 @@ func TestTheLargestBlockFits(t *testing.T) {
 		TriggerPrice: most, Replaces: unit.MaxID, ClientID: unit.ClientID{1},
 	}})
 	deposit := excerpt(t, envelope.Action{Kind: envelope.Deposit, Account: &envelope.AccountAction{
-		Number: math.MaxUint64, Amount: most, Attestations: slices.Repeat([]envelope.Attestation{{Custodian: math.MaxUint8}}, envelope.MaxAttestations),
+		Number: math.MaxUint64, Amount: most,
 	}})
 	size := func(item interface{ Append([]byte) []byte }) int { return len(item.Append(nil)) }
 	report := Report{Validator: math.MaxUint16, Time: most, Prices: slices.Repeat([]unit.Ticks{most}, genesis.MaxMarkets)}
@@ -115,7 +115,7 @@ func TestTheLargestBlockFits(t *testing.T) {
 	total := headerAndCounts + MaxRequestBytes +
 		genesis.MaxValidators*(size(&Tip{Incarnation: math.MaxUint64, Number: math.MaxUint64})+size(&report)+size(&Endorsement{Validator: math.MaxUint16})) +
 		genesis.MaxMarkets*size(&Impact{math.MaxUint16, most, most}) +
-		MaxActions*size(&deposit) +
+		MaxActions*size(&deposit) + MaxAttestations*size(&envelope.Attestation{Custodian: math.MaxUint8}) +
 		max(walletsAndSwitches(0), walletsAndSwitches(MaxWallets)) + MaxSpans/8 +
 		MaxTradeBytes + MaxLiquidations*MaxOrderBytes +
 		MaxMatches*size(&Match{Kind: Deleverage, Size: most, Market: math.MaxUint16})

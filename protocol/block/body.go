@@ -19,6 +19,10 @@ const (
 	MaxBytes    = 32 << 20
 )
 
+// MaxAttestations bounds those of all a body's deposits. No body reaches it while there are 16 custodians or fewer,
+// as there are under protocol 1.
+const MaxAttestations = 16 * MaxActions
+
 // SwitchRoom is how many Switches a body with so many Wallets may have. A wallet takes two thirds of a switch's bytes.
 func SwitchRoom(wallets int) int { return MaxSwitches - wallets*2/3 }
 

@@ -152,7 +152,11 @@ func (e *Envelope) Weight() int {
 	if d := e.Decree(); d != nil {
 		return 1 + len(d.Signatures)
 	}
-	weight := len(e.Actions)
+	return len(e.Actions) + e.AttestedWeight()
+}
+
+// AttestedWeight is the part of e's Weight that its deposits' attestations make up.
+func (e *Envelope) AttestedWeight() (weight int) {
 	for i := range e.Actions {
 		if a := &e.Actions[i]; a.Kind == Deposit {
 			weight += attestationWeight * len(a.Account.Attestations)

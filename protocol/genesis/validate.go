@@ -13,7 +13,7 @@ import (
 // Bounds on a network.
 const (
 	MaxValidators   = 1024
-	MaxCustodians   = 16
+	MaxCustodians   = 64
 	MaxMarkets      = 1024
 	MaxTiers        = 8
 	MaxMoney        = 1_000_000_000_000 * unit.USD // all that may be deposited at one time

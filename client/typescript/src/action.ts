@@ -22,7 +22,7 @@ const LINKS = [undefined, "entry", "entry_exit", "position_exit"] as const;
 const LINKED = 3; // in place of the trigger: a second byte has the trigger and the link
 const CLOCK = 3; // the trigger of a TWAP, in that second byte
 const MAX_UINT16 = 0xffff;
-const MAX_ATTESTATIONS = 16;
+const MAX_ATTESTATIONS = 64;
 const FIRST_DEADLINE = 2 ** 50; // no chain will reach it as a height, and as a time it is in 2005
 export const MAX_DESTINATION_BYTES = 128;
 

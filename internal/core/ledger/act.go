@@ -35,7 +35,8 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed
 	}
-	if len(d.body.Actions) == block.MaxActions {
+	attestations := d.attestations + len(x.Action.Account.Attestations)
+	if len(d.body.Actions) == block.MaxActions || attestations > block.MaxAttestations {
 		return refusal.BlockFull
 	}
 	var account *Account
@@ -51,6 +52,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 		return code
 	}
 	d.acted.Set(key, 0)
+	d.attestations = attestations
 	d.body.Actions = append(d.body.Actions, cloneExcerpt(x))
 	return refusal.None
 }

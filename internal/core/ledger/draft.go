@@ -73,6 +73,8 @@ type Draft struct {
 	receipts []block.Withdrawal
 	payouts  charter.Payouts
 
+	attestations int // in the body's deposits
+
 	shadow *shadow // nil unless BeginShadow was called
 
 	// These change nothing but speed: see prefetch.go and ExpectTraders.

@@ -129,7 +129,8 @@ func (c candidate) key() fingerprint {
 
 // charges is what the envelope takes from its account's allowance of cancels, and from that of other actions.
 func (c candidate) charges() (cancels, others int) {
-	cancels, others = c.cancels, c.Weight()-c.cancels
+	// Attestations are left to the lane's allowance. Any new key may send a deposit, and none could afford 50 of them.
+	cancels, others = c.cancels, c.Weight()-c.AttestedWeight()-c.cancels
 	if c.CancelsOnly {
 		cancels, others = max(c.cancels, 1), 0
 	}
