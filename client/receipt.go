@@ -35,17 +35,32 @@ func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 }
 
 // WithdrawalReceipt fetches and checks the receipt of an account's Withdraw action.
-func (c *Client) WithdrawalReceipt(ctx context.Context, account unit.Address, id unit.ID) (receipt *WithdrawalReceipt, w Withdrawal, err error) {
+func (c *Client) WithdrawalReceipt(ctx context.Context, account unit.Address, id unit.ID) (*WithdrawalReceipt, Withdrawal, error) {
+	request := &halyardv1.GetWithdrawalRequest{Account: account.String(), Id: uint64(id)}
+	// A fresh memory, since this copy of the commit must convince others too.
+	fresh := func() *Verifier { return NewVerifier(c.config.Genesis) }
+	return c.receipt(ctx, request, fresh, func(w Withdrawal) bool { return w.Account == account && w.ID == id })
+}
+
+// Withdrawal fetches and checks the withdrawal of that number. They are numbered from 1, with no gap.
+// It fails with not_kept if no validator that answers has it.
+func (c *Client) Withdrawal(ctx context.Context, number uint64) (Withdrawal, error) {
+	shared := func() *Verifier { return c.config.Verifier }
+	_, w, err := c.receipt(ctx, &halyardv1.GetWithdrawalRequest{Number: number}, shared, func(w Withdrawal) bool { return w.Number == number })
+	return w, err
+}
+
+func (c *Client) receipt(
+	ctx context.Context, request *halyardv1.GetWithdrawalRequest, verifier func() *Verifier, isWanted func(Withdrawal) bool,
+) (receipt *WithdrawalReceipt, w Withdrawal, err error) {
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
-		request := &halyardv1.GetWithdrawalRequest{Account: account.String(), Id: uint64(id)}
 		response, err := conn.API().GetWithdrawal(ctx, connect.NewRequest(request))
 		if err != nil {
 			return refusalIn(err)
 		}
 		proof, leaf := response.Msg.GetBlock().GetProof(), response.Msg.GetLeaf()
 		receipt = &WithdrawalReceipt{proof.GetSignedHeader(), proof.GetHeader(), proof.GetCertificateHash(), leaf.GetIndex(), leaf.GetItem(), leaf.GetPath()}
-		// A fresh memory, since this copy of the commit must convince others too.
-		if w, err = NewVerifier(c.config.Genesis).Withdrawal(receipt); err == nil && (w.Account != account || w.ID != id) {
+		if w, err = verifier().Withdrawal(receipt); err == nil && !isWanted(w) {
 			return badProof("the receipt is that of another withdrawal")
 		}
 		return err

@@ -467,7 +467,8 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 		k.finish(t, Result{}, t.unseen())
 	}
 	if t.Action.Kind == envelope.Deposit && mayYetBeCredited(o.Outcome) {
-		k.finish(t, Result{}, t.depositInDoubt(fmt.Sprintf("block %d refused action %d (%v)", o.Height, t.ID, o.Reason)))
+		doubt := t.depositInDoubt(fmt.Sprintf("block %d refused action %d (%v)", o.Height, t.ID, o.Reason))
+		k.finish(t, Result{}, &RefusedDeposit{o.Reason, doubt})
 	}
 	t.taken = true
 	t.filled = o.Filled

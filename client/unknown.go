@@ -37,3 +37,14 @@ func (e *UnknownError) Unwrap() []error {
 	}
 	return []error{ErrUnknownOutcome, e.Cause}
 }
+
+// A RefusedDeposit ends the ticket of a deposit that a block has refused for a reason that can pass.
+// The refusal is proved, but the deposit may yet be credited, so it wraps ErrNoOutcome.
+type RefusedDeposit struct {
+	Reason refusal.Code
+	doubt  error
+}
+
+func (e *RefusedDeposit) Error() string { return e.doubt.Error() }
+
+func (e *RefusedDeposit) Unwrap() error { return e.doubt }

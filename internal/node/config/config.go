@@ -20,6 +20,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -86,6 +87,7 @@ type API struct {
 	// by default, since only the operator knows of other observers. List them if you run several. See
 	// journal/observers.md, which covers observers but not this setting.
 	Fallbacks []string `toml:"fallbacks" comment:"Other observers' public URLs, to which the trading screen served here may fail over."`
+	Bridge    string   `toml:"bridge" comment:"The network's bridge, if it has one, as CHAIN_ID:0xCONTRACT. The trading screen deposits to it."`
 	// Faucet gives test money to whoever asks, so that a newcomer can trade at once; there is no gain to measure. It
 	// is off because it makes money from nothing. Only a devnet turns it on. See journal/attacks.md.
 	Faucet string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
@@ -289,6 +291,8 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 	return errors.Join(problems...)
 }
 
+var bridgeSyntax = regexp.MustCompile(`^[1-9][0-9]{0,14}:0x[[:xdigit:]]{40}$`)
+
 func (a API) validate() error {
 	problems := []error{
 		within("api.connections_per_address", a.ConnectionsPerAddress, 1, math.MaxInt32),
@@ -302,6 +306,9 @@ func (a API) validate() error {
 		if !census.ValidAPI(url) {
 			problems = append(problems, fmt.Errorf("api.fallbacks has %q; each must be an http or https URL", url))
 		}
+	}
+	if a.Bridge != "" && !bridgeSyntax.MatchString(a.Bridge) {
+		problems = append(problems, fmt.Errorf("api.bridge is %q; it must be a chain's id, a colon and the contract's address", a.Bridge))
 	}
 	if (a.TLSCertificate == "") != (a.TLSKey == "") {
 		problems = append(problems, errors.New("api.tls_certificate and api.tls_key go together"))

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 )
 
 // DirectoryFile holds a Directory.
@@ -16,6 +17,8 @@ type Directory struct {
 	Endpoints []string `json:"endpoints"`        // by validator, or else those of observers
 	Follow    []string `json:"follow,omitempty"` // the follow ports of the same nodes
 	Faucet    string   `json:"faucet,omitempty"`
+	// Bridge is the contract through which money comes and goes, if there is one.
+	Bridge contract.Contract `json:"bridge,omitzero"`
 }
 
 // Write puts d beside the genesis in dir, and returns its path.

@@ -228,7 +228,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	seed, err := hex.DecodeString(strings.TrimSpace(string(textfile.Text(text))))
+	seed, err := hex.DecodeString(strings.TrimPrefix(strings.TrimSpace(string(textfile.Text(text))), "0x")) // wallets export that
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, fmt.Errorf("%w: %s must hold %d hex digits", ErrInvalid, path, 2*ed25519.SeedSize)
 	}

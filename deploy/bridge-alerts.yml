@@ -1,0 +1,63 @@
+# For the admin port of "halyard bridge run", scraped as the job halyard-bridge. docs/operating/bridge.md says what to do for each.
+groups:
+  - name: halyard-bridge
+    rules:
+      - alert: BridgeAlarmed
+        expr: halyard_bridge_alarmed == 1
+        labels: {severity: page}
+        annotations:
+          summary: The contract holds a payment that the ledger does not bear out.
+
+      - alert: BridgeLocked
+        expr: halyard_bridge_locked == 1
+        labels: {severity: page}
+        annotations:
+          summary: The contract is locked, and waits for the cold keys.
+
+      - alert: BridgeDown
+        expr: up{job="halyard-bridge"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The custodian's program does not answer, so it guards nothing.
+
+      - alert: BridgeUnproved
+        expr: halyard_bridge_unproved > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A batch is not proved yet. The program locks the contract after half the dispute period.
+
+      - alert: BridgeChainStale
+        expr: time() - halyard_bridge_block_time_seconds > 300 or time() - halyard_bridge_finalized_time_seconds > 3600
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The EVM node is down or behind, or its chain does not finalize.
+
+      - alert: BridgeLowOnGas
+        expr: halyard_bridge_gas_ether < 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The hot key may be unable to pay for a lock.
+
+      - alert: BridgeNotSeated
+        expr: halyard_bridge_seated == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The hot key is not one of the contract's signers.
+
+      - alert: BridgeStepFails
+        expr: time() - halyard_bridge_step_time_seconds > 600
+        labels: {severity: ticket}
+        annotations:
+          summary: One of the program's loops has failed for ten minutes.
+
+      - alert: BridgeMoneyWaits
+        expr: halyard_bridge_deposit_wait_seconds > 900 or halyard_bridge_overdue_seconds > 7200 or min_over_time(halyard_bridge_unbatched_withdrawals[30m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A deposit or a withdrawal is late.

@@ -1,0 +1,143 @@
+// Package bridge is the program that each custodian runs between a Halyard network and its contract on
+// an EVM chain. docs/operating/bridge.md is its guide.
+//
+// It believes two things only: its own EVM node's finalized state, and what the ledger's blocks prove.
+// Peers give it signatures, which it checks. It keeps nothing on disk. The ledger credits each deposit's
+// number once and the contract pays each payment's number once, so any step is safe to repeat, and a
+// program that starts afresh finds its place in the contract.
+//
+// Five loops run side by side, so that a failure of one chain does not stop the work on the other:
+// followContract and followReceipts learn, creditDeposits and relay act, and guard locks.
+package bridge
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+// pollsPerTurn is how often each loop runs in one custodian's turn.
+const pollsPerTurn = 4
+
+// A Custodian is all that the program runs on.
+type Custodian struct {
+	Settings
+	Genesis *genesis.Genesis
+	Key     ed25519.PrivateKey   // attests deposits
+	HotKey  *signature.WalletKey // signs batches, locks, and pays for gas
+	Log     *slog.Logger
+}
+
+type program struct {
+	Custodian
+	terms    contract.Terms // as at the start: only those that never change are read
+	ledger   *Ledger
+	sender   *evm.Sender
+	metrics  *metrics
+	deposits deposits
+	receipts receipts
+	chain    atomic.Pointer[chainState]      // nil until the contract has been read
+	inForce  atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
+	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
+	alarmed atomic.Bool
+
+	// Each of these belongs to one loop.
+	settled  settledQueue
+	suspects map[uint64]time.Time // since when each number in a batch has gone unproved
+}
+
+// Run runs the program until ctx ends. It fails only for wrong settings, and waits out everything else.
+func Run(ctx context.Context, c Custodian) error {
+	p := &program{Custodian: c, metrics: newMetrics()}
+	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, Replace: true}
+	p.inForce.Store(c.Genesis)
+	var err error
+	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators}); err != nil {
+		return err
+	}
+	defer p.ledger.Close()
+	for address, handler := range map[string]http.Handler{c.Listen: p.peerHandler(), c.Admin: p.metrics.handler()} {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{Handler: handler, ReadTimeout: peerTimeout, WriteTimeout: peerTimeout, IdleTimeout: time.Minute}
+		defer server.Close()
+		go server.Serve(listener)
+	}
+	if err := p.awaitContract(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", signature.KeyOf(c.Key))
+	var loops sync.WaitGroup
+	for name, step := range map[string]func(context.Context) error{
+		"contract": p.followContract, "receipts": p.followReceipts, "deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
+	} {
+		loops.Go(func() { p.repeat(ctx, name, step) })
+	}
+	loops.Wait()
+	return nil
+}
+
+func (p *program) awaitContract(ctx context.Context) error {
+	for {
+		v, err := p.EVM.Check(ctx, p.Genesis.Hash())
+		if err == nil {
+			p.terms = v.Terms
+			return nil
+		}
+		if errors.Is(err, contract.ErrWrongContract) {
+			return err
+		}
+		p.Log.Warn("waiting for the contract", "error", err)
+		if !sleep(ctx, p.Turn.Duration) {
+			return nil
+		}
+	}
+}
+
+// repeat runs a loop's step, and logs its failures once a minute at most.
+func (p *program) repeat(ctx context.Context, name string, step func(context.Context) error) {
+	var logged time.Time
+	succeeded := p.metrics.succeeded.WithLabelValues(name)
+	succeeded.SetToCurrentTime()
+	for ok := true; ok; ok = sleep(ctx, p.Turn.Duration/pollsPerTurn) {
+		if err := step(ctx); err == nil {
+			succeeded.SetToCurrentTime()
+		} else if ctx.Err() == nil {
+			p.metrics.failures.WithLabelValues(name).Inc()
+			if time.Since(logged) > min(time.Minute, 5*p.Turn.Duration) {
+				logged = time.Now()
+				p.Log.Warn("a step failed, and will be tried again", "loop", name, "error", contract.Explain(err))
+			}
+		}
+	}
+}
+
+// hasTurn reports whether it is this custodian's turn to send, by the clock. Turns only save gas and work:
+// two custodians that send at once do no harm.
+func (p *program) hasTurn(seat, seats int) bool {
+	return seat >= 0 && int(time.Now().UnixNano()/int64(p.Turn.Duration)%int64(seats)) == seat
+}
+
+// sleep reports whether ctx has outlasted the pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pause):
+		return true
+	}
+}

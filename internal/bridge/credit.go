@@ -1,0 +1,250 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A round sends at most this many deposits, which is within a new key's burst, with at most this many attestations.
+	depositsPerRound, attestationsPerRound = 192, 2048
+	// Out of its turn, a custodian sends only the first few deposits that have waited some turns.
+	lateDeposits, lateTurns = 16, 3
+	// missesPerStep is how many accounts' histories a step reads in vain, from each end of the work.
+	missesPerStep = 4
+	// ledgerPatience is how long a round waits for its outcomes, and a search of a whole history for its end.
+	ledgerPatience = 10 * time.Second
+)
+
+// creditDeposits finds out which deposits the ledger has credited, and sends it some of the rest.
+func (p *program) creditDeposits(ctx context.Context) error {
+	if len(p.deposits.uncredited()) == 0 {
+		return nil
+	}
+	failure := p.findCredits(ctx) // one validator's bad history must not stop the sending
+	inForce, err := p.ledger.Terms(ctx)
+	if err != nil {
+		return err
+	}
+	p.inForce.Store(inForce)
+	custodians := inForce.Custodians
+	due := p.deposits.uncredited()
+	if p.hasTurn(slices.Index(custodians.Keys, signature.KeyOf(p.Key)), len(custodians.Keys)) {
+		due = slices.DeleteFunc(due, func(d deposit) bool { return time.Since(d.tried) < p.Turn.Duration })
+	} else {
+		// A custodian attests a refund only once it has met the refusal itself, so each must try.
+		due = slices.DeleteFunc(due[:min(len(due), lateDeposits)], func(d deposit) bool { return !p.isLate(d.seen) || !p.isLate(d.tried) })
+	}
+	most := min(depositsPerRound, attestationsPerRound/max(1, custodians.Threshold))
+	if len(due) == 0 {
+		return failure
+	}
+	return errors.Join(failure, p.send(ctx, custodians, due[:min(len(due), most)]))
+}
+
+func (p *program) isLate(since time.Time) bool { return time.Since(since) > lateTurns*p.Turn.Duration }
+
+// findCredits reads the newest history of the first deposits' accounts, since deposits are sent in order.
+// Then it reads all the history of those that have been passed over longest, at a validator chosen at random.
+func (p *program) findCredits(ctx context.Context) error {
+	waiting := p.deposits.uncredited()
+	if err := p.ledger.Credits(ctx, RefundAccount, 1, p.deposits.awaits, p.deposits.credited); err != nil {
+		return err
+	}
+	if err := p.seek(ctx, p.ledger, waiting, 1); err != nil {
+		return err
+	}
+	late := p.deposits.where(func(d *deposit) bool { return d.credit == nil && p.isLate(d.seen) && p.isLate(d.sought) })
+	if len(late) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(late, func(a, b deposit) int { return a.sought.Compare(b.sought) })
+	late = late[:min(len(late), missesPerStep)]
+	for _, d := range late {
+		p.deposits.edit(d.Number, func(d *deposit) { d.sought = time.Now() })
+	}
+	other, err := p.ledger.through(rand.Int())
+	if err != nil {
+		return err
+	}
+	defer other.Close()
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	if err := p.seek(ctx, other, late, math.MaxInt); err != nil {
+		return err
+	}
+	return other.Credits(ctx, RefundAccount, math.MaxInt, p.deposits.awaits, p.deposits.credited)
+}
+
+func (p *program) seek(ctx context.Context, ledger *Ledger, list []deposit, pages int) error {
+	misses := 0
+	for _, d := range list {
+		if !p.deposits.awaits(d.Number) {
+			continue
+		}
+		if err := ledger.Credits(ctx, d.Account, pages, p.deposits.awaits, p.deposits.credited); err != nil {
+			return err
+		}
+		if p.deposits.awaits(d.Number) {
+			if misses++; misses == missesPerStep {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// send gathers attestations of some deposits, and sends each that has enough to the ledger.
+func (p *program) send(ctx context.Context, custodians genesis.Custodians, list []deposit) error {
+	var numbers []uint64
+	var tooSmall bool
+	for _, d := range list {
+		numbers = append(numbers, d.Number)
+		tooSmall = tooSmall || d.refused && d.Amount < p.inForce.Load().Rules.MinDeposit
+		p.deposits.edit(d.Number, func(d *deposit) { d.tried = time.Now() })
+	}
+	if tooSmall {
+		list = append(list, p.opening())
+		numbers = append(numbers, p.terms.DepositBase)
+	}
+	actions := p.gatherAttestations(ctx, custodians, list, numbers)
+	if len(actions) == 0 {
+		return errors.New("too few custodians have attested the deposits that wait")
+	}
+	return p.deliver(ctx, actions)
+}
+
+// opening is a deposit that only opens the refund account, which can then take amounts below the ledger's
+// minimum. It has the one number that the contract leaves out. No tokens back it, and nobody can spend it.
+func (p *program) opening() (d deposit) {
+	d.Number, d.Account, d.Amount = p.terms.DepositBase, RefundAccount, p.inForce.Load().Rules.MinDeposit
+	return d
+}
+
+// deliver sends each deposit in an envelope of its own, since a node turns away a whole envelope for one
+// deposit that has been credited. Any key may bring a deposit, so each round has a new one.
+func (p *program) deliver(ctx context.Context, actions []envelope.Action) error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	settings := p.ledger.config
+	settings.Key = config.NewKey()
+	if d, _ := p.deposits.get(actions[0].Account.Number); p.isLate(d.seen) { // the first validator may be at fault
+		settings.Endpoints = slices.Clone(settings.Endpoints)
+		rand.Shuffle(len(settings.Endpoints), func(i, j int) {
+			settings.Endpoints[i], settings.Endpoints[j] = settings.Endpoints[j], settings.Endpoints[i]
+		})
+	}
+	courier, err := client.New(settings)
+	if err != nil {
+		return err
+	}
+	defer courier.Close()
+	if err := courier.Connect(ctx); err != nil {
+		return err
+	}
+	envelopes := make([]*envelope.Envelope, len(actions))
+	for i, action := range actions {
+		if envelopes[i], err = courier.Signer().Sign(action); err != nil {
+			return err
+		}
+	}
+	tickets, err := courier.Post(ctx, envelopes...)
+	for _, t := range tickets {
+		p.conclude(ctx, t)
+	}
+	return err
+}
+
+// conclude notes what became of one deposit. Anything short of a credit or a refusal leaves it to be sent again.
+func (p *program) conclude(ctx context.Context, t *client.Ticket) {
+	a := t.Action.Account
+	var result client.Result
+	err := t.Received(ctx)
+	if err == nil {
+		result, err = t.First(ctx)
+	}
+	switch {
+	case err == nil && result.Status == block.Done:
+		p.deposits.credited(Credit{a.Number, a.Address, a.Amount, result.Height})
+	case a.Address != RefundAccount && p.refuses(err, a.Amount):
+		p.Log.Info("the ledger refuses a deposit, so its refund is attested", "number", a.Number, "error", err)
+		p.deposits.edit(a.Number, func(d *deposit) { d.refused = true })
+	}
+}
+
+// refuses reports whether err shows that the ledger will not credit a deposit to its account. That takes a block's
+// word, except for an amount that is too small to open an account: nodes do not let that reach a block.
+func (p *program) refuses(err error, amount unit.Micros) bool {
+	if refused, ok := errors.AsType[*client.RefusedDeposit](err); ok {
+		return refused.Reason == refusal.KeyNotAllowed || refused.Reason == refusal.BadAmount
+	}
+	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
+		err = unknown.Cause
+	}
+	return refusal.CodeOf(err) == refusal.BadAmount && amount < p.inForce.Load().Rules.MinDeposit
+}
+
+// gatherAttestations returns an action for each deposit that enough custodians attest: to its own account,
+// or to the refund account if enough have been refused.
+func (p *program) gatherAttestations(ctx context.Context, custodians genesis.Custodians, list []deposit, numbers []uint64) (actions []envelope.Action) {
+	type signatures map[int]signature.Signature // by custodian
+	own, refund := make([]signatures, len(list)), make([]signatures, len(list))
+	for i := range list {
+		own[i], refund[i] = signatures{}, signatures{}
+	}
+	keep := func(set signatures, custodian int, d *deposit, to unit.Address, sig []byte) {
+		if len(set) < custodians.Threshold && len(sig) == len(signature.Signature{}) &&
+			signature.Verify(custodians.Keys[custodian], p.depositMessage(d, to), signature.Signature(sig)) {
+			set[custodian] = signature.Signature(sig)
+		}
+	}
+	for answer := range askPeers(ctx, p, attestPath, numbers, p.attest) {
+		custodian := slices.Index(custodians.Keys, answer.Key)
+		if custodian < 0 || len(answer.Attestations) != len(list) {
+			continue
+		}
+		complete := true
+		for i, a := range answer.Attestations {
+			d := &list[i]
+			keep(own[i], custodian, d, d.Account, a.Credit)
+			keep(refund[i], custodian, d, RefundAccount, a.Refund)
+			complete = complete && (len(refund[i]) == custodians.Threshold || !d.refused && len(own[i]) == custodians.Threshold)
+		}
+		if complete {
+			break
+		}
+	}
+	for i, d := range list {
+		to, set := RefundAccount, refund[i]
+		if len(set) < custodians.Threshold {
+			to, set = d.Account, own[i]
+		}
+		if len(set) < custodians.Threshold {
+			continue
+		}
+		var attestations []envelope.Attestation
+		for _, custodian := range slices.Sorted(maps.Keys(set)) {
+			attestations = append(attestations, envelope.Attestation{Custodian: uint8(custodian), Signature: set[custodian]})
+		}
+		actions = append(actions, client.Deposit(d.Number, to, d.Amount, attestations...))
+	}
+	return actions
+}
+
+func (p *program) depositMessage(d *deposit, to unit.Address) []byte {
+	return envelope.DepositMessage(p.inForce.Load().AttestedChain(), d.Number, to, d.Amount)
+}

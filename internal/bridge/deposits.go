@@ -1,0 +1,126 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+)
+
+// maxDeposits bounds the deposits in memory. The rest wait in the contract.
+const maxDeposits = 1 << 17
+
+// A deposit is a final one of the contract, and what the ledger has made of it.
+type deposit struct {
+	contract.Deposit
+	credit  *Credit // nil until it is proved
+	refused bool    // the ledger would not credit its account, so this custodian attests its refund
+	alerted bool    // it is miscredited, and the contract has been locked since
+	seen    time.Time
+	tried   time.Time // when this program last sent it
+	sought  time.Time // when this program last looked for its credit
+}
+
+func (d *deposit) refunded() bool { return d.credit != nil && d.credit.Account == RefundAccount }
+
+// miscredited reports whether the ledger gave d's number to another amount or owner, which takes a threshold of liars.
+func (d *deposit) miscredited() bool {
+	return d.credit != nil && (d.credit.Amount != d.Amount || d.credit.Account != d.Account && !d.refunded())
+}
+
+// deposits holds each final deposit until it is credited, a final batch has settled it, and any refund is paid.
+type deposits struct {
+	mu       sync.Mutex
+	byNumber map[uint64]*deposit
+
+	// These belong to follow.
+	read uint64 // the last number that it has read
+	era  uint64
+}
+
+// follow reads the new deposits of a final view.
+func (ds *deposits) follow(ctx context.Context, final *contract.View) error {
+	if ds.read == 0 || final.Era != ds.era { // an order may have voided what batches had settled
+		ds.read, ds.era = final.LastSettled, final.Era
+	}
+	ds.mu.Lock()
+	room := uint64(max(0, maxDeposits-len(ds.byNumber)))
+	ds.mu.Unlock()
+	list, err := final.Deposits(ctx, ds.read, min(final.LastDeposit, ds.read+room))
+	ds.read += uint64(len(list))
+	ds.add(list)
+	return err
+}
+
+func (ds *deposits) add(list []contract.Deposit) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if ds.byNumber == nil {
+		ds.byNumber = map[uint64]*deposit{}
+	}
+	for _, d := range list {
+		if ds.byNumber[d.Number] == nil {
+			ds.byNumber[d.Number] = &deposit{Deposit: d, seen: time.Now()}
+		}
+	}
+}
+
+func (ds *deposits) get(number uint64) (d deposit, ok bool) {
+	ds.edit(number, func(held *deposit) { d, ok = *held, true })
+	return d, ok
+}
+
+func (ds *deposits) edit(number uint64, change func(*deposit)) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if d := ds.byNumber[number]; d != nil {
+		change(d)
+	}
+}
+
+func (ds *deposits) awaits(number uint64) bool {
+	d, ok := ds.get(number)
+	return ok && d.credit == nil
+}
+
+func (ds *deposits) credited(c Credit) { ds.edit(c.Number, func(d *deposit) { d.credit = &c }) }
+
+// where lists copies of some deposits, by number.
+func (ds *deposits) where(keep func(*deposit) bool) (list []deposit) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for _, d := range ds.byNumber {
+		if keep(d) {
+			list = append(list, *d)
+		}
+	}
+	slices.SortFunc(list, func(a, b deposit) int { return cmp.Compare(a.Number, b.Number) })
+	return list
+}
+
+func (ds *deposits) uncredited() []deposit {
+	return ds.where(func(d *deposit) bool { return d.credit == nil })
+}
+
+// runFrom says whether each of the credited deposits that follow a number with no gap was refunded, up to a count.
+func (ds *deposits) runFrom(after uint64, most int) (refunds []bool) {
+	for len(refunds) < most {
+		d, ok := ds.get(after + uint64(len(refunds)) + 1)
+		if !ok || d.credit == nil {
+			break
+		}
+		refunds = append(refunds, d.refunded())
+	}
+	return refunds
+}
+
+// forget drops those of the numbers that are done with.
+func (ds *deposits) forget(done map[uint64]bool) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	maps.DeleteFunc(ds.byNumber, func(number uint64, _ *deposit) bool { return done[number] })
+}

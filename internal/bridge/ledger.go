@@ -1,0 +1,130 @@
+package bridge
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// RefundAccount takes the number of a deposit that its own account cannot. Attestations never expire, so
+// only this makes sure that a refunded deposit is never credited too. It is a hash, so no key can spend from it.
+var RefundAccount = func() unit.Address {
+	hash := signature.Keccak([]byte("halyard/bridge/refunds"))
+	return unit.Address(hash[:])
+}()
+
+const (
+	historyPage     = 1000
+	receiptsAtOnce  = 16
+	receiptsPerStep = 1024
+)
+
+// A Ledger proves facts about a Halyard network.
+type Ledger struct {
+	*client.Client
+	config client.Config
+}
+
+// NewLedger prepares to read a network.
+func NewLedger(config client.Config) (*Ledger, error) {
+	if config.Verifier == nil {
+		config.Verifier = client.NewVerifier(config.Genesis)
+	}
+	c, err := client.New(config)
+	return &Ledger{c, config}, err
+}
+
+// through is a Ledger that asks another validator first, for when one may be hiding something.
+func (l *Ledger) through(validator int) (*Ledger, error) {
+	config := l.config
+	first := validator % len(config.Endpoints)
+	config.Endpoints = slices.Concat(config.Endpoints[first:], config.Endpoints[:first])
+	return NewLedger(config)
+}
+
+// A Credit is the proved fact that a block credited a deposit's number.
+type Credit struct {
+	Number  uint64
+	Account unit.Address
+	Amount  unit.Micros
+	Height  unit.Height
+}
+
+// Credits looks through some pages of an account's history, newest first, for deposits that are still wanted.
+// History is a validator's word, and only says where to look: found hears of every deposit in those blocks.
+func (l *Ledger) Credits(ctx context.Context, account unit.Address, pages int, wanted func(uint64) bool, found func(Credit)) error {
+	r := &halyardv1.Range{Limit: historyPage}
+	read := map[unit.Height]bool{}
+	for range pages {
+		page, err := l.TransferHistory(ctx, account, r)
+		if err != nil {
+			return err
+		}
+		for _, x := range page.Transfers {
+			height := unit.Height(x.Height)
+			if x.Kind != "deposit" || read[height] || !wanted(x.Number) {
+				continue
+			}
+			read[height] = true
+			actions, err := l.AccountActions(ctx, height)
+			if err != nil {
+				return err
+			}
+			for _, done := range actions {
+				if d := done.Action.Account; done.Action.Kind == envelope.Deposit {
+					found(Credit{d.Number, d.Address, d.Amount, height})
+				}
+			}
+		}
+		if r.After = page.GetCoverage().GetNext(); len(r.After) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// Withdrawals proves those after a number, in order, until there are no more or it has a step's worth.
+// It returns what it has proved even with an error.
+func (l *Ledger) Withdrawals(ctx context.Context, after uint64) (proved []client.Withdrawal, err error) {
+	// Mostly there is none, so it asks for one first, and for more at once as they turn up.
+	for width := 1; len(proved) < receiptsPerStep; width = min(2*width, receiptsAtOnce) {
+		list, failures := make([]client.Withdrawal, width), make([]error, width)
+		var calls sync.WaitGroup
+		for i := range width {
+			number := after + uint64(len(proved)+i) + 1
+			calls.Go(func() { list[i], failures[i] = l.Withdrawal(ctx, number) })
+		}
+		calls.Wait()
+		for i, err := range failures {
+			if refusal.CodeOf(err) == refusal.NotKept {
+				return proved, nil
+			} else if err != nil {
+				return proved, err
+			}
+			proved = append(proved, list[i])
+		}
+	}
+	return proved, nil
+}
+
+// Payee is the address that a withdrawal's destination names, or zero. The contract returns a payment to zero.
+func Payee(destination string) unit.Address {
+	address, err := unit.ParseAddress(strings.TrimSpace(destination))
+	if err != nil {
+		return unit.Address{}
+	}
+	return address
+}
+
+func inBatch(w client.Withdrawal) contract.Withdrawal {
+	return contract.Withdrawal{Account: w.Account, To: Payee(w.Destination), Amount: w.Amount}
+}

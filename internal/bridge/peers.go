@@ -1,0 +1,190 @@
+package bridge
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A peer asks for signatures by number, and never says what to sign. So the port needs no secret:
+// all that anyone can get from it is true.
+const (
+	attestPath = "/attest"
+	signPath   = "/sign"
+
+	peerTimeout     = 3 * time.Second
+	maxRequestBytes = 16 << 10
+	maxAnswerBytes  = 128 << 10
+	// Each address may ask this often, and this many addresses are remembered.
+	requestsPerSecond, requestBurst, rememberedAddresses = 100, 200, 4096
+)
+
+var errNotProved = errors.New("this custodian has not proved all of that yet")
+
+// An attestation has no signatures for a deposit that the custodian does not hold as final.
+type attestation struct {
+	Credit []byte `json:"credit,omitempty"`
+	Refund []byte `json:"refund,omitempty"`
+}
+
+type attestations struct {
+	Key          unit.Key      `json:"key"`
+	Attestations []attestation `json:"attestations"`
+}
+
+// attest signs the final deposits that have these numbers.
+func (p *program) attest(numbers []uint64) (attestations, error) {
+	if len(numbers) > depositsPerRound+1 || p.chain.Load() == nil {
+		return attestations{}, errNotProved
+	}
+	answer := attestations{signature.KeyOf(p.Key), make([]attestation, len(numbers))}
+	for i, number := range numbers {
+		d, ok := p.deposits.get(number)
+		if number == p.terms.DepositBase {
+			d, ok = p.opening(), true
+		}
+		sign := func(to unit.Address) []byte {
+			sig := signature.Sign(p.Key, p.depositMessage(&d, to))
+			return sig[:]
+		}
+		if ok {
+			answer.Attestations[i].Credit = sign(d.Account)
+		}
+		if d.refused {
+			answer.Attestations[i].Refund = sign(RefundAccount)
+		}
+	}
+	return answer, nil
+}
+
+// A span names a batch by where it starts and how far it goes.
+type span struct {
+	Era            uint64 `json:"era"`
+	LastWithdrawal uint64 `json:"last_withdrawal"`
+	LastSettled    uint64 `json:"last_settled"`
+	Withdrawals    int    `json:"withdrawals"`
+	Deposits       int    `json:"deposits"`
+}
+
+// batch is as much of a span as this custodian has proved.
+func (p *program) batch(s span) *contract.Batch {
+	b := &contract.Batch{Era: s.Era, LastWithdrawal: s.LastWithdrawal, LastSettled: s.LastSettled}
+	b.Withdrawals = p.receipts.runFrom(s.LastWithdrawal, min(s.Withdrawals, paymentsPerBatch))
+	b.Refunds = p.deposits.runFrom(s.LastSettled, min(s.Deposits, depositsPerBatch))
+	payments := len(b.Withdrawals)
+	for i, refund := range b.Refunds {
+		if refund {
+			if payments++; payments > paymentsPerBatch+refundsPerBatch {
+				b.Refunds = b.Refunds[:i]
+				break
+			}
+		}
+	}
+	return b
+}
+
+// sign signs a batch, if this custodian has proved all of it.
+func (p *program) sign(s span) ([]byte, error) {
+	state := p.chain.Load()
+	if state == nil || s.Era != state.latest.Era {
+		return nil, errNotProved
+	}
+	b := p.batch(s)
+	if len(b.Withdrawals) != s.Withdrawals || len(b.Refunds) != s.Deposits {
+		return nil, errNotProved
+	}
+	sig := p.HotKey.Sign(p.EVM.BatchDigest(b))
+	return sig[:], nil
+}
+
+func (p *program) peerHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+attestPath, answerWith(p.attest))
+	mux.Handle("POST "+signPath, answerWith(p.sign))
+	paces, _ := lru.New[string, *rate.Limiter](rememberedAddresses) // the size is positive
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host, _, _ := net.SplitHostPort(r.RemoteAddr) // the server made it
+		pace, known := paces.Get(host)
+		if !known {
+			pace = rate.NewLimiter(requestsPerSecond, requestBurst)
+			paces.Add(host, pace)
+		}
+		if !pace.Allow() {
+			http.Error(w, "too many requests", http.StatusTooManyRequests)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func answerWith[Request, Answer any](answer func(Request) (Answer, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		result, err := answer(request)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(result) // a peer that has gone will ask again
+	}
+}
+
+// peerClient follows no redirect, with which a peer could aim this program at another address.
+var peerClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// askPeers yields this custodian's own answer, and then its peers' as they come. Nothing in them has been checked.
+func askPeers[Request, Answer any](ctx context.Context, p *program, path string, request Request, own func(Request) (Answer, error)) iter.Seq[Answer] {
+	return func(yield func(Answer) bool) {
+		if answer, err := own(request); err == nil && !yield(answer) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+		defer cancel()
+		body, _ := json.Marshal(request) // numbers always marshal
+		answers := make(chan *Answer, len(p.Peers))
+		for _, peer := range p.Peers {
+			go func() { answers <- askPeer[Answer](ctx, strings.TrimSuffix(peer, "/")+path, body) }()
+		}
+		for range p.Peers {
+			if answer := <-answers; answer != nil && !yield(*answer) {
+				return
+			}
+		}
+	}
+}
+
+// askPeer returns nil for any failure.
+func askPeer[Answer any](ctx context.Context, url string, body []byte) *Answer {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil
+	}
+	response, err := peerClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	answer := new(Answer)
+	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxAnswerBytes)).Decode(answer) != nil {
+		return nil
+	}
+	return answer
+}
