@@ -6,6 +6,7 @@ export default defineConfig({
   testDir: "test",
   projects: [
     { name: "test", testMatch: "*.spec.ts" },
+    { name: "bridge", testMatch: "*.bridge.ts", outputDir: "test-results-bridge" },
     { name: "measure", testMatch: "*.measure.ts" },
   ],
   workers: 1,

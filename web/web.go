@@ -27,6 +27,8 @@ type Site struct {
 	// Faucet is the URL of a devnet's faucet, or empty. The validator only
 	// passes requests on: it holds no custodian's key.
 	Faucet string
+	// Bridge is the chain's id and the contract's address, with a colon between, or empty.
+	Bridge string
 }
 
 // Handler serves the app, and leaves every other request to api.
@@ -86,7 +88,11 @@ func (s Site) page(app fs.FS) http.HandlerFunc {
 		header.Set("Content-Security-Policy", policy+validators+" "+socketOrigins.Replace(validators))
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-cache")
-		w.Write(settings.ReplaceAllLiteral(html, fmt.Appendf(nil, `<meta name="site" data-validators="%s" data-faucet="%t" />`, validators, s.Faucet != "")))
+		element := fmt.Appendf(nil, `<meta name="site" data-validators="%s" data-faucet="%t"`, validators, s.Faucet != "")
+		if s.Bridge != "" {
+			element = fmt.Appendf(element, ` data-bridge="%s"`, s.Bridge)
+		}
+		w.Write(settings.ReplaceAllLiteral(html, append(element, " />"...)))
 	}
 }
 

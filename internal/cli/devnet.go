@@ -68,6 +68,9 @@ price to let it go again.`,
 	// has someone to trade with. Turn it on for tests that need exact fills. See journal/new-user.md for the first
 	// trade.
 	flags.BoolVar(&noBots, "no-bots", false, "leave the books empty")
+	// A bridge lets a wallet deposit and withdraw tokens; there is no gain to measure. It is off because it needs Node
+	// and the source. Turn it on with make devnet BRIDGE=1. See journal/bridge.md.
+	flags.StringVar(&o.Contracts, "bridge", "", "also run an EVM chain and a bridge, from this built contracts `FOLDER` of the source")
 	flags.StringArrayVar(&funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 	return cmd
 }
@@ -126,6 +129,12 @@ func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d config.Direc
 	}
 	for _, command := range []string{"keys new alice", "faucet 10000", "book BTC", order, fmt.Sprint("account --via ", last), "fills"} {
 		fmt.Fprintf(out, "  %s %s\n", os.Args[0], command)
+	}
+	if o.Contracts != "" {
+		wallet := filepath.Join(o.Dir, devnet.WalletKeyFile)
+		fmt.Fprintf(out, "\nThe EVM chain %d is at %s, and its bridge is %v.\n", d.Bridge.ChainID, d.Bridge.Node, d.Bridge.Address)
+		fmt.Fprintf(out, "Import the key in %s into a wallet: it has ether and test dollars. Or try:\n\n", wallet)
+		fmt.Fprintf(out, "  %s bridge deposit 500 --wallet %s\n  %[1]s bridge withdraw 100 --wallet %[2]s\n", os.Args[0], wallet)
 	}
 	fmt.Fprint(out, "\n"+replayWarning(g))
 	fmt.Fprintln(out, "\nCtrl-C stops it all.")

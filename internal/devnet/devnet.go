@@ -57,6 +57,8 @@ type Options struct {
 	Bots       bool
 	Out        io.Writer // for progress, and news of validators that stop
 
+	// Contracts, if set, is the built contracts/ folder of the source. The devnet then runs an EVM chain and a bridge to it.
+	Contracts string
 	// FundingInterval is that of a new devnet. 0 leaves the default.
 	FundingInterval time.Duration
 	// DecreeNotice, unless it is 0, is that of a new devnet.
@@ -104,6 +106,13 @@ func Run(ctx context.Context, o Options) error {
 			return err
 		}
 	}
+	if o.Contracts != "" {
+		chain, err := o.startChain(ctx, g, s)
+		if err != nil {
+			return err
+		}
+		defer chain.Stop()
+	}
 	if err := o.placeObservers(s); err != nil {
 		return err
 	}
@@ -149,6 +158,11 @@ func (d *devnet) run(ctx context.Context) error {
 	}
 	if err := d.awaitTrading(ctx); err != nil {
 		return err
+	}
+	if d.Contracts != "" {
+		if err := d.startBridge(ctx, &services, faucet.key); err != nil {
+			return err
+		}
 	}
 	botsFailed := make(chan error, 1)
 	if d.Bots {

@@ -41,5 +41,6 @@ func (s *sites) placeObserver(c config.Config, observer int) config.Config {
 	c.API.PublicURL = directory.Endpoints[observer]
 	c.API.Fallbacks = slices.Delete(directory.Endpoints, observer, observer+1)
 	c.API.Faucet = directory.Faucet + "/fund"
+	c.API.Bridge = s.bridgeSetting()
 	return c
 }

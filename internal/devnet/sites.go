@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/devnet/ports"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
@@ -17,8 +18,9 @@ type sites struct {
 	listens   []config.Listen
 	peers     []config.Peer
 	observers []config.Listen
-	admitted  []unit.Key   // the observers' keys
-	services  net.Listener // for the price feed and the faucet
+	admitted  []unit.Key        // the observers' keys
+	bridge    contract.Contract // zero without one
+	services  net.Listener      // for the price feed and the faucet
 }
 
 // findSites gives apiPort and those after it to the observers, or if there are none to the validators.
@@ -99,12 +101,13 @@ func (s *sites) place(c config.Config, validator int) config.Config {
 		c.API.PublicURL = "http://" + c.Listen.API
 	}
 	c.API.Faucet = s.directory().Faucet + "/fund"
+	c.API.Bridge = s.bridgeSetting()
 	c.Prices.Settings = feed.Trusting("ws://" + s.services.Addr().String() + "/prices")
 	return c
 }
 
 func (s *sites) directory() config.Directory {
-	d := config.Directory{Faucet: "http://" + s.services.Addr().String()}
+	d := config.Directory{Faucet: "http://" + s.services.Addr().String(), Bridge: s.bridge}
 	for _, l := range s.public() {
 		d.Endpoints = append(d.Endpoints, "http://"+l.API)
 	}

@@ -9,7 +9,7 @@ import (
 
 // withScreen adds the trading screen to the public API.
 func (n *node) withScreen(api http.Handler) http.Handler {
-	return web.Handler(web.Site{Validators: n.publicURLs, Faucet: n.Settings.API.Faucet}, api)
+	return web.Handler(web.Site{Validators: n.publicURLs, Faucet: n.Settings.API.Faucet, Bridge: n.Settings.API.Bridge}, api)
 }
 
 func (n *node) publicURLs() (urls []string) {

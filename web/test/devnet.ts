@@ -18,8 +18,11 @@ export class Devnet {
     return (JSON.parse(this.running.genesis) as { chain_id: string }).chain_id;
   }
 
+  /** The path of a file in its folder. */
+  file = (name: string) => join(this.running.home, "devnet", name);
+
   get genesisFile() {
-    return join(this.running.home, "devnet", "genesis.json");
+    return this.file("genesis.json");
   }
 
   pinIndex = (market: string, price: string) => this.running.pinIndex(market, price);

@@ -20,6 +20,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/bridge"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -125,6 +126,9 @@ func (s *session) saveReceipt(ctx context.Context, account unit.Address, id unit
 	if err := durable.WriteFile(path, append(text, '\n'), 0o644); err != nil {
 		return fmt.Errorf("%w: --out: %w", usage.Err, err)
 	}
+	if s.hasBridge() {
+		return s.reportWithdrawal(w, path, fmt.Sprintf("The bridge will pay it. `halyard bridge follow %d` shows each step.", w.Number))
+	}
 	return s.reportWithdrawal(w, path, "Give the receipt in "+path+" to a custodian.")
 }
 
@@ -149,6 +153,9 @@ takes whatever may leave when the block comes, so that a late payment cannot spo
 		}
 		if err := checkPayee(args[1]); err != nil {
 			return err
+		}
+		if s.hasBridge() && bridge.Payee(args[1]) == (unit.Address{}) {
+			return fmt.Errorf("%w: this network pays through a bridge, so the destination must be an address on its chain", usage.Err)
 		}
 		result, err := s.perform(ctx, client.Withdraw(amount, args[1]))
 		if err != nil {

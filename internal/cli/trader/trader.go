@@ -24,7 +24,7 @@ func QueryCommands() []*cobra.Command {
 func MoneyCommands() []*cobra.Command {
 	return []*cobra.Command{
 		keysCommand(), faucetCommand(), transferCommand(), subaccountCommand(), apiKeyCommand(),
-		withdrawCommand(), receiptCommand(), depositCommand(),
+		withdrawCommand(), receiptCommand(), depositCommand(), bridgeCommand(),
 	}
 }
 

@@ -1,7 +1,8 @@
 // Which network this page is on, and whose key it holds. Both are kept in localStorage.
 
-import { type Address, Client, fetchGenesis, type Genesis, Key } from "@halyard-exchange/client";
+import { type Address, Client, fetchGenesis, type Genesis, Key, parseAddress } from "@halyard-exchange/client";
 import { createContext, use } from "react";
+import type { BridgeSite } from "../bridge/contract";
 
 /** Orders ask for a little less than the longest life, since the validator that takes one may trail by some blocks. */
 const LIFETIME_SHARE = 0.99;
@@ -15,15 +16,21 @@ export interface Site {
   genesis: Genesis;
   endpoints: string[];
   faucet: boolean;
+  bridge?: BridgeSite;
   /** Milliseconds since the epoch. Orders are refused if it is seconds from the validators' clocks. */
   clock: () => number;
 }
 
 export async function loadSite(): Promise<Site> {
-  const { validators = "", faucet } = document.querySelector<HTMLElement>("meta[name=site]")!.dataset;
+  const { validators = "", faucet, bridge } = document.querySelector<HTMLElement>("meta[name=site]")!.dataset;
   const endpoints = [...new Set([location.origin, ...validators.split(" ").filter(Boolean)])];
   const genesis = await fetchGenesis(location.origin);
-  return { genesis, endpoints, faucet: faucet === "true", clock: await correctedClock(genesis) };
+  return { genesis, endpoints, faucet: faucet === "true", bridge: readBridge(bridge), clock: await correctedClock(genesis) };
+}
+
+function readBridge(text = ""): BridgeSite | undefined {
+  const [chainId, contract] = text.split(":");
+  return contract ? { chainId: Number(chainId), contract: parseAddress(contract) } : undefined;
 }
 
 /** How far the serving validator's clock is ahead of the browser's, or 0 if that is little. */

@@ -1,7 +1,8 @@
-// Money comes in through the network's custodians. On a devnet the faucet is the one custodian.
+// Money comes in through the network's custodians, or their bridge. On a devnet the faucet is the one custodian.
 
 import { type Address, type Client, Key } from "@halyard-exchange/client";
 import { type SubmitEvent, useState } from "react";
+import { BridgeDeposit } from "../bridge/BridgeDeposit";
 import { refresh } from "../data/poll";
 import { problemOf } from "../data/problem";
 import { useSession } from "../data/session";
@@ -63,13 +64,14 @@ export function TestAccount() {
 }
 
 export function Deposit({ onDone }: { onDone?: () => void }) {
-  const { client, genesis, faucet } = useSession();
+  const { client, genesis, faucet, bridge } = useSession();
   const [amount, setAmount] = useState(GRANT_USD);
   const { busy, failure, ask } = useFaucet();
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     void ask(client.account!, amount.trim(), onDone);
   };
+  if (bridge) return <BridgeDeposit />;
   if (faucet) {
     return (
       <form className="stack" onSubmit={submit} autoComplete="off">

@@ -3,6 +3,7 @@
 import { type Address, formatMicros, type ID, parseMicros } from "@halyard-exchange/client";
 import { useState } from "react";
 import { useAccount } from "../account/account";
+import { Payment } from "../bridge/Payment";
 import { useExchange, useOwnAccount } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { link } from "../data/route";
@@ -14,7 +15,7 @@ import { cents, fixed, money, shortHex } from "../parts/format";
 import { Pending } from "../parts/Table";
 import { attempt, figure } from "../parts/typed";
 import { DepositDialog } from "./Deposit";
-import { readDestination, readPayee } from "./payee";
+import { readBridgePayee, readDestination, readPayee } from "./payee";
 import { useOwner, useStanding, whyMoneyWaits } from "./standing";
 
 export function MoneyButtons() {
@@ -59,7 +60,7 @@ const withdrawing = new Sending();
 const transferring = new Sending();
 
 function WithdrawDialog() {
-  const { client, login, clock } = useSession();
+  const { client, login, clock, bridge } = useSession();
   const { actAsOwner, busyLabel } = useOwner();
   const account = useOwnAccount().data;
   const exchange = useExchange().data;
@@ -68,7 +69,11 @@ function WithdrawDialog() {
 
   const most = parseMicros(account?.withdrawable ?? "0");
   const { value: amount, mistake } = attempt(() => (text.trim() === "all" ? ALL_WITHDRAWABLE : readAmount(text, most)));
-  const { value: payee, mistake: badPayee } = attempt(() => readDestination(destination.trim()));
+  const { value: payee, mistake: badPayee } = attempt(() =>
+    bridge
+      ? readBridgePayee(destination.trim(), login?.wallet ? undefined : client.account)
+      : readDestination(destination.trim()),
+  );
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const withdraw = () =>
@@ -88,7 +93,12 @@ function WithdrawDialog() {
         warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee)}
       >
         <Amount most={most} value={text} onChange={setText} />
-        <Field label="Pay to" placeholder="Address or bank account" value={destination} onChange={setDestination} />
+        <Field
+          label="Pay to"
+          placeholder={bridge ? `Address on chain ${bridge.chainId}` : "Address or bank account"}
+          value={destination}
+          onChange={setDestination}
+        />
         <Facts>
           <Fact label="Available to withdraw">{money(most)}</Fact>
           <Fact label="Paid to">
@@ -168,6 +178,7 @@ function download(name: string, text: string) {
 /** All that this shows is read from the receipt's proof. */
 export function ReceiptDialog({ account, id }: { account: Address; id: ID }) {
   const proved = usePoll(ONCE, (client, options) => client.withdrawalReceipt(account, id, options), [account, id]);
+  const { bridge } = useSession();
   const { receipt, withdrawal } = proved.data ?? {};
   return (
     <Dialog title="Withdrawal receipt">
@@ -186,7 +197,11 @@ export function ReceiptDialog({ account, id }: { account: Address; id: ID }) {
               </a>
             </Fact>
           </Facts>
-          <p className="note">Give this file to a custodian to be paid. You can get it again from the Transfers table.</p>
+          {bridge ? (
+            <Payment number={BigInt(withdrawal.number)} />
+          ) : (
+            <p className="note">Give this file to a custodian to be paid. You can get it again from the Transfers table.</p>
+          )}
           <button className="primary" onClick={() => download(`receipt-${withdrawal.number}.json`, JSON.stringify(receipt))}>
             Download the receipt
           </button>

@@ -19,3 +19,10 @@ export function readDestination(text: string): string {
   if (/^0x\w*$/i.test(text) && !LONG_ADDRESS.test(text)) parsePayee(text);
   return text;
 }
+
+/** A bridge pays only addresses on its chain. An account that is not a wallet's has an address for which no wallet has the key. */
+export function readBridgePayee(text: string, keyless: Address | undefined): string {
+  if (text && parsePayee(text) === keyless)
+    throw new Error("That is this account's Halyard address. No wallet could spend from it.");
+  return text;
+}

@@ -1,0 +1,288 @@
+package trader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// crossingPatience is added to the timeout of a command that waits for a deposit or a payment.
+const crossingPatience = 24 * time.Hour
+
+var errBridge = errors.New("bridge")
+
+func bridgeCommand() *cobra.Command {
+	return usage.Family("bridge", "Move tokens between an EVM chain and the exchange",
+		`A bridge is a contract on an EVM chain that holds the network's money, and a program
+that each custodian runs. Traders need deposit, withdraw and follow. The network's file
+names the contract, and --evm a node of its chain.`,
+		bridgeDepositCommand(), bridgeWithdrawCommand(), bridgeFollowCommand(), bridgeClaimCommand(), bridgeOwedCommand(),
+		bridgeRunCommand(), bridgeKeyCommand(), bridgeDeployCommand(), bridgeLockCommand(), bridgeOrderCommand())
+}
+
+func (s *session) hasBridge() bool { return s.directory.Bridge.ChainID != 0 }
+
+// A crossing is the session of a command that uses the bridge.
+type crossing struct {
+	*session
+	evmFlag, walletFlag string
+
+	contract contract.Contract
+	view     *contract.View // the latest that has been read
+	ledger   *bridge.Ledger
+	lastStep string
+}
+
+// defineCrossing is define for a command that reads the contract. With a walletUsage it also takes --wallet.
+func defineCrossing(cmd *cobra.Command, level needs, walletUsage string, run func(ctx context.Context, c *crossing, args []string) error) *cobra.Command {
+	c := new(crossing)
+	cmd.Flags().StringVar(&c.evmFlag, "evm", "", "the `URL` of a node of the bridge's chain (default: $HALYARD_EVM, or the network file's)")
+	if walletUsage != "" {
+		cmd.Flags().StringVar(&c.walletFlag, "wallet", "", "the `FILE` of the Ethereum key that "+walletUsage)
+	}
+	return define(cmd, level, func(ctx context.Context, s *session, args []string) (err error) {
+		c.session, c.contract = s, s.directory.Bridge
+		if !s.hasBridge() {
+			return fmt.Errorf(`%w: the network's file names none. It needs "bridge": {"chain_id": 1, "contract": "0x..."}; `+
+				"a devnet gets one from make devnet BRIDGE=1", errBridge)
+		}
+		if c.contract.Node = evm.Node(cmp.Or(c.evmFlag, os.Getenv("HALYARD_EVM"), string(c.contract.Node))); c.contract.Node == "" {
+			return fmt.Errorf("%w: name a node of chain %d with --evm", usage.Err, c.contract.ChainID)
+		}
+		if c.view, err = c.contract.Check(ctx, s.genesis.Hash()); err != nil {
+			return err
+		}
+		if c.ledger, err = bridge.NewLedger(client.Config{Genesis: s.genesis, Endpoints: s.directory.Endpoints}); err != nil {
+			return err
+		}
+		defer c.ledger.Close()
+		return contract.Explain(run(ctx, c, args))
+	})
+}
+
+func (c *crossing) wallet() (*evm.Sender, error) { return walletOn(c.contract, c.walletFlag) }
+
+func walletOn(chain contract.Contract, keyFile string) (*evm.Sender, error) {
+	if keyFile == "" {
+		return nil, fmt.Errorf("%w: --wallet must name the file of an Ethereum key, in hex, that has ether for gas", usage.Err)
+	}
+	key, err := bridge.ReadWalletKey(keyFile)
+	return &evm.Sender{Node: chain.Node, ChainID: chain.ChainID, Key: key}, err
+}
+
+// step says what is happening, unless that has not changed. With --json it goes to standard error.
+func (c *crossing) step(format string, args ...any) {
+	text, out := fmt.Sprintf(format, args...), c.out
+	if c.json {
+		out = c.cmd.ErrOrStderr()
+	}
+	if text != c.lastStep {
+		c.lastStep = text
+		fmt.Fprintln(out, Printable(text))
+	}
+}
+
+func bridgeDepositCommand() *cobra.Command {
+	return defineCrossing(&cobra.Command{
+		Use: "deposit USD [ACCOUNT]", Short: "Deposit tokens from a wallet, and wait until they are credited",
+		Example: "  halyard bridge deposit 500 --wallet wallet.key", Args: usage.Arguments(1, 2),
+	}, needsNetwork, "pays", depositThroughBridge)
+}
+
+func depositThroughBridge(ctx context.Context, c *crossing, args []string) error {
+	amount, err := parseUSD(args[0])
+	if err != nil {
+		return err
+	}
+	if err := checkPayee(optional(args, 1)); err != nil {
+		return err
+	}
+	find := c.account
+	if len(args) > 1 {
+		find = c.namedAccount
+	}
+	account, err := find(optional(args, 1))
+	if err != nil {
+		return err
+	}
+	wallet, err := c.wallet()
+	if err != nil {
+		return err
+	}
+	balance, allowance, err := c.view.Tokens(ctx, wallet.Key.Address())
+	switch {
+	case err != nil:
+		return err
+	case c.view.Locked:
+		return fmt.Errorf("%w: it is locked, and takes no deposits", errBridge)
+	case amount < c.view.MinDeposit || amount > c.view.Cap:
+		return fmt.Errorf("%w: a deposit is from %v to %v USD", errBridge, c.view.MinDeposit, c.view.Cap)
+	case amount > balance:
+		return fmt.Errorf("%w: the wallet %v holds only %v of the token %v", errBridge, wallet.Key.Address(), balance, c.view.Token)
+	}
+	ctx, cancel := c.longer(ctx, crossingPatience)
+	defer cancel()
+	if allowance < amount {
+		c.step("Letting the bridge take %v USD from %v.", amount, wallet.Key.Address())
+		if _, err := wallet.Send(ctx, c.view.Approve(amount)); err != nil {
+			return err
+		}
+	}
+	hash, err := wallet.Submit(ctx, c.contract.Deposit(account, amount))
+	if hash == nil {
+		return err
+	}
+	if err == nil {
+		c.step("Depositing for %v, in transaction %v.", account, hash)
+		var number uint64
+		if number, err = c.awaitFinalDeposit(ctx, hash); err == nil {
+			return c.follow(ctx, number)
+		}
+	}
+	if errors.Is(err, evm.ErrReverted) {
+		return err
+	}
+	return fmt.Errorf("%w: transaction %v may have made the deposit, or may yet: %w", client.ErrUnknownOutcome, hash, err)
+}
+
+func bridgeWithdrawCommand() *cobra.Command {
+	return defineCrossing(&cobra.Command{
+		Use: "withdraw USD [ADDRESS]", Short: "Withdraw to an address, and wait until it holds the tokens",
+		Long: `Debit the account, and show each step until the contract has paid. The custodians pay the
+gas, and go on if this command is stopped. In place of an amount, "all" takes whatever may leave.`,
+		Example: "  halyard bridge withdraw 100 0x70997970C51812dc3A010C7d01b50e0d17dc79C8", Args: usage.Arguments(1, 2),
+	}, needsSigner, "is paid, in place of an address", withdrawThroughBridge)
+}
+
+func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) error {
+	amount, err := parseWithdrawal(args[0])
+	if err != nil {
+		return err
+	}
+	if err := checkPayee(optional(args, 1)); err != nil {
+		return err
+	}
+	to := bridge.Payee(optional(args, 1))
+	if len(args) == 1 && c.walletFlag != "" {
+		wallet, err := c.wallet()
+		if err != nil {
+			return err
+		}
+		to = wallet.Key.Address()
+	}
+	switch {
+	case to == unit.Address{}:
+		return fmt.Errorf("%w: name the address to be paid on chain %d, or its key with --wallet", usage.Err, c.contract.ChainID)
+	case to == c.client.Account():
+		return fmt.Errorf("%w: %v is this account's Halyard address: no Ethereum key could spend the tokens", usage.Err, to)
+	case c.view.Locked:
+		return fmt.Errorf("%w: it is locked, so nothing was withdrawn", errBridge)
+	case args[0] != "all" && amount > c.view.Cap:
+		return fmt.Errorf("%w: one payment is at most %v USD, so nothing was withdrawn", errBridge, c.view.Cap)
+	}
+	result, err := c.perform(ctx, client.Withdraw(amount, to.String()))
+	if err != nil {
+		return err
+	}
+	_, w, err := c.client.WithdrawalReceipt(ctx, result.Account, result.ID)
+	if err != nil {
+		return doneInPart(fmt.Errorf("%w\nThe money WAS withdrawn, and the bridge will pay it. `halyard bridge owed` lists it until then", err))
+	}
+	c.step("Withdrawal %d: %v USD left %v at height %d.", w.Number, w.Amount, w.Account, w.Height)
+	ctx, cancel := c.longer(ctx, crossingPatience)
+	defer cancel()
+	return c.follow(ctx, w.Number)
+}
+
+func bridgeFollowCommand() *cobra.Command {
+	return defineCrossing(&cobra.Command{
+		Use: "follow NUMBER", Short: "Show each step of a deposit or withdrawal until the money has arrived", Args: usage.Arguments(1, 1),
+	}, needsNetwork, "", func(ctx context.Context, c *crossing, args []string) error {
+		number, err := parseNumber[uint64](args[0], "a deposit's or withdrawal's number")
+		if err != nil {
+			return err
+		}
+		if number > c.view.LastDeposit {
+			return fmt.Errorf("%w: its last deposit is %d", errBridge, c.view.LastDeposit)
+		}
+		if !c.view.IsRefund(number) {
+			if _, err := c.ledger.Withdrawal(ctx, number); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := c.longer(ctx, crossingPatience)
+		defer cancel()
+		return c.follow(ctx, number)
+	})
+}
+
+func bridgeClaimCommand() *cobra.Command {
+	return defineCrossing(&cobra.Command{
+		Use: "claim NUMBER", Short: "Claim a payment that is due, if no custodian does", Args: usage.Arguments(1, 1),
+	}, needsNetwork, "pays for gas", func(ctx context.Context, c *crossing, args []string) error {
+		number, err := parseNumber[uint64](args[0], "a payment's number")
+		if err != nil {
+			return err
+		}
+		wallet, err := c.wallet()
+		if err != nil {
+			return err
+		}
+		claimable, err := c.view.Claimable(ctx, []uint64{number})
+		if err != nil {
+			return err
+		}
+		if len(claimable) == 0 {
+			return fmt.Errorf("%w: payment %d cannot be claimed now: `halyard bridge follow %[2]d` says why", errBridge, number)
+		}
+		ctx, cancel := c.longer(ctx, crossingPatience)
+		defer cancel()
+		if _, err := wallet.Send(ctx, c.contract.Claim(claimable)); err != nil {
+			return err
+		}
+		return c.follow(ctx, number)
+	})
+}
+
+func bridgeOwedCommand() *cobra.Command {
+	return defineCrossing(&cobra.Command{
+		Use: "owed [ACCOUNT]", Short: "List the deposits, withdrawals and refunds that have not arrived yet", Args: usage.Arguments(0, 1),
+	}, needsNetwork, "", listOwed)
+}
+
+func listOwed(ctx context.Context, c *crossing, args []string) (err error) {
+	var owner unit.Address
+	if len(args) > 0 {
+		if owner, err = c.namedAccount(args[0]); err != nil {
+			return err
+		}
+	}
+	all, err := bridge.Owed(ctx, c.ledger, c.view)
+	if err != nil {
+		return err
+	}
+	var total unit.Micros
+	debts, t := []bridge.Debt{}, newTable("KIND", "NUMBER", "OWNER", "USD", "WAITS FOR")
+	for _, d := range all {
+		if len(args) == 0 || d.Owner == owner {
+			debts, total = append(debts, d), total+d.Amount
+			t.add(d.Kind, d.Number, d.Owner, d.Amount, d.Waits)
+		}
+	}
+	v := c.view
+	return c.report(map[string]any{"owed": debts, "total": total, "balance": v.Balance, "room": v.Room, "locked": v.Locked},
+		"%s\nThat is %v USD. The contract holds %v, and its cap lets out %v now.%s",
+		t.or("Nothing is on its way."), total, v.Balance, v.Room, when(v.Locked, " It is LOCKED."))
+}

@@ -1,0 +1,152 @@
+package trader
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/bridge"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// miningPatience is how long a command waits for its transaction to be mined.
+const miningPatience = 10 * time.Minute
+
+func bridgeRunCommand() *cobra.Command {
+	var tethered bool
+	cmd := &cobra.Command{
+		Use: "run FILE", Short: "Run a custodian's program, from its bridge.toml",
+		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt keeps nothing on disk. The log goes to standard error.",
+		Args: usage.Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := bridge.Load(args[0])
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			if tethered {
+				go func() {
+					defer cancel()
+					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error also means that it is gone
+				}()
+			}
+			c.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			return bridge.Run(ctx, c)
+		},
+	}
+	// This is off for the reason given at the node's flag of that name.
+	cmd.Flags().BoolVar(&tethered, "until-stdin-closes", false, "also stop when standard input closes, so as not to outlive a parent process")
+	return cmd
+}
+
+func bridgeKeyCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "key FILE", Short: "Print an Ethereum key's address, and make the key if there is no such file", Args: usage.Arguments(1, 1),
+	}, needsKeys, func(_ context.Context, s *session, args []string) error {
+		if !exists(args[0]) {
+			if err := config.WriteKey(args[0], config.NewKey()); err != nil {
+				return fmt.Errorf("%w: %w", errKey, err)
+			}
+		}
+		key, err := bridge.ReadWalletKey(args[0])
+		if err != nil {
+			return err
+		}
+		return s.report(map[string]any{"address": key.Address()}, "0x%s", withChecksum(key.Address()))
+	})
+}
+
+func bridgeDeployCommand() *cobra.Command {
+	var node, walletFile string
+	terms := contract.Terms{}
+	cmd := define(&cobra.Command{
+		Use: "deploy CODE TOKEN CAP COMMITTEE", Short: "Deploy a network's contract",
+		Long: `Deploy the compiled CODE for a TOKEN's address. At most CAP dollars can leave at once, and
+as many more each day. COMMITTEE is a file like
+{"threshold": 1, "signers": [{"hot": "0x...", "may_lock": true, "cold": "0x..."}]}.`,
+		Example: "  halyard bridge deploy contracts/out/Bridge.bin $USDC 5000000 committee.json \\\n    --genesis genesis.json --evm $RPC --wallet deployer.key",
+		Args:    usage.Arguments(4, 4),
+	}, needsGenesis, func(ctx context.Context, s *session, args []string) (err error) {
+		terms.Network, terms.MinDeposit = s.genesis.Hash(), s.genesis.Rules.MinDeposit
+		if terms.Token, err = unit.ParseAddress(args[1]); err != nil {
+			return fmt.Errorf("%w: %w", usage.Err, err)
+		}
+		if terms.Cap, err = parseUSD(args[2]); err != nil {
+			return err
+		}
+		var committee contract.Committee
+		if err := readStrictly(args[3], &committee); err != nil {
+			return err
+		}
+		chain := contract.Contract{Node: evm.Node(node)}
+		if chain.ChainID, err = chain.Node.Number(ctx, "eth_chainId"); err != nil {
+			return fmt.Errorf("%w: --evm: %w", usage.Err, err)
+		}
+		wallet, err := walletOn(chain, walletFile)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, miningPatience)
+		defer cancel()
+		c, err := contract.Deploy(ctx, wallet, args[0], terms, committee)
+		if err != nil {
+			return err
+		}
+		c.Node = ""
+		return s.report(c, "The bridge is %v on chain %d.", c.Address, c.ChainID)
+	})
+	flags := cmd.Flags()
+	flags.StringVar(&node, "evm", os.Getenv("HALYARD_EVM"), "the `URL` of a node of the chain")
+	flags.Lookup("evm").DefValue = "" // the URL may hold a secret
+	flags.StringVar(&walletFile, "wallet", "", "the `FILE` of the Ethereum key that pays for gas; it gains no power")
+	flags.DurationVar(&terms.DisputePeriod, "dispute", time.Hour, "how long each payment waits, during which a custodian can lock")
+	flags.Uint64Var(&terms.LastWithdrawal, "paid", 0, "the last withdrawal that was paid before this contract")
+	flags.Uint64Var(&terms.DepositBase, "deposit-base", contract.DefaultDepositBase, "number deposits above this; no higher number may have been credited")
+	return cmd
+}
+
+func readStrictly(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = textfile.UnmarshalJSON(text, into, textfile.Complete)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", usage.Err, path, err)
+	}
+	return nil
+}
+
+func bridgeLockCommand() *cobra.Command {
+	return defineCrossing(&cobra.Command{
+		Use: "lock", Short: "Stop the contract until its cold keys unlock it", Args: usage.Arguments(0, 0),
+	}, needsNetwork, "is a custodian's hot key", func(ctx context.Context, c *crossing, _ []string) error {
+		if !c.view.Locked {
+			if err := c.transact(ctx, c.contract.Lock()); err != nil {
+				return err
+			}
+		}
+		return c.report(map[string]bool{"locked": true}, "The bridge is locked.")
+	})
+}
+
+func (c *crossing) transact(ctx context.Context, call evm.Call) error {
+	wallet, err := c.wallet()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.longer(ctx, miningPatience)
+	defer cancel()
+	_, err = wallet.Send(ctx, call)
+	return err
+}

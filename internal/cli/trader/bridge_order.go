@@ -1,0 +1,95 @@
+package trader
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/bridge"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+)
+
+// orderLife is the time that a draft leaves for gathering the cold keys' signatures.
+const orderLife = 7 * 24 * time.Hour
+
+// An orderFile is an order, and the contract that it is for.
+type orderFile struct {
+	Bridge contract.Contract `json:"bridge"`
+	Order  contract.Order    `json:"order"`
+}
+
+func bridgeOrderCommand() *cobra.Command {
+	return usage.Family("order", "Unlock the contract, void batches, or change its signers or cap",
+		`An order is a file that enough cold keys sign offline. Draft one, edit it, have it signed,
+and send it. It replaces the signers, the cap and the lock all at once.`,
+		defineCrossing(&cobra.Command{
+			Use: "draft", Short: "Print an order that changes nothing, to be edited", Args: usage.Arguments(0, 0),
+		}, needsNetwork, "", draftOrder),
+		define(&cobra.Command{
+			Use: "sign ORDER COLD_KEY", Short: "Print a cold key's signature of an order, with no network", Args: usage.Arguments(2, 2),
+		}, needsKeys, signOrder),
+		defineCrossing(&cobra.Command{
+			Use: "send ORDER SIGNATURE...", Short: "Carry out an order", Args: usage.Arguments(2, 129),
+		}, needsNetwork, "pays for gas", sendOrder))
+}
+
+func draftOrder(ctx context.Context, c *crossing, _ []string) error {
+	v := c.view
+	committee, err := v.Committee(ctx)
+	if err != nil {
+		return err
+	}
+	file := orderFile{contract.Contract{ChainID: c.contract.ChainID, Address: c.contract.Address}, contract.Order{
+		Era: v.Era, KeepWithdrawals: contract.KeepAll, KeepSettled: contract.KeepAll, Cap: v.Cap, Locked: v.Locked,
+		Deadline: v.Time().Add(orderLife).UTC(), Committee: committee,
+	}}
+	fmt.Fprintf(c.cmd.ErrOrStderr(), "Batches hold the withdrawals up to %d, and settle the deposits from %d up to %d.\n", v.LastWithdrawal, v.DepositBase+1, v.LastSettled)
+	text, _ := json.MarshalIndent(file, "", "  ") // these always marshal
+	return c.report(file, "%s", text)
+}
+
+func signOrder(_ context.Context, s *session, args []string) error {
+	var file orderFile
+	if err := readStrictly(args[0], &file); err != nil {
+		return err
+	}
+	key, err := bridge.ReadWalletKey(args[1])
+	if err != nil {
+		return err
+	}
+	sig := key.Sign(file.Bridge.OrderDigest(&file.Order))
+	return s.report(map[string]evm.Data{"signature": sig[:]}, "%v", evm.Data(sig[:]))
+}
+
+func sendOrder(ctx context.Context, c *crossing, args []string) error {
+	var file orderFile
+	if err := readStrictly(args[0], &file); err != nil {
+		return err
+	}
+	if file.Order.Era != c.view.Era {
+		return fmt.Errorf("%w: the order is of era %d, and a lock or another order has begun era %d: draft it again", errBridge, file.Order.Era, c.view.Era)
+	}
+	committee, err := c.view.Committee(ctx)
+	if err != nil {
+		return err
+	}
+	quorum, digest := contract.Quorum{}, c.contract.OrderDigest(&file.Order)
+	for _, text := range args[1:] {
+		var sig evm.Data
+		if sig.UnmarshalText([]byte(text)) != nil || !quorum.Add(committee, contract.Signer.ColdKey, digest, sig) {
+			return fmt.Errorf("%w: %.20q is no cold key's signature of this order, for this contract", usage.Err, text)
+		}
+	}
+	if len(quorum) < int(committee.Threshold) {
+		return fmt.Errorf("%w: %d cold keys have signed, and %d must", errBridge, len(quorum), committee.Threshold)
+	}
+	if err := c.transact(ctx, c.contract.Govern(&file.Order, quorum)); err != nil {
+		return err
+	}
+	return c.report(file, "The order is carried out. The bridge is %slocked.", when(!file.Order.Locked, "not "))
+}
