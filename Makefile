@@ -36,18 +36,24 @@ TIDILY = TMPDIR=$$(mktemp -d) && export TMPDIR && trap 'rm -rf "$$TMPDIR"' EXIT 
 SOURCES = find . \( -name node_modules -o -name .git -o -path ./out \) -prune -o
 NODE_PACKAGES := $(patsubst ./%/package-lock.json,%,$(shell $(SOURCES) -name package-lock.json -print | sort))
 TS_CLIENT = client/typescript/dist/index.js
+CONTRACTS = contracts/out/Bridge.bin
 WEB_APP = web/dist/app/index.html
 HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: contracts test-bridge $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
 
-devnet: build ## Run a network on this machine; pass flags as in ARGS="--validators 7"
-	@exec bin/halyard devnet $(ARGS)
+devnet: build $(if $(BRIDGE),contracts) ## Run a network on this machine; pass flags as in ARGS="--validators 7"; BRIDGE=1 adds an EVM chain and a bridge
+	@exec bin/halyard devnet $(if $(BRIDGE),--bridge contracts) $(ARGS)
+
+contracts: $(CONTRACTS) ## Compile the bridge's contract, and fetch the EVM node that devnets and tests use
+
+$(CONTRACTS): contracts/node_modules/.installed contracts/compile.ts $(wildcard contracts/src/*.sol)
+	cd contracts && npm run build
 
 build: go ## Build bin/halyard, with the trading screen in it if there is Node, and bin/halyard-lab
 	@if $(HAVE_NODE); then $(MAKE) --no-print-directory web; \
@@ -67,7 +73,7 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
 # Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip run dozens of networks at once, and always do.
-test-long: $(firstword $(NETWORK_TESTS)) test-node $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
+test-long: $(firstword $(NETWORK_TESTS)) test-node test-bridge $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*
@@ -89,6 +95,12 @@ test-adversary:
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	@$(TIDILY) $(call NPM_RUN,test)
+
+test-bridge: build contracts ## Test the bridge on a real EVM node: its contract, a browser's wallet, and 10,000 payments through faults
+	@cd contracts && npm run test:contract
+	@$(TIDILY) (cd web && npm run test:bridge) & browser=$$!; \
+		($(TIDILY) HALYARD=$(CURDIR)/bin/halyard HALYARD_CONTRACTS=$(CURDIR)/contracts $(GO) test -count 1 -timeout 15m ./lab/crossing $(ARGS)); \
+		status=$$?; wait $$browser && exit $$status
 
 regressions: build ## Run the slow tests of past and open bugs, each in a process of its own with four cores
 	@$(TIDILY) $(LIST_SLOW_TESTS) | HALYARD=$(CURDIR)/bin/halyard GO=$(GO) xargs -r -n 2 -P $$((($(JOBS) + 3) / 4)) lab/regression.sh
@@ -178,7 +190,7 @@ $(TS_CLIENT): client/typescript/node_modules/.installed $(shell find client/type
 	cd client/typescript && npm run build
 
 clean: ## Remove the binaries, and the record of "make faults"
-	rm -rf bin out/faults web/dist/app client/typescript/dist
+	rm -rf bin out/faults web/dist/app client/typescript/dist contracts/out
 
 go:
 	@command -v $(GO) >/dev/null || { echo "Halyard needs Go 1.21 or later: https://go.dev/dl/"; exit 1; }
