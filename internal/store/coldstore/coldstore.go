@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -110,7 +111,7 @@ func (s *Store) readBack(ctx context.Context, name string, size int64, hash []by
 	}
 	defer stored.Close()
 	sum := sha256.New()
-	if _, err := io.CopyN(sum, stored, size); err != nil {
+	if _, err := io.CopyN(background.Writer(sum), stored, size); err != nil {
 		return err
 	}
 	if !bytes.Equal(sum.Sum(nil), hash) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
@@ -227,11 +228,8 @@ func (s *stream) bundleEpoch(ctx context.Context, k kind, epoch, cutoff unit.Tim
 	if !slices.Contains(bundledKinds, k) {
 		return nil
 	}
-	for from, end := k.keysOf(epoch); from != nil && err == nil; {
-		began := time.Now()
-		if from, err = s.bundleSome(k, from, end, cutoff); from != nil && err == nil {
-			err = watch.Sleep(ctx, time.Since(began))
-		}
+	for from, end := k.keysOf(epoch); from != nil && cmp.Or(err, ctx.Err()) == nil; {
+		from, err = s.bundleSome(k, from, end, cutoff)
 	}
 	return cmp.Or(err, ctx.Err())
 }
@@ -260,7 +258,9 @@ func (s *stream) bundleSome(k kind, from, end []byte, cutoff unit.Time) (next []
 	}
 	b := &bundler{volumes: x.volumes, batch: x.db.NewBatch()}
 	defer b.batch.Close()
+	var pacer background.Pacer
 	for valid := it.First(); valid && err == nil && next == nil; {
+		pacer.Pause()
 		key, start := it.Key(), timeOfKey(it.Key())
 		if start >= cutoff {
 			valid = it.SeekGE(binary.BigEndian.AppendUint64(slices.Clone(key[:len(key)-8]), math.MaxUint64))

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/background"
 )
 
 // ingestedBlockBytes is large, so that a block compresses well, and a table's index is small.
@@ -66,7 +68,9 @@ func (db *DB) writeTable(path string, pairs []pair) error {
 	}
 	options := sstable.WriterOptions{TableFormat: db.pebble.TableFormat(), BlockSize: ingestedBlockBytes, Compression: sstable.SnappyCompression}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	var pacer background.Pacer
 	for _, p := range pairs {
+		pacer.Pause()
 		if err := table.Set(p.key, p.value); err != nil {
 			return errors.Join(err, table.Close())
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 )
 
@@ -132,7 +133,7 @@ func checkedHash(file io.ReaderAt, size int64) ([]byte, error) {
 		return nil, err
 	}
 	hash, crc := sha256.New(), crc32.New(castagnoli)
-	content := io.TeeReader(io.NewSectionReader(file, 0, size), hash)
+	content := io.TeeReader(io.NewSectionReader(file, 0, size), background.Writer(hash))
 	if _, err := io.CopyN(crc, content, max(size-trailerBytes, 0)); err != nil {
 		return nil, err
 	}
