@@ -1,10 +1,12 @@
 package match
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -65,6 +67,12 @@ func (r *reviewer) tidyAccounts() {
 		r.listReviews(d)
 	})
 	r.chooseReviews()
+	r.byShard(r.deferReviews)
+	for i := range r.desks {
+		for _, t := range r.desks[i].emptied {
+			r.sweeper.killOpen(t, book.Emptied) // The ledger may take its keys or close it, and a later payment must not undo that.
+		}
+	}
 	r.byShard(r.reviewAt)
 	for i := range r.desks { // a cut changes a ladder, which the shards have in common
 		for _, c := range r.desks[i].cuts {
@@ -77,11 +85,17 @@ func (r *reviewer) tidyAccounts() {
 func (r *reviewer) listReviews(d *desk) {
 	for _, t := range d.roster {
 		r.disarmIfEmptied(t)
-		if r.needsReview(t) {
-			r.switches.fireIfLapsed(t)
-			d.toReview = append(d.toReview, t)
+		if !r.needsReview(t) {
+			continue
+		}
+		r.switches.fireIfLapsed(t)
+		if due := (dueReview{t, cmp.Or(t.reviewDueSince, r.time), t.OpenCount(), t.Address()}); t.sweep == nil {
+			d.toReview = grow.Append(d.toReview, due)
+		} else {
+			d.unsweptReviews = append(d.unsweptReviews, due)
 		}
 	}
+	slices.SortFunc(d.toReview, reviewOrder)
 }
 
 // needsReview looks only at the totals of a trader's orders.
@@ -105,37 +119,55 @@ func (r *reviewer) needsReview(t *trader) bool {
 	return false
 }
 
-// chooseReviews picks the accounts that this block reviews, and defers the others. Those that have waited longest
+// chooseReviews picks the accounts that this block reviews. Those that have waited longest
 // go first, and then those with the fewest orders. To wait is safe, since the ledger checks the key and the margin
 // behind every fill. An account with dead orders waits too, or they would take the place of live ones.
 func (r *reviewer) chooseReviews() {
-	var traders []*trader
-	for i := range r.desks {
-		traders = append(traders, r.desks[i].toReview...)
-	}
-	dueSince := func(t *trader) unit.Time { return cmp.Or(t.reviewDueSince, r.time) }
-	slices.SortFunc(traders, func(x, y *trader) int {
-		return cmp.Or(cmp.Compare(dueSince(x), dueSince(y)), cmp.Compare(x.OpenCount(), y.OpenCount()), byAddress(x, y))
-	})
 	orders := 0
-	for _, t := range traders {
-		if orders < r.room.reviews && t.sweep == nil {
-			orders += t.OpenCount()
-			t.desk.chosen = append(t.desk.chosen, t)
-			continue
+	for orders < r.room.reviews {
+		var first *desk
+		for i := range r.desks {
+			if d := &r.desks[i]; len(d.toReview) > 0 && (first == nil || reviewOrder(d.toReview[0], first.toReview[0]) < 0) {
+				first = d
+			}
 		}
-		r.book.Defer(t.Account, book.Review, unit.ID(dueSince(t)))
-		if t.mayHoldUnsigned() {
-			r.book.Defer(t.Account, book.LostKey, unit.ID(dueSince(t)))
+		if first == nil {
+			break
 		}
-		if t.keysChanged {
-			t.desk.lostKeys = append(t.desk.lostKeys, t)
-		}
-		if r.isNewlyEmptied(t) {
-			r.sweeper.killOpen(t, book.Emptied) // The ledger may take its keys or close it, and a later payment must not undo that.
-		}
+		t := first.toReview[0].trader
+		orders += t.OpenCount()
+		first.chosen, first.toReview = append(first.chosen, t), first.toReview[1:]
 	}
 	r.enlargeCrew(orders)
+}
+
+// A dueReview is a trader with what decides its turn. A million can be due, and sorting them must not read each again and again.
+type dueReview struct {
+	trader  *trader
+	since   unit.Time
+	orders  int
+	address unit.Address
+}
+
+func reviewOrder(x, y dueReview) int {
+	return cmp.Or(cmp.Compare(x.since, y.since), cmp.Compare(x.orders, y.orders), bytes.Compare(x.address[:], y.address[:]))
+}
+
+// deferReviews leaves to later blocks those of a desk's reviews that were not chosen.
+func (r *reviewer) deferReviews(d *desk) {
+	for _, due := range slices.Concat(d.toReview, d.unsweptReviews) {
+		t := due.trader
+		r.book.Defer(t.Account, book.Review, unit.ID(due.since))
+		if t.mayHoldUnsigned() {
+			r.book.Defer(t.Account, book.LostKey, unit.ID(due.since))
+		}
+		if t.keysChanged {
+			d.lostKeys = append(d.lostKeys, t)
+		}
+		if r.isNewlyEmptied(t) {
+			d.emptied = append(d.emptied, t)
+		}
+	}
 }
 
 // mayHoldUnsigned reports whether the key behind one of a trader's orders may have been lost.

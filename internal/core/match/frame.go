@@ -88,16 +88,18 @@ type desk struct {
 	lastChances      []lastChance  // for expireLastChances
 	cuts             []cut         // for reviewAt
 
-	massCancels []massCancel   // for countDead
-	carried     []unswept      // the accounts whose sweeps earlier blocks have left in the book
-	sweeping    []*trader      // the traders with a sweep
-	toSweep     []unit.Address // the accounts that this block sweeps
-	chosen      []*trader      // the traders that it reviews
-	toReview    []*trader      // for chooseReviews
-	switches    []block.Switch // for recordSwitches
-	lostKeys    []*trader      // those that have lost a key in this block, and whose review must wait
-	dying       []book.Handle  // for markDead
-	examined    int            // orders that have been tested for being dead
+	massCancels    []massCancel   // for countDead
+	carried        []unswept      // the accounts whose sweeps earlier blocks have left in the book
+	sweeping       []*trader      // the traders with a sweep
+	toSweep        []unit.Address // the accounts that this block sweeps
+	chosen         []*trader      // the traders that it reviews
+	toReview       []dueReview    // for chooseReviews, in order
+	unsweptReviews []dueReview    // which must wait for a sweep
+	emptied        []*trader      // see isNewlyEmptied
+	switches       []block.Switch // for recordSwitches
+	lostKeys       []*trader      // those that have lost a key in this block, and whose review must wait
+	dying          []book.Handle  // for markDead
+	examined       int            // orders that have been tested for being dead
 
 	scratch
 	_ shard.Padding

@@ -4,7 +4,9 @@ import (
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -200,18 +202,29 @@ func (r *run) resumeDeferredWork() {
 			r.sweeper.mayHoldDeadOrders = true
 		}
 	})
-	for _, work := range r.book.TakeDeferred() {
+	deferred := r.book.TakeDeferred()
+	if len(deferred) == 0 {
+		return
+	}
+	var ofDesk [shard.Count][]book.Deferred
+	for _, work := range deferred {
 		if market, isCapped := work.Scope.CappedMarket(); isCapped {
 			r.impact.wereCapped = append(r.impact.wereCapped, market)
-			continue
-		}
-		t := r.trader(work.Account)
-		switch work.Scope {
-		case book.Review:
-			t.reviewDueSince = work.Number.Time()
-			t.mayBePoorer = true
-		case book.LostKey:
-			t.holdsOrdersOfLostKey = true
+		} else {
+			ofDesk[shard.Of(work.Account)] = grow.Append(ofDesk[shard.Of(work.Account)], work)
 		}
 	}
+	r.enlargeCrew(len(deferred))
+	r.byShard(func(d *desk) {
+		for _, work := range ofDesk[d.shard] {
+			t := r.trader(work.Account)
+			switch work.Scope {
+			case book.Review:
+				t.reviewDueSince = work.Number.Time()
+				t.mayBePoorer = true
+			case book.LostKey:
+				t.holdsOrdersOfLostKey = true
+			}
+		}
+	})
 }
