@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -70,7 +68,7 @@ func (d *Draft) closeBankrupt() {
 // anyPoolIsBankrupt waits for the survey only if it must.
 func (d *Draft) anyPoolIsBankrupt() bool {
 	if !d.onlyOverdueMayBeBankrupt() {
-		return slices.ContainsFunc(d.survey().suspects, func(a addressedAccount) bool { return d.anyBankrupt(a.Account) })
+		return d.survey().anyBankrupt
 	}
 	for _, a := range d.parent.directory.scan(isOverdue) {
 		if d.anyBankrupt(a) {

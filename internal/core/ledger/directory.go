@@ -83,7 +83,7 @@ func (d directory) peek(address unit.Address, room *Account) *Account {
 func (d directory) entry(address unit.Address) (*accountPage, *pageEntry) {
 	n := d.top
 	for depth := 0; n != nil; depth++ {
-		if n.child == [2]*directoryNode{} {
+		if n.child[0] == nil && n.child[1] == nil {
 			return &n.accountPage, n.find(address)
 		}
 		n = n.child[bitOf(&address, depth)]

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -84,70 +85,86 @@ func (d *Draft) overdueAfter(before uint32) uint32 {
 
 // duePools lists the pools to liquidate, in order, and counts each account's wait.
 func (d *Draft) duePools() []pool {
-	suspects := d.suspects()
-	rated, leftOut := d.worstDue(suspects)
+	worst, leftOut := d.worstDue()
 	d.listOverdue = 0
 	if leftOut {
 		d.listOverdue = d.overdueAfter(d.parent.listOverdue)
 	}
 
-	var list []pool
-	listed := map[unit.Address]bool{}
-	for _, p := range rated {
-		t := d.Trader(p.address)
-		if !listed[p.address] {
-			listed[p.address] = true
+	list := make([]pool, len(worst))
+	for i, p := range worst {
+		t := d.traderOf(addressedAccount{p.address, p.account})
+		if !t.isListed {
+			t.isListed = true
 			t.edit().overdue = d.overdueAfter(t.account.overdue)
 		}
-		list = append(list, pool{p.poolID, t})
+		list[i] = pool{p.poolID, t}
 	}
-	for _, a := range suspects {
-		if a.overdue > 0 && !listed[a.address] {
-			d.Trader(a.address).edit().overdue = 0
+	for _, a := range d.survey().suspects {
+		if a.overdue == 0 {
+			continue
+		}
+		if t := d.traderOf(a); !t.isListed {
+			t.edit().overdue = 0
 		}
 	}
 	return list
 }
 
-// suspects lists, once each and as they now are, some accounts that include all those that are due or overdue.
-func (d *Draft) suspects() []addressedAccount {
-	surveyed := d.survey().suspects
-	suspects := make([]addressedAccount, 0, len(surveyed))
-	for _, a := range surveyed {
-		if d.editedTrader(a.address) == nil {
-			suspects = append(suspects, a)
-		}
-	}
-	for _, t := range d.edited {
-		if t.account.overdue > 0 || d.anyDue(t.account) {
-			suspects = append(suspects, addressedAccount{t.address, t.account})
-		}
-	}
-	return suspects
+// A duePool is below its maintenance margin, and has a position to close.
+type duePool struct {
+	ratedPool
+	account *Account
 }
 
-// worstDue lists the worst of the pools that are due and have a position to close, and reports whether there are more.
-func (d *Draft) worstDue(suspects []addressedAccount) (worst []ratedPool, leftOut bool) {
-	most, _ := d.liquidationShare()
-	kept := ranking[ratedPool]{compare: func(a, b *ratedPool) int { return worstFirst(b, a) }}
-	for _, a := range suspects {
-		for id, health := range d.poolsOf(a.address, a.Account) {
-			if !health.Due() || !d.hasClosable(id, a.Account) {
-				continue
+// rateDue lists the due pools of some accounts, worst first, and reports whether any of their pools is bankrupt.
+func (h *head) rateDue(accounts []addressedAccount) (due []duePool, anyBankrupt bool) {
+	for _, a := range accounts {
+		for id, health := range h.poolsOf(a.address, a.Account) {
+			anyBankrupt = anyBankrupt || health.Equity.Negative()
+			if health.Due() && h.hasClosable(id, a.Account) {
+				due = grow.Append(due, duePool{rate(id, health), a.Account})
 			}
-			p := rate(id, health)
-			if len(kept.items) == most {
-				leftOut = true
-				if worstFirst(kept.first(), &p) < 0 {
-					continue
-				}
-				kept.dropFirst()
-			}
-			kept.add(p)
 		}
 	}
-	slices.SortFunc(kept.items, func(a, b ratedPool) int { return worstFirst(&a, &b) })
-	return kept.items, leftOut
+	slices.SortFunc(due, func(a, b duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) })
+	return due, anyBankrupt
+}
+
+// worstDue lists the worst of the due pools, and reports whether there are more. The survey has rated
+// them beside the trading, so only the accounts that this block has changed are rated here.
+func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
+	type source struct {
+		pools      []duePool
+		isSurveyed bool
+	}
+	sources := ranking[source]{compare: func(a, b *source) int { return worstFirst(&a.pools[0].ratedPool, &b.pools[0].ratedPool) }}
+	offer := func(s source) {
+		for s.isSurveyed && len(s.pools) > 0 && d.editedTrader(s.pools[0].address) != nil {
+			s.pools = s.pools[1:]
+		}
+		if len(s.pools) > 0 {
+			sources.add(s)
+		}
+	}
+	var changed []addressedAccount
+	for _, t := range d.edited {
+		if d.anyDue(t.account) {
+			changed = append(changed, addressedAccount{t.address, t.account})
+		}
+	}
+	rated, _ := d.rateDue(changed)
+	offer(source{pools: rated})
+	for _, pools := range d.survey().due {
+		offer(source{pools, true})
+	}
+	for most, _ := d.liquidationShare(); len(worst) < most && len(sources.items) > 0; {
+		first := *sources.first()
+		sources.dropFirst()
+		worst = grow.Append(worst, first.pools[0])
+		offer(source{first.pools[1:], first.isSurveyed})
+	}
+	return worst, len(sources.items) > 0
 }
 
 // anyDue reports whether any of a's pools is below maintenance. It can run for

@@ -39,7 +39,7 @@ type shadow struct {
 func (d *Draft) BeginShadow() {
 	s := &shadow{opening: appendOpening(nil, &d.body), draft: d.parent.Begin(d.height, d.time, d.cut), busy: true}
 	d.shadow = s
-	// The survey is a function of the parent and the marks alone, and sealShadow compares the marks.
+	// The survey is a function of the parent, the marks and which are stale, and sealShadow compares those.
 	s.draft.survey, s.draft.watching = d.survey, d.watching
 	s.idle.Go(func() {
 		var body *block.Body
@@ -122,7 +122,7 @@ func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
 	if len(voter.body.Orders) != len(d.body.Orders) || !slices.Equal(voter.body.Matches, d.body.Matches) || !slices.Equal(voter.fills, d.fills) {
 		return nil
 	}
-	if !slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark }) {
+	if !slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark && a.stale == b.stale }) {
 		return nil
 	}
 	voter.Charge(d.body.Usage)

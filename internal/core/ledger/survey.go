@@ -66,7 +66,10 @@ type survey struct {
 	// suspects were due in the last block, or would be in this one if it left them alone.
 	// They are in order of address.
 	suspects []addressedAccount
-	// valued are all the accounts that it looked at, in the same order.
+	// due are their pools that could be liquidated, in several lists that each have the worst first.
+	due         [][]duePool
+	anyBankrupt bool
+	// valued are all the accounts that it looked at, in order of address.
 	valued []watched
 }
 
@@ -79,6 +82,7 @@ func (d *Draft) takeSurvey() survey {
 
 	parts := slices.Collect(slices.Chunk(valued, accountsPerPart))
 	suspects := make([][]addressedAccount, len(parts))
+	due, bankrupt := make([][]duePool, len(parts)), make([]bool, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
 		var room Account
 		var prefetched uint64
@@ -91,8 +95,9 @@ func (d *Draft) takeSurvey() survey {
 				suspects[i] = grow.Append(suspects[i], addressedAccount{w.address, new(*a)})
 			}
 		}
+		due[i], bankrupt[i] = d.rateDue(suspects[i])
 	})
-	return survey{slices.Concat(suspects...), valued}
+	return survey{slices.Concat(suspects...), due, slices.Contains(bankrupt, true), valued}
 }
 
 // renewWatchlist sets the alarms of the surveyed accounts that are quiet and safe, and lists the others.

@@ -32,6 +32,7 @@ type Trader struct {
 
 	beganNearlyEmpty bool
 	isParty          bool // see Draft.parties
+	isListed         bool // one of its pools is on the block's list of those that are due
 }
 
 // Trader finds an account, or returns nil. Call it only after Open.
@@ -43,8 +44,16 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 	if !ok {
 		return nil
 	}
-	t := d.newTrader(address, a)
-	t.before = a
+	return d.traderOf(addressedAccount{address, a})
+}
+
+// traderOf is Trader for an account that has been found in the parent already, or that this block has changed.
+func (d *Draft) traderOf(a addressedAccount) *Trader {
+	t, ok := d.traders[shard.Of(a.address)][a.address]
+	if !ok {
+		t = d.newTrader(a.address, a.Account)
+		t.before = a.Account
+	}
 	return t
 }
 
