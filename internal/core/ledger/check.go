@@ -207,7 +207,7 @@ func (d *Draft) nextMatch(matches []block.Match, kind block.FillKind) *block.Mat
 func (d *Draft) replayTrades(orders []envelope.Excerpt, matches []block.Match) error {
 	for m := d.nextMatch(matches, block.Trade); m != nil; m = d.nextMatch(matches, block.Trade) {
 		d.prefetchOrders(orders)
-		if maker, taker := d.Trade(&orders[m.Maker], &orders[m.Taker], m.Size); maker != refusal.None {
+		if maker, taker := d.TradeOrders(d.replayedOrder(orders, m.Maker), d.replayedOrder(orders, m.Taker), m.Size); maker != refusal.None {
 			return refusal.Errorf(maker, "the maker of match %d", len(d.fills))
 		} else if taker != refusal.None {
 			return refusal.Errorf(taker, "the taker of match %d", len(d.fills))

@@ -45,18 +45,17 @@ type Draft struct {
 	advances *trie.Editor[advance]
 
 	traders  [shard.Count]map[unit.Address]*Trader
-	edited   []*Trader              // Seal puts their accounts in the directory
-	survey   func() survey          // takeSurvey, run once
-	watching func() watchlist       // renewWatchlist, likewise
-	emptied  []*Trader              // by a payment, or see listEmptied; Seal closes those that stay so
-	lostKeys []unit.Address         // see TakeLostKeys
-	orders   map[traderOrder]uint32 // indexes in body.Orders
-	records  []filledOrder          // of body.Orders; see storeRecords
-	spans    []Span                 // see review
+	edited   []*Trader        // Seal puts their accounts in the directory
+	survey   func() survey    // takeSurvey, run once
+	watching func() watchlist // renewWatchlist, likewise
+	emptied  []*Trader        // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys []unit.Address   // see TakeLostKeys
+	records  []filledOrder    // of body.Orders; see storeRecords
+	spans    []Span           // see review
 	closed   []ClosedPosition
 	undo     []tradeUndo // one for each Trade since the first Mark
 
-	nextRecords [shard.Count]map[traderOrder]orderRecord // see findStoredRecord
+	tickets [shard.Count]tickets
 
 	requests     requests
 	orderBytes   int // the sum of block.OrderBytes over body.Orders
@@ -78,8 +77,9 @@ type Draft struct {
 	shadow *shadow // nil unless BeginShadow was called
 
 	// These change nothing but speed: see prefetch.go and ExpectTraders.
-	prefetchedOrders, tradersPerShard int
-	prefetched                        uint64
+	tradersPerShard int
+	replayTickets   []*Ticket // of the first orders of the body that a voter is checking
+	prefetched      uint64
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.
@@ -107,7 +107,6 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(),
-		orders:   map[traderOrder]uint32{},
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.enterCharter(height)

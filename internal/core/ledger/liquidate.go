@@ -250,7 +250,7 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 	size := min(available, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
 
 	var resting leg
-	if code := d.checkMaker(&resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
+	if code := d.checkMaker(&resting, Order{Excerpt: maker}, size, l.Account, l.Market, l.Side); code != refusal.None {
 		return 0, code
 	}
 	if code := resting.try(size, price, max(m.spec.MakerFee, 0)); code != refusal.None {

@@ -6,6 +6,7 @@ package ledger
 // the caller must keep it, or the compiler would drop the loads.
 
 import (
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
@@ -149,23 +150,13 @@ func (d *Draft) PrefetchRecords(orders []Expected) (sum uint64) {
 	return sum
 }
 
-// ExpectFill does now what an order's first trade would otherwise do on the one goroutine that trades: it
-// looks for the order's record, and copies its account. The account's shard may call it, but only after Fold.
-func (t *Trader) ExpectFill(id unit.ID) {
-	t.findStoredRecord(id)
-	if !t.owned && t.spare == nil {
-		t.spare = t.account.clone()
-	}
-}
-
 // prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
 func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
-	if d.prefetchedOrders > len(d.body.Orders)+1 || d.prefetchedOrders >= len(orders) {
+	if len(d.replayTickets) > len(d.body.Orders)+1 || len(d.replayTickets) >= len(orders) {
 		return
 	}
-	orders = orders[d.prefetchedOrders:]
+	orders = orders[len(d.replayTickets):]
 	orders = orders[:min(len(orders), ahead)]
-	d.prefetchedOrders += len(orders)
 	unknown, expected := make([]unit.Address, 0, ahead), make([]Expected, 0, ahead)
 	for i := range orders {
 		if account := orders[i].Account; d.traders[shard.Of(account)][account] == nil {
@@ -173,10 +164,27 @@ func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
 		}
 	}
 	d.prefetched += d.PrefetchAccounts(unknown)
+	var traders [ahead]*Trader
 	for i := range orders {
-		if t := d.Trader(orders[i].Account); t != nil {
-			expected = append(expected, Expected{t, orders[i].ID()})
+		if traders[i] = d.Trader(orders[i].Account); traders[i] != nil {
+			expected = append(expected, Expected{traders[i], orders[i].ID()})
 		}
 	}
 	d.prefetched += d.PrefetchRecords(expected)
+	for i, t := range traders[:len(orders)] {
+		var ticket *Ticket
+		if t != nil {
+			ticket = t.ticket(orders[i].ID())
+		}
+		d.replayTickets = grow.Append(d.replayTickets, ticket)
+	}
+}
+
+// replayedOrder is one of those orders, with its Ticket if prefetchOrders has made that.
+func (d *Draft) replayedOrder(orders []envelope.Excerpt, index uint32) Order {
+	o := Order{Excerpt: &orders[index]}
+	if int(index) < len(d.replayTickets) {
+		o.Ticket = d.replayTickets[index]
+	}
+	return o
 }

@@ -3,9 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -80,55 +78,8 @@ func laterExpiry(a, b unit.Height) unit.Height {
 
 // A filledOrder is an order that has had a fill in this block.
 type filledOrder struct {
-	traderOrder
+	*Ticket
 	orderRecord
-}
-
-// notInBlock is the index of an order that has had no fill in this block.
-const notInBlock = math.MaxUint32
-
-// recordOf is the record that covers x, or else a blank one for its first fill.
-// It also gives the order's index in the body, or notInBlock.
-func (t *Trader) recordOf(x *envelope.Excerpt) (r orderRecord, index uint32, closed bool) {
-	expiry := x.Action.Order.Expiry
-	index, found := t.draft.orders[traderOrder{t, x.ID()}]
-	if found {
-		r = t.draft.records[index].orderRecord
-	} else {
-		index = notInBlock
-		r, found = t.findStoredRecord(x.ID())
-	}
-	if !found {
-		return orderRecord{first: x.ID(), expiry: expiry}, index, false
-	}
-	r.expiry = laterExpiry(r.expiry, expiry) // they differ only if the account signed two orders with one ID
-	return r, index, r.folded()
-}
-
-// findStoredRecord looks in the table, which gains no record between Fold and Seal.
-// So the Draft remembers what it finds there.
-func (t *Trader) findStoredRecord(id unit.ID) (r orderRecord, found bool) {
-	if id >= t.account.unrecorded {
-		return orderRecord{}, false
-	}
-	known := &t.draft.nextRecords[shard.Of(t.address)]
-	r, found = (*known)[traderOrder{t, id}]
-	if !found {
-		r, found = t.draft.filled.next(orderKey{t.address, id})
-		if !found {
-			r.first = unbounded // which covers no ID
-		}
-		if *known == nil {
-			*known = map[traderOrder]orderRecord{}
-		}
-		(*known)[traderOrder{t, id}] = r
-	}
-	return r, r.first <= id
-}
-
-type traderOrder struct {
-	trader *Trader
-	id     unit.ID
 }
 
 // storeRecords puts the records of the block's orders in the table. That waits for the end

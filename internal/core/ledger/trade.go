@@ -42,11 +42,10 @@ func (d *Draft) ExpectTrades(trades, takers int) {
 
 func (d *Draft) reserveTrades(trades, orders int) {
 	const worthwhile = 256
-	if trades < worthwhile || len(d.orders) > 0 {
+	if trades < worthwhile || len(d.records) > 0 {
 		return
 	}
 	d.tradersPerShard = max(d.tradersPerShard, min(orders/2, d.parent.directory.len())/shard.Count)
-	d.orders = make(map[traderOrder]uint32, orders)
 	d.body.Orders = slices.Grow(d.body.Orders, orders)
 	d.records = slices.Grow(d.records, orders)
 	d.body.Matches = slices.Grow(d.body.Matches, trades)
@@ -57,8 +56,8 @@ func (d *Draft) reserveTrades(trades, orders int) {
 type leg struct {
 	stake
 	excerpt     *envelope.Excerpt
-	orderRecord        // before this fill
-	index       uint32 // of the order in the body, or notInBlock
+	ticket      *Ticket
+	orderRecord // before this fill
 	fee         wide.Int
 }
 
@@ -66,6 +65,11 @@ type leg struct {
 // that a voter makes. If it refuses, it changes nothing and blames exactly one
 // side: a maker to be taken off the book, or a taker to go no further.
 func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode, takerCode refusal.Code) {
+	return d.TradeOrders(Order{Excerpt: maker}, Order{Excerpt: taker}, size)
+}
+
+// TradeOrders is Trade, and faster for an order that has its Ticket.
+func (d *Draft) TradeOrders(maker, taker Order, size unit.Lots) (makerCode, takerCode refusal.Code) {
 	if d.CancelOnly() {
 		return refusal.None, refusal.CancelOnly
 	}
@@ -118,7 +122,7 @@ func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode
 }
 
 // checkTaker is checkLeg for an order that meets the book in this block.
-func (d *Draft) checkTaker(l *leg, x *envelope.Excerpt, size unit.Lots) refusal.Code {
+func (d *Draft) checkTaker(l *leg, x Order, size unit.Lots) refusal.Code {
 	o := &x.Action.Order
 	if code := d.checkLeg(l, x, size, o.Trigger == envelope.NoTrigger); code != refusal.None {
 		return code
@@ -130,7 +134,7 @@ func (d *Draft) checkTaker(l *leg, x *envelope.Excerpt, size unit.Lots) refusal.
 		return refusal.WouldCross
 	}
 	// An order takes in one block only, unless it is a TWAP, or a trigger that a full block cut short.
-	filledEarlier := l.filled > 0 && l.index == notInBlock
+	filledEarlier := l.filled > 0 && l.ticket.index == notInBlock
 	if filledEarlier && o.Trigger == envelope.NoTrigger {
 		return refusal.Replayed
 	}
@@ -138,7 +142,7 @@ func (d *Draft) checkTaker(l *leg, x *envelope.Excerpt, size unit.Lots) refusal.
 }
 
 // checkMaker is checkLeg for a resting order that such a taker meets.
-func (d *Draft) checkMaker(l *leg, x *envelope.Excerpt, size unit.Lots, taker unit.Address, m unit.Market, takerSide unit.Side) refusal.Code {
+func (d *Draft) checkMaker(l *leg, x Order, size unit.Lots, taker unit.Address, m unit.Market, takerSide unit.Side) refusal.Code {
 	switch o := &x.Action.Order; {
 	case o.Market != m || o.Side == takerSide || !o.TimeInForce.Rests():
 		return refusal.Malformed
@@ -149,14 +153,17 @@ func (d *Draft) checkMaker(l *leg, x *envelope.Excerpt, size unit.Lots, taker un
 }
 
 // checkLeg says whether x is a live order with size left to fill, and if so sets l.
-func (d *Draft) checkLeg(l *leg, x *envelope.Excerpt, size unit.Lots, arriving bool) refusal.Code {
-	t := d.Trader(x.Account)
-	if code := d.checkLive(t, x, arriving); code != refusal.None {
+func (d *Draft) checkLeg(l *leg, x Order, size unit.Lots, arriving bool) refusal.Code {
+	t := d.ownerOf(x)
+	if code := d.checkLive(t, x.Excerpt, arriving); code != refusal.None {
 		return code
 	}
 	o := &x.Action.Order
-	record, index, closed := t.recordOf(x)
-	*l = leg{stake: t.stake(o.Market), excerpt: x, orderRecord: record, index: index}
+	if x.Ticket == nil {
+		x.Ticket = t.ticket(x.ID())
+	}
+	record, closed := x.Ticket.record(o.Expiry)
+	*l = leg{stake: t.stake(o.Market), excerpt: x.Excerpt, ticket: x.Ticket, orderRecord: record}
 	switch {
 	case closed || x.ID() < t.account.since:
 		return refusal.OrderClosed
@@ -237,14 +244,13 @@ func (l *leg) party() block.Party {
 func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	x := l.excerpt
 	l.store()
-	index := l.index
+	index := l.ticket.index
 	if index == notInBlock {
 		index = uint32(len(d.body.Orders))
-		order := traderOrder{l.trader, x.ID()}
-		d.orders[order] = index
+		l.ticket.index = index
 		d.body.Orders = grow.Append(d.body.Orders, *x)
 		d.body.Orders[index].Path = d.copyPath(x.Path)
-		d.records = grow.Append(d.records, filledOrder{traderOrder: order})
+		d.records = grow.Append(d.records, filledOrder{Ticket: l.ticket})
 		d.requests.add(x.Request)
 		d.orderBytes += block.OrderBytes(x, &d.orderScratch)
 	}
@@ -311,7 +317,7 @@ func (d *Draft) Rollback(mark Mark) {
 		d.records[match.Maker].filled -= match.Size
 		d.records[match.Taker].filled -= match.Size
 		for added := u.orders; added < len(d.records); added++ {
-			delete(d.orders, d.records[added].traderOrder)
+			d.records[added].index = notInBlock
 			d.requests.remove(d.body.Orders[added].Request)
 		}
 		d.records = d.records[:u.orders]

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -55,7 +56,7 @@ func (r *forecaster) noteIfTaker(p *placement) {
 	if r.draft.CheckOrder(t.funds, p.id, o) != refusal.None {
 		return
 	}
-	t.funds.ExpectFill(p.id)
+	p.ticket = t.funds.ExpectFill(p.id)
 	wanted := demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price}
 	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, wanted)
 }
@@ -152,29 +153,29 @@ func (r *forecaster) isWithinReach(o *book.Staged) bool {
 // fetchNewMaker needs no decoding, since the order's envelope is at hand.
 func fetchNewMaker(d *desk, t *turn) {
 	p := &d.placements[t.placement]
-	p.trader.funds.ExpectFill(p.id)
 	x := d.excerptRoom.New()
 	*x = p.excerpt(&d.scratch)
 	x.Path = append(d.pathRoom.Take(len(x.Path))[:0], x.Path...)
-	d.makers[t.staged.Handle] = maker{trader: p.trader, excerpt: x}
+	d.makers[t.staged.Handle] = maker{p.trader, ledger.Order{Excerpt: x, Ticket: p.trader.funds.ExpectFill(p.id)}}
 }
 
 func (r *forecaster) fetchMaker(d *desk, h book.Handle) {
 	o, owner := r.book.Order(h)
 	t := r.trader(owner.Address())
+	var ticket *ledger.Ticket
 	if funds := r.funds(t); funds != nil {
-		funds.ExpectFill(o.ID)
+		ticket = funds.ExpectFill(o.ID)
 	}
 	d.evidence = r.book.AppendEvidence(d.evidence[:0], h)
 	if len(d.evidence) < longEvidence { // the excerptReader decodes a long one only once for all its siblings
-		d.makers[h] = maker{trader: t, excerpt: mustDecodeInto(d.excerptRoom.New(), d.evidence)}
+		d.makers[h] = maker{t, ledger.Order{Excerpt: mustDecodeInto(d.excerptRoom.New(), d.evidence), Ticket: ticket}}
 	}
 }
 
 // A maker is a resting order that a taker meets.
 type maker struct {
-	trader  *trader
-	excerpt *envelope.Excerpt
+	trader *trader
+	order  ledger.Order
 }
 
 // maker fetches one, unless the forecast has.
@@ -183,5 +184,5 @@ func (r *forecaster) maker(h book.Handle) maker {
 		return m
 	}
 	x := r.excerpts.read(h)
-	return maker{trader: r.trader(x.Account), excerpt: x}
+	return maker{r.trader(x.Account), ledger.Order{Excerpt: x}}
 }

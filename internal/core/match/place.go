@@ -3,6 +3,7 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -27,6 +28,7 @@ type placement struct {
 	order        envelope.Order
 	bracket      unit.ID          // or 0, if it is in none
 	source       unit.Fingerprint // of the envelope; zero for an order that was armed
+	ticket       *ledger.Ticket   // nil unless it is likely to trade
 	claimed      bool             // a replacement uses its ID among the cancels
 	concluded    bool
 	dormant      bool // it is an exit whose entry has yet to fill

@@ -8,7 +8,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -82,6 +81,6 @@ func (l liquidation) paysForSteps() bool { return false }
 // treat knows no crumbs: a liquidation that small orders hold back ends in deleveraging at the index, which costs its pool no more.
 func (l liquidation) treat(book.Handle) treatment { return metAsUsual }
 
-func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
-	return l.Fill(maker, offered)
+func (l liquidation) fill(maker ledger.Order, offered unit.Lots) (unit.Lots, refusal.Code) {
+	return l.Fill(maker.Excerpt, offered)
 }

@@ -19,8 +19,9 @@ type walker struct {
 	forecaster *forecaster
 	exits      *exitKeeper
 
-	evicted int // resting orders that takers have removed without a fill
-	met     int // resting orders that the present walk has met
+	evicted int     // resting orders that takers have removed without a fill
+	met     int     // resting orders that the present walk has met
+	taker   arrival // the present one, kept here to spare an allocation
 }
 
 // A taker trades against resting orders: it is an order or a liquidation.
@@ -35,7 +36,7 @@ type taker interface {
 	treat(h book.Handle) treatment
 	// fill takes up to offered lots from a maker. A refusal is the maker's fault.
 	// No lots and no refusal mean that the taker can go no further.
-	fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code)
+	fill(maker ledger.Order, offered unit.Lots) (unit.Lots, refusal.Code)
 }
 
 // A step is what a taker does to one resting order. The book is changed only
@@ -147,12 +148,12 @@ func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 	}
 	m := r.forecaster.maker(h)
 	s := step{maker: h, owner: m.trader, status: block.Dropped}
-	signed := &m.excerpt.Action.Order
+	signed := &m.order.Action.Order
 	offered := r.tradable(m.trader, signed, o.Left)
 	if offered > 0 && r.exits.endsWithSibling(m.trader, h, signed) {
 		s.reason = refusal.SiblingFilled
 	} else if offered > 0 {
-		s.size, s.reason = k.fill(m.excerpt, offered)
+		s.size, s.reason = k.fill(m.order, offered)
 	}
 	switch {
 	case s.reason != refusal.None:
@@ -192,8 +193,9 @@ type arrival struct {
 	walker  *walker
 	trader  *trader
 	excerpt envelope.Excerpt
-	share   *share     // nil unless its trigger has fired
-	limit   unit.Ticks // as signed, or that of a TWAP's slice
+	ticket  *ledger.Ticket // may be nil
+	share   *share         // nil unless its trigger has fired
+	limit   unit.Ticks     // as signed, or that of a TWAP's slice
 	left    unit.Lots
 	stopped refusal.Code // why it can go no further
 	metCap  bool         // the cap on open interest has refused it a trade, and it has gone on
@@ -249,15 +251,15 @@ func (k *arrival) payForTrade(maker *envelope.Excerpt) (owed int, paid bool) {
 	return 0, true
 }
 
-func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
+func (k *arrival) fill(maker ledger.Order, offered unit.Lots) (unit.Lots, refusal.Code) {
 	r, o := k.walker, &k.excerpt.Action.Order
-	owed, paid := k.payForTrade(maker)
+	owed, paid := k.payForTrade(maker.Excerpt)
 	if !paid {
 		k.stopped = refusal.BlockFull
 		return 0, refusal.None
 	}
 	size := min(offered, r.tradable(k.trader, o, k.left))
-	makerCode, takerCode := r.draft.Trade(maker, &k.excerpt, size)
+	makerCode, takerCode := r.draft.TradeOrders(maker, ledger.Order{Excerpt: &k.excerpt, Ticket: k.ticket}, size)
 	if takerCode == refusal.OpenInterestCap && r.givesWayAtCap(&maker.Action.Order) {
 		k.metCap = true
 		return 0, refusal.OpenInterestCap
@@ -284,7 +286,11 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	if (allOrNothing && !mayWaste) || r.stranded(o.Market, o.Side.Opposite()) {
 		return p.filled, refusal.BlockFull
 	}
-	k := &arrival{walker: r, trader: t, excerpt: p.excerpt(&r.scratch), share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled}
+	k := &r.taker
+	*k = arrival{
+		walker: r, trader: t, excerpt: p.excerpt(&r.scratch), ticket: p.ticket,
+		share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled,
+	}
 	k.firstRoom = k.room(0)
 	k.firstUnreserved = r.capacity.unreservedForPlacements()
 	trades := r.room.trades

@@ -1,0 +1,92 @@
+package ledger
+
+// Trades are made one at a time, and to find an order's account and its record takes longer than the trade itself.
+// So all that a Draft knows of one order is on a Ticket, which other goroutines can make ahead of the trading.
+
+import (
+	"math"
+
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Ticket stands for one ID of one account, within one Draft.
+type Ticket struct {
+	traderOrder
+	stored   orderRecord // what the table has for that ID, if isStored
+	isStored bool
+	index    uint32 // of its order in the body, or notInBlock
+}
+
+type traderOrder struct {
+	trader *Trader
+	id     unit.ID
+}
+
+// notInBlock is the index of an order that has had no fill in this block.
+const notInBlock = math.MaxUint32
+
+// tickets are those of one shard's accounts.
+type tickets struct {
+	byOrder map[traderOrder]*Ticket
+	room    grow.Slab[Ticket]
+	_       shard.Padding
+}
+
+// An Order is one side of a trade. Its Ticket may be nil, and must otherwise be that of its account and its ID.
+type Order struct {
+	*envelope.Excerpt
+	Ticket *Ticket
+}
+
+// ExpectFill does now what an order's first trade would otherwise do on the one goroutine that trades: it makes
+// the order's Ticket, and copies its account. It changes nothing but speed. The account's shard may call it, but only after Fold.
+func (t *Trader) ExpectFill(id unit.ID) *Ticket {
+	if !t.owned && t.spare == nil {
+		t.spare = t.account.clone()
+	}
+	return t.ticket(id)
+}
+
+// ticket finds or makes one. The table gains no record between Fold and Seal, so it is searched only once.
+func (t *Trader) ticket(id unit.ID) *Ticket {
+	all, order := &t.draft.tickets[shard.Of(t.address)], traderOrder{t, id}
+	if known := all.byOrder[order]; known != nil {
+		return known
+	}
+	k := all.room.New()
+	k.traderOrder, k.index = order, notInBlock
+	if id < t.account.unrecorded {
+		k.stored, k.isStored = t.draft.filled.next(orderKey{t.address, id})
+		k.isStored = k.isStored && k.stored.first <= id
+	}
+	if all.byOrder == nil {
+		all.byOrder = make(map[traderOrder]*Ticket, t.draft.tradersPerShard)
+	}
+	all.byOrder[order] = k
+	return k
+}
+
+// ownerOf returns nil if the order's account does not exist.
+func (d *Draft) ownerOf(o Order) *Trader {
+	if o.Ticket != nil {
+		return o.Ticket.trader
+	}
+	return d.Trader(o.Account)
+}
+
+// record is the one that covers an order with that expiry, or else a blank one for its first fill.
+func (k *Ticket) record(expiry unit.Height) (r orderRecord, closed bool) {
+	switch {
+	case k.index != notInBlock:
+		r = k.trader.draft.records[k.index].orderRecord
+	case k.isStored:
+		r = k.stored
+	default:
+		return orderRecord{first: k.id, expiry: expiry}, false
+	}
+	r.expiry = laterExpiry(r.expiry, expiry) // they differ only if the account signed two orders with one ID
+	return r, r.folded()
+}
