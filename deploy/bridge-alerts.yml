@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: A batch is not proved yet. The program locks the contract after half the dispute period.
 
+      - alert: BridgeShort
+        expr: halyard_bridge_shortfall_usd >= 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The contract holds less than is owed. The program locks it after half the dispute period.
+
       - alert: BridgeChainStale
         expr: time() - halyard_bridge_block_time_seconds > 300 or time() - halyard_bridge_finalized_time_seconds > 3600
         for: 2m

@@ -40,6 +40,10 @@ An attestation never expires, so a refund alone could be followed by a credit. T
 Nothing proves that a withdrawal does not exist. Locking only on the validators' word that it does not would fail against a thief who also halts or floods them.
 So a program locks after half the dispute period without a proof, whatever the cause. The price is a needless lock by a custodian that is cut off for that long.
 
+The first version compared only batches with receipts. Writing down who can steal showed that this missed the case of Ronin: the attestation keys are on the same
+machines as the hot keys, and money that they make leaves on real receipts. So a program also compares the contract's balance with all that is owed.
+The first version also stopped reading the contract when its node lacked the finalized state, which would have blinded it in a stall of finality.
+
 ## More than 16 custodians
 
 Raising the limit to 64 made the largest block 40.0 MB against a bound of 33.6, which a test caught. A block now holds at most 32,768 attestations, as many as 2,048

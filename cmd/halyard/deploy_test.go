@@ -55,7 +55,7 @@ func TestPromtoolAcceptsTheRulesAndTheDashboard(t *testing.T) {
 	}
 	asRules := filepath.Join(t.TempDir(), "dashboard.yml")
 	must(t, os.WriteFile(asRules, []byte(rules), 0o600))
-	for _, args := range [][]string{{"check", "config", deployDir + "prometheus.yml"}, {"test", "rules", deployDir + "alerts_test.yml"}, {"check", "rules", asRules, deployDir + "bridge-alerts.yml"}} {
+	for _, args := range [][]string{{"check", "config", deployDir + "prometheus.yml"}, {"test", "rules", deployDir + "alerts_test.yml", deployDir + "bridge-alerts_test.yml"}, {"check", "rules", asRules}} {
 		if out, err := exec.Command("promtool", args...).CombinedOutput(); err != nil {
 			t.Errorf("promtool %v: %v\n%s", args, err, out)
 		}

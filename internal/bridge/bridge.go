@@ -6,8 +6,8 @@
 // number once and the contract pays each payment's number once, so any step is safe to repeat, and a
 // program that starts afresh finds its place in the contract.
 //
-// Five loops run side by side, so that a failure of one chain does not stop the work on the other:
-// followContract and followReceipts learn, creditDeposits and relay act, and guard locks.
+// Six loops run side by side, so that a failure of one chain does not stop the work on the other:
+// followContract, followReceipts and watchBacking learn, creditDeposits and relay act, and guard locks.
 package bridge
 
 import (
@@ -42,14 +42,16 @@ type Custodian struct {
 
 type program struct {
 	Custodian
-	terms    contract.Terms // as at the start: only those that never change are read
-	ledger   *Ledger
-	sender   *evm.Sender
-	metrics  *metrics
-	deposits deposits
-	receipts receipts
-	chain    atomic.Pointer[chainState]      // nil until the contract has been read
-	inForce  atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
+	terms        contract.Terms // as at the start: only those that never change are read
+	ledger       *Ledger
+	ownValidator *client.Client
+	sender       *evm.Sender
+	metrics      *metrics
+	deposits     deposits
+	receipts     receipts
+	chain        atomic.Pointer[chainState]      // nil until the contract has been read
+	inForce      atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
+	shortSince   atomic.Pointer[time.Time]       // nil while the contract covers what is owed
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool
 
@@ -68,6 +70,10 @@ func Run(ctx context.Context, c Custodian) error {
 		return err
 	}
 	defer p.ledger.Close()
+	if p.ownValidator, err = client.New(client.Config{Genesis: c.Genesis, Endpoints: c.Validators[:1]}); err != nil {
+		return err
+	}
+	defer p.ownValidator.Close()
 	for address, handler := range map[string]http.Handler{c.Listen: p.peerHandler(), c.Admin: p.metrics.handler()} {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
@@ -83,7 +89,8 @@ func Run(ctx context.Context, c Custodian) error {
 	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", signature.KeyOf(c.Key))
 	var loops sync.WaitGroup
 	for name, step := range map[string]func(context.Context) error{
-		"contract": p.followContract, "receipts": p.followReceipts, "deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
+		"contract": p.followContract, "receipts": p.followReceipts, "backing": p.watchBacking,
+		"deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
 	}

@@ -27,25 +27,44 @@ type settledQueue struct {
 // followContract reads the contract again. Only what is final is kept from one step to the next,
 // so a reorganisation needs no handling.
 func (p *program) followContract(ctx context.Context) error {
+	final, failure := p.followFinal(ctx)
+	if last := p.chain.Load(); failure != nil && last != nil {
+		// When finality stalls, nodes drop the finalized block's state. Payments still fall due, so the guard must go on.
+		final = last.final
+	} else if failure != nil {
+		return failure
+	}
+	return errors.Join(failure, p.followLatest(ctx, final))
+}
+
+var errFallenBehind = errors.New("the EVM node has fallen behind what it served before")
+
+func (p *program) followFinal(ctx context.Context) (*contract.View, error) {
 	final, err := p.EVM.View(ctx, evm.Finalized)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if last := p.chain.Load(); last != nil && final.Block.Number.Uint64() < last.final.Block.Number.Uint64() {
-		return errors.New("the EVM node has fallen behind what it served before")
+		return nil, errFallenBehind
 	}
 	open, err := final.Unpaid(ctx, p.settled.open, p.settled.length)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := p.deposits.follow(ctx, final); err != nil {
-		return err
+		return nil, err
 	}
 	p.settled = settledQueue{final.QueueLength, numbersOf(open)}
+	return final, nil
+}
 
+func (p *program) followLatest(ctx context.Context, final *contract.View) (err error) {
 	s := &chainState{final: final}
 	if s.latest, err = p.EVM.View(ctx, evm.Latest); err != nil {
 		return err
+	}
+	if s.latest.Block.Number.Uint64() < final.Block.Number.Uint64() {
+		return errFallenBehind
 	}
 	if s.committee, err = s.latest.Committee(ctx); err != nil {
 		return err

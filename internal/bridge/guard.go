@@ -48,7 +48,7 @@ func judgeSettlement(d deposit, refunded bool) verdict {
 
 // guard locks the contract if the ledger contradicts a batch, or has not borne it out in half the dispute period.
 // Nothing can prove that a withdrawal does not exist, and a thief who can forge a batch can also silence the ledger.
-// So a custodian that is cut off from every validator for that long locks too.
+// So a custodian that is cut off from every validator for that long locks too. So does one that finds the contract short.
 func (p *program) guard(ctx context.Context) error {
 	s := p.chain.Load()
 	if s == nil {
@@ -66,6 +66,9 @@ func (p *program) guard(ctx context.Context) error {
 				complaint = fmt.Sprintf("the ledger has not borne out number %d in half the dispute period", number)
 			}
 		}
+	}
+	if since := p.shortSince.Load(); since != nil && time.Since(*since) > p.terms.DisputePeriod/2 && len(s.unpaid) > 0 {
+		complaint = cmp.Or(complaint, "the contract has held less than is owed for half the dispute period")
 	}
 	if err != nil { // the review was cut short, and clears nobody
 		maps.Copy(suspects, p.suspects)

@@ -20,8 +20,8 @@ type metrics struct {
 	succeeded              *prometheus.GaugeVec
 	failures, transactions *prometheus.CounterVec
 
-	locked, alarmed, unproved, seated, gas, blockTime, finalTime       prometheus.Gauge
-	balance, room, unpaid, overdue, uncredited, depositWait, unbatched prometheus.Gauge
+	locked, alarmed, unproved, shortfall, seated, gas, blockTime, finalTime prometheus.Gauge
+	balance, room, unpaid, overdue, uncredited, depositWait, unbatched      prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -40,6 +40,7 @@ func newMetrics() *metrics {
 	m.locked = gauge("locked", "1 if the contract is locked.")
 	m.alarmed = gauge("alarmed", "1 if the contract holds something that the ledger does not bear out.")
 	m.unproved = gauge("unproved", "Numbers in batches that this program has not proved yet.")
+	m.shortfall = gauge("shortfall_usd", "How much more is owed than the contract holds, beyond the setting unbacked.")
 	m.seated = gauge("seated", "1 if the hot key is one of the contract's signers.")
 	m.gas = gauge("gas_ether", "What the hot key has left for gas.")
 	m.blockTime = gauge("block_time_seconds", "The time of the EVM node's latest block.")

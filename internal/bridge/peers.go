@@ -9,6 +9,7 @@ import (
 	"iter"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,8 @@ type attestations struct {
 
 // attest signs the final deposits that have these numbers.
 func (p *program) attest(numbers []uint64) (attestations, error) {
-	if len(numbers) > depositsPerRound+1 || p.chain.Load() == nil {
+	repeats := len(slices.Compact(slices.Sorted(slices.Values(numbers)))) < len(numbers)
+	if repeats || len(numbers) > depositsPerRound+1 || p.chain.Load() == nil {
 		return attestations{}, errNotProved
 	}
 	answer := attestations{signature.KeyOf(p.Key), make([]attestation, len(numbers))}

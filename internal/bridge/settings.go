@@ -30,8 +30,10 @@ type Settings struct {
 	// Turn is how long each custodian does the sending. All should have the same.
 	Turn config.Duration `toml:"turn"`
 	// BatchEvery is the least time between batches that are not full, each of which costs gas.
-	BatchEvery config.Duration   `toml:"batch_every"`
-	EVM        contract.Contract `toml:"evm"`
+	BatchEvery config.Duration `toml:"batch_every"`
+	// Unbacked is how much of the ledger's money is known to have no tokens behind it. Any more locks the contract.
+	Unbacked unit.Micros       `toml:"unbacked"`
+	EVM      contract.Contract `toml:"evm"`
 }
 
 // Load reads a bridge.toml, and the files that it names.

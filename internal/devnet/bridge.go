@@ -127,6 +127,7 @@ func (s *sites) bridgeSetting() string {
 func (d *devnet) startBridge(ctx context.Context, services *sync.WaitGroup, key ed25519.PrivateKey) (err error) {
 	c := bridge.Custodian{Genesis: d.genesis, Key: key}
 	c.Validators, c.EVM, c.Turn.Duration = d.directory.Endpoints, d.directory.Bridge, time.Second
+	c.Unbacked = genesis.MaxMoney // the faucet makes money from nothing
 	if err := d.sites.fill(&c.Listen, &c.Admin); err != nil {
 		return err
 	}

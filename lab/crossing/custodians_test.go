@@ -27,7 +27,7 @@ import (
 func newSmallRig(t *testing.T) *rig {
 	r := newRig(t, plan{
 		validators: 1, custodians: 4, threshold: 3, turn: 400 * time.Millisecond, dispute: time.Minute,
-		blockClock: 15 * time.Second, ledgerBlock: 100 * unit.Millisecond,
+		blockClock: 15 * time.Second, ledgerBlock: 100 * unit.Millisecond, cuttable: true,
 	})
 	for i := range r.programs {
 		r.install(i)
@@ -85,8 +85,10 @@ func TestOneHonestProgramLocksOutAForgedBatch(t *testing.T) {
 	for name, forgery := range map[string]struct {
 		payees  []unit.Address // of $100 each, of which the ledger has one, to payee
 		refunds []bool
+		stalled bool
 	}{
 		"another payee":                  {payees: []unit.Address{thief}},
+		"while finality has stalled":     {payees: []unit.Address{thief}, stalled: true},
 		"no such withdrawal":             {payees: []unit.Address{payee, thief}},
 		"a refund of a credited deposit": {refunds: []bool{true}},
 	} {
@@ -105,9 +107,12 @@ func TestOneHonestProgramLocksOutAForgedBatch(t *testing.T) {
 			for _, to := range forgery.payees {
 				withdrawals = append(withdrawals, contract.Withdrawal{Account: alice, To: to, Amount: 100 * unit.USD})
 			}
+			r.await("the program to read the contract", func() bool { return strings.Contains(r.metrics(3), "halyard_bridge_seated 1") })
+			r.providers[3].stalled.Store(forgery.stalled)
 			must(t, r.forge("founder", withdrawals, forgery.refunds))
 			r.await("the lock", func() bool { return r.view().Locked })
 			r.await("the metrics", func() bool { return strings.Contains(r.metrics(3), "halyard_bridge_locked 1") })
+			r.providers[3].stalled.Store(false)
 			r.setBlockClock(r.blockClock)
 			r.halyard(1, "locked", "bridge claim 1 --wallet wallet.key")
 			r.halyard(1, "nothing was withdrawn", "bridge withdraw 5 %v", payee)
@@ -124,6 +129,30 @@ func TestOneHonestProgramLocksOutAForgedBatch(t *testing.T) {
 				t.Errorf("the contract is %+v, and the thief has %v", v, r.tokens(thief))
 			}
 		})
+	}
+}
+
+func TestMoneyMadeWithStolenAttestationKeysCannotLeave(t *testing.T) {
+	r := newSmallRig(t)
+	r.setBlockClock(time.Hour)
+	r.await("the chain's clock to be ahead", func() bool { return time.Until(r.view().Time()) > time.Hour })
+	r.setBlockClock(0) // the dispute cannot end, and the block stays fresh, however slow this machine is
+	thief := r.trader(testkit.Key("thief"), 0)
+	var attestations []envelope.Attestation
+	for i := range r.threshold {
+		attestations = append(attestations, client.Attest(r.genesis.AttestedChain(), uint8(i), testkit.CustodianKey(i), 7, thief.Account(), 500*unit.USD))
+	}
+	for _, action := range []envelope.Action{
+		client.Deposit(7, thief.Account(), 500*unit.USD, attestations...), client.Withdraw(500*unit.USD, testkit.Address("fence").String()),
+	} {
+		if !r.succeeds(thief.Do(t.Context(), action)) {
+			t.Fatal("the ledger refused the thief")
+		}
+	}
+	r.await("the lock", func() bool { return r.view().Locked })
+	r.await("the shortfall", func() bool { return strings.Contains(r.metrics(0), "halyard_bridge_shortfall_usd 500\n") })
+	if got := r.view().Balance; got != 1000*unit.USD {
+		t.Errorf("the contract holds %v", got)
 	}
 }
 

@@ -101,9 +101,10 @@ func link(from, to *machine, target string) string {
 
 // A provider is one custodian's view of the EVM node, which can fail or lag. It always limits the range of logs.
 type provider struct {
-	node  evm.Node
-	fails atomic.Bool
-	lag   atomic.Int64 // in blocks
+	node    evm.Node
+	fails   atomic.Bool
+	stalled atomic.Bool  // it no longer serves the finalized block
+	lag     atomic.Int64 // in blocks
 }
 
 func (p *provider) serve(t *testing.T) string {
@@ -118,7 +119,8 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Method string
 		Params []any
 	}
-	if json.Unmarshal(body, &request) != nil || p.fails.Load() && request.Method != "eth_sendRawTransaction" {
+	isStalled := p.stalled.Load() && bytes.Contains(body, []byte("finalized"))
+	if json.Unmarshal(body, &request) != nil || isStalled || p.fails.Load() && request.Method != "eth_sendRawTransaction" {
 		http.Error(w, "upstream error", http.StatusBadGateway)
 		return
 	}

@@ -204,7 +204,9 @@ func (r *rig) path(name string) string { return filepath.Join(r.dir, name) }
 // sender has the Ethereum key of that name, which is also in the file NAME.key.
 func (r *rig) sender(name string) *evm.Sender {
 	key := testkit.Wallet(name)
-	must(r.T, os.WriteFile(r.path(name+".key"), fmt.Appendf(nil, "0x%x\n", key[:]), 0o600))
+	if _, err := os.Stat(r.path(name + ".key")); err != nil { // a program may be reading one that is there
+		must(r.T, os.WriteFile(r.path(name+".key"), fmt.Appendf(nil, "0x%x\n", key[:]), 0o600))
+	}
 	s, err := r.chain.Fund(r.Context(), key)
 	must(r.T, err)
 	return s

@@ -1,0 +1,35 @@
+# Run with: promtool test rules deploy/bridge-alerts_test.yml
+rule_files: [bridge-alerts.yml]
+tests:
+  - name: all is well
+    interval: 1m
+    input_series:
+      - {series: 'up{job="halyard-bridge"}', values: 1x90}
+      - {series: halyard_bridge_alarmed, values: 0x90}
+      - {series: halyard_bridge_locked, values: 0x90}
+      - {series: halyard_bridge_unproved, values: 0 1 1 0x87}
+      - {series: halyard_bridge_shortfall_usd, values: 0 50 0x88}
+      - {series: halyard_bridge_block_time_seconds, values: 0+60x90}
+      - {series: halyard_bridge_finalized_time_seconds, values: -900+60x90}
+      - {series: halyard_bridge_gas_ether, values: 1x90}
+      - {series: halyard_bridge_seated, values: 1x90}
+      - {series: halyard_bridge_step_time_seconds, values: 0+60x90}
+      - {series: halyard_bridge_deposit_wait_seconds, values: 10x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[90m])', eval_time: 90m, exp_samples: []}
+
+  - name: all is wrong
+    interval: 1m
+    input_series:
+      - {series: 'up{job="halyard-bridge"}', values: 0x90}
+      - {series: halyard_bridge_alarmed, values: 1x90}
+      - {series: halyard_bridge_locked, values: 1x90}
+      - {series: halyard_bridge_unproved, values: 1x90}
+      - {series: halyard_bridge_shortfall_usd, values: 50x90}
+      - {series: halyard_bridge_block_time_seconds, values: 0x90}
+      - {series: halyard_bridge_gas_ether, values: 0x90}
+      - {series: halyard_bridge_seated, values: 0x90}
+      - {series: halyard_bridge_step_time_seconds, values: 0x90}
+      - {series: halyard_bridge_deposit_wait_seconds, values: 0+60x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 10}]}
