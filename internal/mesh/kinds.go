@@ -24,13 +24,13 @@ const (
 	KindForward // orders: a batch, from the relay to which it was entrusted
 	KindMissed  // control: word to an origin that its batch had to be pulled
 
-	// Package witness runs the round before a proposal.
-	KindBorrow  // control: a proposer's request for a cut
-	KindLoan    // control: the answer to a borrow
-	KindRequest // control: a proposer's request to match a cut and sign the result
-	KindVerdict // control: the answer to a request
-	KindFetch   // control: a proposer's request for the block that a witness signed
-	KindResult  // control: the answer to a fetch
+	// Package witness has a cut matched before its block is proposed.
+	_           // not used
+	_           // not used
+	KindRequest // control: a proposer's request to match a cut
+	_           // not used
+	_           // not used
+	_           // not used
 	_           // not used
 	_           // not used
 
@@ -85,12 +85,7 @@ var kindNames = [kindsEnd]string{
 	KindEntrust:       "entrust",
 	KindForward:       "forward",
 	KindMissed:        "missed",
-	KindBorrow:        "borrow",
-	KindLoan:          "loan",
 	KindRequest:       "request",
-	KindVerdict:       "verdict",
-	KindFetch:         "fetch",
-	KindResult:        "result",
 	KindWant:          "want",
 	KindOffer:         "offer",
 	KindGet:           "get",

@@ -11,8 +11,8 @@ import (
 func TestKindsKeepTheirNumbers(t *testing.T) {
 	for number, kind := range map[byte]Kind{
 		1: KindPush, 2: KindRelay, 3: KindServed, 4: KindAdvert, 5: KindPull,
-		6: KindForks, 7: KindEntrust, 8: KindForward, 9: KindMissed, 10: KindBorrow,
-		11: KindLoan, 12: KindRequest, 13: KindVerdict, 14: KindFetch, 15: KindResult,
+		6: KindForks, 7: KindEntrust, 8: KindForward, 9: KindMissed,
+		12: KindRequest,
 		18: KindWant, 19: KindOffer, 20: KindGet,
 		21: KindChunk, 22: KindBookless, 23: KindLedgerWant, 24: KindLedgerOffer, 25: KindLedgerGet,
 		26: KindLedgerChunk, 27: KindGetPage, 28: KindPage, 29: KindObserverWant, 30: KindAttestation,

@@ -40,7 +40,7 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	if b := a.recovery.ResetBlock(); b != nil {
 		return b.Txs()
 	}
-	if everyoneHasFailed(round, len(a.Genesis.Validators)) {
+	if a.givesUpOnCuts(unit.Height(height), round) {
 		return nil
 	}
 	// The last third of the engine's wait is left for the block to travel.
@@ -60,11 +60,14 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	return txs
 }
 
-// everyoneHasFailed reports whether a height has had a round for each validator, and some to spare. Voters may be
-// holding back every cut because their clocks differ. An empty block has no date, so it commits whatever they say.
-func everyoneHasFailed(round int32, validators int) bool {
-	const spareRounds = 4
-	return int(round) >= validators+spareRounds
+// givesUpOnCuts reports whether a proposer offers an empty block, which needs no witness and has no date. It does once
+// a height has long failed, and liars cannot be all that is wrong; or else once every validator has had a round.
+func (a *app) givesUpOnCuts(height unit.Height, round int32) bool {
+	const longFailure, spareRounds = 3 * time.Second, 4
+	outlook := monitor{a.node}.outlook(height)
+	sinceLastBlock := time.Since(a.started) - time.Duration(a.lastApplied.Load())
+	hasLongFailed := outlook.FailedRounds > 0 && sinceLastBlock >= longFailure
+	return hasLongFailed && !outlook.MayBeUnderAttack || int(round) >= len(a.Genesis.Validators)+spareRounds
 }
 
 func (a *app) Check(height uint64, txs [][]byte) error {
@@ -99,13 +102,25 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 	if err != nil || header.Reset {
 		return true
 	}
-	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitSigned(ctx, header.Hash())
-	isDue := witnessed && n.witness.AwaitDate(ctx, header.Time)
+	n.checkAhead(ctx, txs, header)
+	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitWitnessed(ctx, header.Hash())
+	isDue := witnessed && n.witness.AwaitDate(ctx, header.Time, header.Height)
 	if isDue && !n.witness.IsOutdated(header.Time, header.Height, monitor{n}.turn().Timeout) {
 		return true
 	}
 	<-ctx.Done()
 	return false
+}
+
+// checkAhead begins to check a block that this validator cannot witness, while it waits for the prevotes of those who can.
+func (n *node) checkAhead(ctx context.Context, txs [][]byte, header block.Header) {
+	if ctx.Err() != nil || !(monitor{n}).isUnready() {
+		return
+	}
+	parent := n.voter.Head.Load().State
+	if header.Parent == parent.Root() && header.Body == unit.Sum(txs[1]) {
+		n.voter.Rehearse(n.self, parent, &ledger.Result{Header: header, EncodedBody: txs[1]})
+	}
 }
 
 // Apply tells traders of a block at once. The engine has already stored it
@@ -116,7 +131,6 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
 	}
-	a.witness.Committing(proposer, d.Txs, time.Now())
 	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State
 	a.archive.PublishBlock(archive.Block{

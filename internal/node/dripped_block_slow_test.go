@@ -72,14 +72,10 @@ func (m dripMesh) Send(to int, kind mesh.Kind, msg []byte) bool {
 		return m.Network.Send(to, kind, msg)
 	}
 	switch kind {
-	case mesh.KindRelay, mesh.KindServed, mesh.KindLoan, mesh.KindOffer:
+	case mesh.KindRelay, mesh.KindServed, mesh.KindOffer:
 		return true
 	case mesh.KindRequest:
 		if m.committed() || (m.self == m.proposer && to != m.holder && to != m.mute) {
-			return true
-		}
-	case mesh.KindVerdict:
-		if m.committed() {
 			return true
 		}
 	case mesh.KindAdvert:

@@ -21,12 +21,18 @@ func TestGossipHurriesOnlyBeforeACarefulCut(t *testing.T) {
 	defer v.Close()
 	m := monitor{v.node}
 	r := m.turn().Rota
-	if m.wary() || m.MustBeCareful() || !m.IsCalm() {
+	if m.wary() || m.outlook(1).MustBeCareful {
 		t.Error("it takes care while all is well")
 	}
 	failed := r.Opener(0)
-	if m.Expect(engine.Turn{Rota: r, Height: 1, Round: 1}); !m.wary() || !m.MustBeCareful() || m.IsCalm() {
+	if m.Expect(engine.Turn{Rota: r, Height: 1, Round: 1, Excused: 1}); m.wary() || m.outlook(1).MustBeCareful {
+		t.Error("it takes care after a round whose proposer was down")
+	}
+	if m.Expect(engine.Turn{Rota: r, Height: 1, Round: 2, Excused: 1}); !m.wary() || !m.outlook(1).MustBeCareful {
 		t.Error("it takes no care after a failed round")
+	}
+	if m.outlook(2).MustBeCareful {
+		t.Error("it takes care for the cut after the one that ends the trouble")
 	}
 	r = r.After(rota.Block{Height: 1, Maker: r.Proposer(1)})
 	for height := uint64(2); height < 2*n; height++ {

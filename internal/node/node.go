@@ -110,7 +110,7 @@ type node struct {
 	outcomes *outcomes.Service
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
-	outlook  atomic.Pointer[outlook]
+	awaited  atomic.Pointer[engine.Turn] // the turn whose block is awaited
 	census   *census.Census
 
 	readIndex *readindex.Poller

@@ -88,7 +88,7 @@ func (w *rowOfTurns) showUp(idlers []int) {
 		w.t.Cleanup(func() { _ = control.Close() })
 		go func() {
 			for watch.Sleep(w.t.Context(), 300*time.Millisecond) == nil {
-				control.Broadcast(mesh.KindFetch, make([]byte, len(unit.Hash{})))
+				control.Broadcast(mesh.KindAdvert, nil)
 			}
 		}()
 	}
@@ -138,7 +138,7 @@ type cutKeeperLanes struct {
 
 func (l cutKeeperLanes) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	if l.armed.Load() {
-		l.taker() // for every cut, since one may be lent or given up
+		l.taker() // for every cut, since one may be given up
 	}
 	return l.Lanes.Choose(from, credits, room)
 }

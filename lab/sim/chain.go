@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -21,8 +22,9 @@ type chain struct {
 	// earlier had a quorum's votes in a round of this height that then failed.
 	earlier *proposal
 
-	rotas   []*rota.Rota // by height, from 1
-	mishaps float64      // how often a round fails for no reason, until the calm
+	rotas   []*rota.Rota               // by height, from 1
+	lastAye [genesis.MaxValidators]int // the last height at which each has voted for a block
+	mishaps float64                    // how often a round fails for no reason, until the calm
 }
 
 type proposal struct {
@@ -36,6 +38,7 @@ type proposal struct {
 type round struct {
 	height, number  int
 	proposal        *proposal
+	isDeclined      bool                    // by its proposer
 	votes           map[unit.Validator]bool // for the proposal, or else for nil
 	done            map[unit.Validator]bool // who is done waiting, or has the block
 	closing, closed bool
@@ -80,6 +83,7 @@ func (c *chain) vote(r *round, voter unit.Validator, yes bool) {
 	r.votes[voter] = yes
 	if yes {
 		r.proposal.ayes[voter] = true
+		c.lastAye[voter] = r.height
 	}
 	quorum := c.genesis.Validators.Quorum()
 	ayes := c.power(func(m *machine) bool { return r.votes[m.id] })

@@ -69,7 +69,11 @@ func (e *engine) timeoutLimit(round int) time.Duration {
 // turn describes a round of the height which is open here.
 func (e *engine) turn(round int) consensus.Turn {
 	timeout := min(e.rota().Timeout(int32(round)), e.timeoutLimit(round))
-	return consensus.Turn{Rota: e.rota(), Height: uint64(e.applied + 1), Round: int32(round), Timeout: timeout}
+	voters := make([]bool, len(e.machines))
+	for _, m := range e.machines {
+		voters[m.id] = e.chain.lastAye[m.id] >= e.applied-1
+	}
+	return consensus.Turn{Rota: e.rota(), Height: uint64(e.applied + 1), Round: int32(round), Timeout: timeout, Voters: voters}
 }
 
 func (e *engine) run() {
@@ -129,7 +133,10 @@ func (e *engine) play(r *round) {
 	e.Monitor.Expect(e.turn(r.number))
 	proposer := c.proposer(r.height, r.number)
 	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
-		r.proposal = e.propose(r, e.timeoutLimit(r.number))
+		r.isDeclined = e.rota().Failed(int32(r.number)) < rota.LikelyLiars && e.Monitor.Declines()
+		if !r.isDeclined {
+			r.proposal = e.propose(r, e.timeoutLimit(r.number))
+		}
 		e.change()
 	}
 	yes := false
@@ -222,7 +229,7 @@ func (e *engine) awaitProposal(r *round, proposer *machine) bool {
 		if quorumIsDone {
 			time.Sleep(e.latency(dice.OneOf(e.machines...))) // The last notice is on its way.
 		}
-		if (quorumIsDone || e.Absent(int(proposer.id))) && !arrived() {
+		if (quorumIsDone || r.isDeclined || e.Absent(int(proposer.id))) && !arrived() {
 			e.Monitor.Expect(e.turn(r.number + 1))
 			if e.chain.proposer(r.height, r.number+1) == e.machine {
 				e.Monitor.NextUp()

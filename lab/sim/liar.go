@@ -34,7 +34,7 @@ type liar struct {
 	forges       bool // blocks and prices
 	counterfeits bool // it passes off an empty book as every checkpoint
 	bluffs       bool // it claims a book, offers none and signs for no reset
-	perjures     bool // in the witness round
+	perjures     bool // it asks some witnesses to match another cut than it proposes
 
 	said  map[mesh.Kind][][]byte
 	twins map[unit.Hash]*lane.Batch // of its batches, in the fork
@@ -73,9 +73,9 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	case (kind == mesh.KindOffer || kind == mesh.KindBookless) && l.bluffs:
 		l.count("lies: bluffed a book")
 		return mesh.KindOffer, wire.AppendUint(wire.AppendBool(nil, true), uint64(0))
-	case kind >= mesh.KindLoan && kind <= mesh.KindVerdict && l.perjures && l.victims[to]:
-		l.count("lies: false cut or verdict")
-		return kind, l.perjure(kind, msg)
+	case kind == mesh.KindRequest && l.perjures && l.victims[to]:
+		l.count("lies: false cut")
+		return kind, l.perjure(msg)
 	case kind == mesh.KindOffer && l.counterfeits:
 		return kind, l.falseOffer(msg)
 	case kind == mesh.KindChunk && l.counterfeits:
@@ -151,26 +151,12 @@ func (l *liar) twin(raw []byte) *lane.Batch {
 	return l.twins[b.Hash]
 }
 
-// perjure alters a message of the witness round, and keeps it well formed and signed.
-func (l *liar) perjure(kind mesh.Kind, msg []byte) []byte {
-	switch r := wire.NewReader(msg); kind {
-	case mesh.KindLoan:
-		var loan witness.Loan
-		loan.Read(r)
-		l.bend(loan.Cut)
-		return loan.Append(nil)
-	case mesh.KindRequest:
-		var request witness.Request
-		request.Read(r)
-		l.bend(request.Cut)
-		return request.Append(nil)
-	default:
-		var verdict witness.Verdict
-		verdict.Read(r)
-		verdict.Signed, verdict.Header = dice.Chance(0.7), unit.Hash{} // on which all liars agree
-		verdict.Signature = signature.Sign(l.key, block.WitnessMessage(l.genesis.ChainID, verdict.Header))
-		return verdict.Append(nil)
-	}
+// perjure alters the cut of a request, and keeps it well formed.
+func (l *liar) perjure(msg []byte) []byte {
+	var request witness.Request
+	request.Read(wire.NewReader(msg))
+	l.bend(request.Cut)
+	return request.Append(nil)
 }
 
 // bend turns a cut onto the liar's fork, or has it leave out a lane.

@@ -10,10 +10,10 @@ const words = (text) => text.trim().split(/\s+/);
 export const FALSE_BLOCKS = words(`invent_fill overfill overdraw fill_expired fill_dead break_priority ignore_cancels censor
   replay_certificate omit_certificate forge_request tamper_request overfill_request fill_expired_request fill_cancelled_request`);
 export const SPOILED_TURNS = words(
-  `empty slow stall stall_inside stall_split stall_beyond withhold equivocate reencode unlevel_cut`,
+  `empty slow stall stall_inside stall_split stall_beyond withhold equivocate reencode unlevel_cut phantom_cut`,
 );
 export const ALWAYS_ON = words(`vote_all vote_none drop_orders junk_gossip false_report fork_lane withhold_batches false_stamps
-  false_prices false_witness absent_witness withhold_result false_loan bad_chunk beg_checkpoints drip_chunks relay_height twin`);
+  false_prices false_witness absent_witness withhold_precommit bad_chunk beg_checkpoints drip_chunks relay_height twin`);
 
 // Liars work out the keys of the accounts that trade for them from the seed of their plot.
 const PLOT_SEED = 1;

@@ -25,8 +25,7 @@ var (
 	Asked     = define("asked")     // a witness has the request
 	Read      = define("read")      // and its book and the gossip are ready
 	Matched   = define("matched")   // and it has the result
-	Certified = define("certified") // the proposer has f+1 signatures
-	Proposed  = define("proposed")  // and hands the block to consensus
+	Proposed  = define("proposed")  // the proposer hands the block to consensus
 	Received  = define("received")  // a voter has the block
 	Checked   = define("checked")   // and its verdict
 	Committed = define("committed") // and the 2/3+ signatures: fills are served from now on

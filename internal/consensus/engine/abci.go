@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 )
 
 // abciApp presents an App to CometBFT.
@@ -42,7 +43,7 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
 	able := a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
-	if !able || a.engine.lacksLockedBlock(at) {
+	if !able || a.engine.lacksLockedBlock(at) || a.engine.leavesTurn(at) {
 		a.engine.signer.declined.Store(&at)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
@@ -57,6 +58,13 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 		txs = nil
 	}
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+}
+
+// leavesTurn reports whether the app declines the turn at p, and may. After many failed turns nobody may be any
+// better placed, and the app must then offer at least an empty block.
+func (e *Engine) leavesTurn(p position) bool {
+	r := e.schedule.rotaOf(p.height)
+	return r != nil && r.Failed(p.round) < rota.LikelyLiars && e.cfg.Monitor.Declines()
 }
 
 // tooLateToPropose spares the app a block that nobody will vote on, and so spares

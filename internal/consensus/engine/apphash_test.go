@@ -3,8 +3,13 @@ package engine
 import (
 	"slices"
 	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -73,6 +78,42 @@ func TestAProposerThatHasFailedIsNotWaitedForAgain(t *testing.T) {
 	w.start(live...)
 	w.reach(20, live...)
 	w.checkProposers(live[0])
+}
+
+// declining is a validator that cannot witness.
+type declining struct{ trusting }
+
+func (declining) Declines() bool { return true }
+
+func TestAValidatorThatCannotWitnessLeavesItsTurnUnlessManyHaveFailed(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout, w.configs[i].Monitor = time.Hour, declining{}
+	}
+	w.start(w.all()...)
+	w.reach(1, w.all()...)
+	if d, _ := w.apps[0].block(1); d.Round < rota.LikelyLiars {
+		t.Errorf("the first block came in round %d", d.Round)
+	}
+}
+
+func TestOnlyThoseWhoVoteForBlocksCountAsVoters(t *testing.T) {
+	s := newSeenVotes(make([]types.Address, 4), signguard.PeerPowers{})
+	prevote := func(height int64, hash string) *cmtproto.Vote {
+		return &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, BlockID: cmtproto.BlockID{Hash: []byte(hash)}}
+	}
+	s.highest[1].noteVote(prevote(10, "block"))
+	s.highest[2].noteVote(prevote(8, "block"))
+	s.highest[2].noteVote(prevote(10, ""))
+	s.highest[3].noteVote(prevote(7, "block"))
+	if got := s.voters(0, 10); !slices.Equal(got, []bool{true, true, true, false}) {
+		t.Errorf("before its own vote, the voters are %v", got)
+	}
+	s.noteSent(prevote(10, "block"))
+	if got := s.voters(0, 10); !slices.Equal(got, []bool{true, true, false, false}) {
+		t.Errorf("after a block that not all have voted for, the voters are %v", got)
+	}
 }
 
 type turnWatcher struct {

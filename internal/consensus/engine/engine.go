@@ -106,7 +106,8 @@ type Engine struct {
 	held       atomic.Pointer[heldProposal]
 	unsaved    atomic.Pointer[heldProposal] // see saved.go
 	offered    atomic.Pointer[position]     // of the last proposal whose block has come
-	done       lastNotice                   // this validator's own
+	excused    excusedRounds
+	done       lastNotice // this validator's own
 	candidates *candidates
 	forwarded  position // the last round whose polka has been forwarded; see locks.go
 	stores     *stores

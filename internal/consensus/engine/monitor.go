@@ -19,6 +19,8 @@ type Monitor interface {
 	Activity(proposer int) rota.Activity
 	// Expect names the turn whose block is awaited from now on. Heights that have no rota are left out.
 	Expect(Turn)
+	// Declines reports whether this validator would rather leave its turn to the next proposer.
+	Declines() bool
 	// NextUp says that this validator has given up the round before its own.
 	NextUp()
 	// Caught delivers a proven lie.
@@ -31,6 +33,10 @@ type Turn struct {
 	Height  uint64
 	Round   int32
 	Timeout time.Duration
+	// Excused counts the height's earlier rounds whose proposers were down or declined. No cut was to blame for those.
+	Excused int
+	// Voters says of each validator whether it has prevoted for a block lately.
+	Voters []bool
 }
 
 // trusting is the Monitor of a Config that has none.
@@ -38,6 +44,7 @@ type trusting struct{}
 
 func (trusting) Activity(int) rota.Activity { return rota.Idle }
 func (trusting) Expect(Turn)                {}
+func (trusting) Declines() bool             { return false }
 func (trusting) NextUp()                    {}
 func (trusting) Caught(conduct.Lie)         {}
 

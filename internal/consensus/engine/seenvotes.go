@@ -40,6 +40,7 @@ type seenVotes struct {
 type highestSigned struct {
 	prevote, precommit *cmtproto.Vote
 	proposal           *cmtproto.Proposal
+	lastAye            position // of its highest prevote for a block
 }
 
 func newSeenVotes(addresses []types.Address, powers signguard.PeerPowers) *seenVotes {
@@ -91,6 +92,9 @@ func (h *highestSigned) noteVote(vote *cmtproto.Vote) {
 	}
 	if roundOf(vote).after(roundOf(*kept)) {
 		*kept = vote
+	}
+	if vote.Type == cmtproto.PrevoteType && len(vote.BlockID.Hash) > 0 && roundOf(vote).after(h.lastAye) {
+		h.lastAye = roundOf(vote)
 	}
 }
 
@@ -156,12 +160,27 @@ func (s *seenVotes) gaveUp(validator int, p position) bool {
 	return vote.Round > p.round
 }
 
-// prevotedForABlock reports whether a validator's last prevote is of the round at p, and is not for nil.
+// prevotedForABlock reports whether a validator's last prevote for a block is of the round at p.
 func (s *seenVotes) prevotedForABlock(validator int, p position) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	vote := s.highest[validator].prevote
-	return vote != nil && roundOf(vote) == p && len(vote.BlockID.Hash) > 0
+	return s.highest[validator].lastAye == p
+}
+
+// voters says of each validator whether it has prevoted for a block at one of the two heights before that one. Once
+// this validator has done so at that height itself, only those count who have done as much.
+func (s *seenVotes) voters(self int, height int64) []bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since := position{height: height - 2}
+	if s.sent.lastAye.height == height {
+		since = s.sent.lastAye
+	}
+	voters := make([]bool, len(s.highest))
+	for v, highest := range s.highest {
+		voters[v] = v == self || !since.after(highest.lastAye)
+	}
+	return voters
 }
 
 // quorumIn returns votes of one kind that a quorum has cast at p, if there are such. It needs s.mu.

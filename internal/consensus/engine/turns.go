@@ -108,6 +108,9 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		}
 		if why := e.reasonToGiveUp(w, proposer); why != noReason {
 			e.cfg.Logger.Info("giving up on a proposer", "proposer", proposer, "reason", why, "height", w.at.height, "round", w.at.round)
+			if why == unreachable || why == declined {
+				e.excused.note(w.at)
+			}
 			e.expectNextRound(w.at)
 			timeOut()
 			return
@@ -226,8 +229,36 @@ func (e *Engine) expectNextRound(p position) {
 
 func (e *Engine) announceTurn(p position) {
 	if r := e.schedule.rotaOf(p.height); r != nil {
-		e.cfg.Monitor.Expect(Turn{Rota: r, Height: uint64(p.height), Round: p.round, Timeout: e.timeout(p)})
+		e.cfg.Monitor.Expect(Turn{
+			Rota: r, Height: uint64(p.height), Round: p.round, Timeout: e.timeout(p),
+			Excused: e.excused.count(p.height), Voters: e.seen.voters(e.self, p.height),
+		})
 	}
+}
+
+// excusedRounds counts the rounds of the newest height that were given up for want of a proposer. It is safe for concurrent use.
+type excusedRounds struct {
+	mu     sync.Mutex
+	height int64
+	rounds int
+}
+
+func (x *excusedRounds) note(p position) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.height != p.height {
+		x.height, x.rounds = p.height, 0
+	}
+	x.rounds++
+}
+
+func (x *excusedRounds) count(height int64) int {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.height != height {
+		return 0
+	}
+	return x.rounds
 }
 
 // reachable reports whether a validator has been heard from lately, and its connection has not closed.

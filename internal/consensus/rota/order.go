@@ -22,6 +22,9 @@ func (r *Rota) Opener(ahead int) int { return r.openers[ahead] }
 // Proposer returns the proposer in a round of the open height.
 func (r *Rota) Proposer(round int32) int { return r.order[int(round)%len(r.order)] }
 
+// Proposers lists those of the open height by round. The caller must not change the list.
+func (r *Rota) Proposers() []int { return r.order }
+
 // IsPassedOver reports whether a validator opens no heights for a reason that its operator should look into: it is
 // not ready, or it rests after repeated failures. Any validator may have to rest now and then.
 func (r *Rota) IsPassedOver(v int) bool {

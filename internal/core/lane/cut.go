@@ -187,20 +187,6 @@ func (s *Store) FirstFailedAt(origin unit.Validator, from block.Tip, passes func
 	return never
 }
 
-// WaitingSince is the time by which most lanes had a batch here that the cut leaves out. It is far in the future if
-// most have none. Liars' lanes are too few to move it.
-func (s *Store) WaitingSince(cut block.Cut) unit.Time {
-	times := make([]unit.Time, len(s.lanes))
-	for i, l := range s.lanes {
-		times[i] = never
-		if left := l.successor(cut[i]); left != nil {
-			times[i] = left.linked
-		}
-	}
-	slices.Sort(times)
-	return times[len(times)/2]
-}
-
 // An Omission is a stretch of one lane that a cut should have read.
 type Omission struct {
 	Want

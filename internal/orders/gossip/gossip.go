@@ -258,13 +258,6 @@ func (g *Gossip) Fallback(from block.Cut, credits lane.Credits, room lane.Work) 
 	return g.store.Fallback(from, credits, room)
 }
 
-// LeftWaiting is how long the batches above a cut have been here; see lane.Store.WaitingSince.
-func (g *Gossip) LeftWaiting(cut block.Cut) time.Duration {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return max(g.now()-g.store.WaitingSince(cut), 0).Duration()
-}
-
 // A reader is a call of Read that is waiting.
 type reader struct {
 	walk   *lane.Walk

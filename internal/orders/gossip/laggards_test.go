@@ -38,34 +38,35 @@ func holdingTwoEach(t *testing.T, advertised [6]int) *Gossip {
 func TestACutCanStopAtWhatEnoughValidatorsHold(t *testing.T) {
 	const ever = 24 * time.Hour
 	for name, c := range map[string]struct {
-		advertised   [6]int
-		longest      time.Duration
-		read         uint64 // of every lane
-		needsLaggard bool
-		isHeld       bool
+		advertised [6]int
+		longest    time.Duration
+		read       uint64 // of every lane
+		silent     []int  // those that do not vote, or nil if that is not known
 	}{
-		"nobody lags":                     {[6]int{2, 2, 2, 2, 2, 2}, ever, 2, false, true},
-		"one lags":                        {[6]int{2, 2, 2, 2, 2, 0}, ever, 2, false, true},
-		"two are down":                    {[6]int{2, 2, 2, 2, -1, -1}, ever, 2, false, true},
-		"two lag, and two others may lie": {[6]int{2, 2, 2, 2, 1, 0}, ever, 1, true, true},
-		"two lag, and two are down":       {[6]int{2, 2, 1, 1, -1, -1}, ever, 1, true, true},
-		"liars advertise nothing":         {[6]int{2, 2, 2, 2, 0, 0}, 2 * time.Hour, 1, true, false},
+		"nobody lags":                     {[6]int{2, 2, 2, 2, 2, 2}, ever, 2, nil},
+		"one lags":                        {[6]int{2, 2, 2, 2, 2, 0}, ever, 2, nil},
+		"two are down":                    {[6]int{2, 2, 2, 2, -1, -1}, ever, 2, nil},
+		"two lag, and two others may lie": {[6]int{2, 2, 2, 2, 1, 0}, ever, 1, nil},
+		"two lag, and two are down":       {[6]int{2, 2, 1, 1, -1, -1}, ever, 1, nil},
+		"liars advertise nothing":         {[6]int{2, 2, 2, 2, 0, 0}, 2 * time.Hour, 1, nil},
+		"liars only pretend to lag":       {[6]int{2, 2, 2, 2, 0, 0}, ever, 2, []int{}},
+		"two lag, and one does not vote":  {[6]int{2, 2, 2, 2, 1, 0}, ever, 2, []int{1}},
+		"two lag, and two do not vote":    {[6]int{2, 2, 2, 2, 1, 0}, ever, 1, []int{1, 2}},
+		"too few are known to vote":       {[6]int{2, 2, 2, 2, 2, 2}, ever, 2, []int{1, 2, 3, 4, 5, 6}},
 	} {
 		g := holdingTwoEach(t, c.advertised)
 		from := make(block.Cut, len(g.peers))
-		credits := g.OnlyHeld(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)), c.longest)
+		var voters []bool
+		for v := 0; c.silent != nil && v < len(from); v++ {
+			voters = append(voters, !slices.Contains(c.silent, v))
+		}
+		credits := g.OnlyHeld(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)), voters, c.longest)
 		cut := g.Choose(from, credits, lane.MaxBlockWork)
 		if slices.ContainsFunc(cut[1:], func(tip block.Tip) bool { return tip.Number != c.read }) {
 			t.Errorf("if %s, the cut is %v; want %d batches of each lane", name, cut, c.read)
 		}
 		if err := g.Judge(from, cut, nil); err != nil {
 			t.Errorf("if %s: %v", name, err)
-		}
-		if got := g.NeedsLaggard(from); got != c.needsLaggard {
-			t.Errorf("if %s, NeedsLaggard is %v", name, got)
-		}
-		if got := g.IsHeld(from, cut); got != c.isHeld {
-			t.Errorf("if %s, IsHeld is %v", name, got)
 		}
 	}
 }
@@ -97,25 +98,6 @@ func TestAHeldBackLaneIsReadIfMostWitnessesWouldInsistOnIt(t *testing.T) {
 		cut := g.Choose(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)), lane.MaxBlockWork)
 		if got := cut[1] == busy.Tip; got != c.isRead {
 			t.Errorf("if %s, that the lane's old batches are read is %v", name, got)
-		}
-	}
-}
-
-func TestASmallerCutHelpsOnlyIfSomePeerHoldsJustThat(t *testing.T) {
-	for name, c := range map[string]struct {
-		advertised [6]int
-		helps      bool
-	}{
-		"all hold the whole":                      {[6]int{2, 2, 2, 2, 2, 2}, false},
-		"the rest hold neither, or are down":      {[6]int{2, 2, 0, 0, -1, -1}, false},
-		"one lacks only what the part leaves out": {[6]int{2, 2, 2, 2, 2, 1}, true},
-	} {
-		g := holdingTwoEach(t, c.advertised)
-		upTo := func(number uint64) block.Cut {
-			return slices.Repeat(block.Cut{{Incarnation: 1, Number: number}}, len(g.peers))
-		}
-		if got := g.HoldsOnlyPart(upTo(0), upTo(1), upTo(2)); got != c.helps {
-			t.Errorf("if %s, HoldsOnlyPart is %v", name, got)
 		}
 	}
 }

@@ -65,8 +65,8 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 	return batches
 }
 
-// Remind sends a proposer the batches for which Judge refused its cut, so that
-// its next cut can hold them. Pulling is not enough: a liar may have given them
+// Remind sends a proposer the batches for which Judge refused the last cut, so that
+// its own can hold them. Pulling is not enough: a liar may have given them
 // to this validator alone, while other liars keep the proposer's pulls busy.
 func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits) {
 	if proposer == g.cfg.Self || !g.canServe(proposer) {
@@ -94,7 +94,7 @@ func (g *Gossip) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Wan
 		}
 	}
 	if omitted >= validators.OneHonest() {
-		return nil // Liars alone cannot cause that. The proposer is behind, and will borrow a cut.
+		return nil // Liars alone cannot cause that. The last proposer was behind.
 	}
 	return wants
 }
@@ -112,7 +112,7 @@ func (g *Gossip) honestHolders(b *lane.Batch) int {
 }
 
 // Spread passes on the batches between two cuts that few others have. A witness
-// calls it before it signs, since it may be their only honest holder, and books would
+// calls it before it prevotes, since it may be their only honest holder, and books would
 // have to wait if it went down. It sends nothing for batches that came straight from their origins in good time.
 func (g *Gossip) Spread(from, to block.Cut) {
 	g.mu.Lock()

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -37,13 +38,17 @@ func (r *roomRecorder) Fallback(from block.Cut, _ lane.Credits, room lane.Work) 
 	return from
 }
 
+func (*roomRecorder) OnlyHeld(_ block.Cut, credits lane.Credits, _ []bool, _ time.Duration) lane.Credits {
+	return credits
+}
+
 // TestTheFallbackIsLevelInWhateverOrderABacklogCame, in package lane, shows why that is the room which it needs.
 func TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall(t *testing.T) {
 	g := testkit.Genesis(4, 1)
 	starved := after(ledger.New(g), 1, unit.TimeOf(g.Time)+unit.Second, 20_000)
 	lanes := new(roomRecorder)
-	s := New(Config{Genesis: g, Lanes: lanes, Control: deafMesh{}, Outlook: new(outlook)})
-	s.fallback(voter.Head{Height: 1, State: starved})
+	s := New(Config{Genesis: g, Lanes: lanes, Control: deafMesh{}, Outlook: func(unit.Height) Outlook { return Outlook{FailedRounds: 2} }})
+	s.cutAfter(voter.Head{Height: 1, State: starved})
 	if lanes.room < lane.MaxBlockWork {
 		t.Errorf("it may read %d, and the quotas come to %d", lanes.room, lane.MaxBlockWork)
 	}

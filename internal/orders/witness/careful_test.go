@@ -12,8 +12,7 @@ import (
 
 // wasteATurn has the validator find a proposer overdue.
 func (v *validator) wasteATurn() {
-	v.outlook().attacked.Store(true)
-	v.outlook().careful.Store(true)
+	v.outlook.Store(Outlook{FailedRounds: 1, MayBeUnderAttack: true, MustBeCareful: true})
 }
 
 // nothingHasSpread is gossip that knows of no other holder of any batch.
@@ -28,11 +27,14 @@ func TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread(t *testing.T) {
 	v.Lanes = nothingHasSpread{v.Lanes}
 	head := v.Head.Load()
 	readsLane1 := func(cut block.Cut) bool { return cut[1] != head.State.Cut()[1] }
-	if !readsLane1(v.choose(head)) || !readsLane1(v.fallback(head)) {
+	twoFailed := head
+	twoFailed.Idle = 2
+	if !readsLane1(v.cutAfter(head)) || !readsLane1(v.cutAfter(twoFailed)) {
 		t.Error("cuts are held back while all is well")
 	}
 	v.wasteATurn()
-	if readsLane1(v.choose(head)) || readsLane1(v.fallback(head)) {
+	twoFailed.Idle = 1
+	if readsLane1(v.cutAfter(head)) || readsLane1(v.cutAfter(twoFailed)) {
 		t.Error("after a wasted turn, a cut still names what only its proposer may have")
 	}
 }
@@ -44,11 +46,11 @@ func TestInARowACutGetsNoVoteBeforeItsTime(t *testing.T) {
 	cancel()
 	now := unit.TimeOf(time.Now())
 	ahead := now + 3600*unit.Second
-	if !v.AwaitDate(ended, ahead) {
+	if !v.AwaitDate(ended, ahead, 1) {
 		t.Error("a cut waits for its time while all is well")
 	}
 	v.wasteATurn()
-	if v.AwaitDate(ended, ahead) || !v.AwaitDate(ended, now) {
+	if v.AwaitDate(ended, ahead, 1) || !v.AwaitDate(ended, now, 1) {
 		t.Error("in a row, a cut does not wait for exactly its time")
 	}
 }
@@ -58,11 +60,11 @@ func TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing(t *testing.T) {
 	v.Lanes = allHasSpread{v.Lanes}
 	head := v.Head.Load()
 	head.Idle = emptyBlocksPerRenewal - 1
-	if v.firstCut(head)[1] != head.State.Cut()[1] {
+	if v.cutAfter(head)[1] != head.State.Cut()[1] {
 		t.Error("a stall that liars cannot explain does not renew the credit")
 	}
 	v.wasteATurn()
-	if v.firstCut(head)[1] == head.State.Cut()[1] {
+	if v.cutAfter(head)[1] == head.State.Cut()[1] {
 		t.Error("in a row, the cut reads nothing")
 	}
 }

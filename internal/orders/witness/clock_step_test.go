@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -12,33 +11,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func TestAProposerGetsBlocksOnceItsClockIsRightAgain(t *testing.T) {
-	for name, off := range map[string]time.Duration{"control": 0, "ahead": time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t)
-			n.commit(0)
-			// This is what one turn leaves behind, if the clock was off by so much just then.
-			n.validators[0].lastRequest = unit.TimeOf(time.Now().Add(off))
-
-			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-			defer cancel()
-			if _, err := n.validators[0].Propose(ctx); err != nil {
-				t.Errorf("with its clock right again, it has no block: %v", err)
-			}
-		})
-	}
-}
-
 func TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsRight(t *testing.T) {
 	n := newNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
 	late := n.validators[1]
 	first := n.propose(0)
-	meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(late.signedHeaders.Load()) > 0 })
+	meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(late.witnessed.Load()) > 0 })
 	n.decide(0, first)
-	before := late.signedHeaders.Load()
+	before := late.witnessed.Load()
 
 	late.restart.begin(unit.TimeOf(time.Now().Add(time.Hour)))
-	for end := time.Now().Add(20 * time.Second); slices.Equal(late.signedHeaders.Load(), before); n.commit(0) {
+	for end := time.Now().Add(20 * time.Second); slices.Equal(late.witnessed.Load(), before); n.commit(0) {
 		if time.Now().After(end) {
 			t.Fatal("it has witnessed nothing for 20 s, though the chain has gone on")
 		}
@@ -51,13 +33,13 @@ func TestAValidatorThatStartedWithItsClockBehindStillWaitsForAHalt(t *testing.T)
 			n := newNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
 			restarted := n.validators[1]
 			first := n.propose(0)
-			meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(restarted.signedHeaders.Load()) > 0 })
+			meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(restarted.witnessed.Load()) > 0 })
 			n.decide(0, first)
 
 			restarted.restart.begin(unit.TimeOf(time.Now().Add(off)))
 			head := restarted.Head.Load()
-			q := &request{Time: head.Earliest(), Cut: head.State.Cut()}
-			if _, _, err := restarted.desks[0].match(t.Context(), nil, head, q, q.Time); !errors.Is(err, errAbstain) {
+			q := &Request{Time: head.Earliest(), Cut: head.State.Cut()}
+			if _, _, err := restarted.desks[0].match(t.Context(), nil, head, &question{Request: q, asked: q.Time}); !errors.Is(err, errAbstain) {
 				t.Errorf("it did not abstain from a cut that follows the last at once: %v", err)
 			}
 		})

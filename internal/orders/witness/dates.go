@@ -23,9 +23,9 @@ func IsPremature(cut unit.Time) bool {
 
 // AwaitDate reports whether a cut of that time may begin a vote before ctx ends. After a wasted turn it may not until
 // its time has come. The next turn begins an interval after that time, so each liar could otherwise put it off.
-func (s *Service) AwaitDate(ctx context.Context, cut unit.Time) bool {
+func (s *Service) AwaitDate(ctx context.Context, cut unit.Time, height unit.Height) bool {
 	early := time.Until(cut.Clock())
-	return early <= 0 || !s.Outlook.MayBeUnderAttack() || watch.Sleep(ctx, early) == nil
+	return early <= 0 || !s.Outlook(height).MayBeUnderAttack || watch.Sleep(ctx, early) == nil
 }
 
 // IsOutdated reports whether a cut of that time is too old to begin a vote, given the round's timeout.

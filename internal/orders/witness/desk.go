@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,11 +12,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/match"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -24,8 +23,9 @@ const (
 	// tighter, because the next block must wait for a time set in the future.
 	maxAhead  = 500 * unit.Millisecond
 	maxBehind = 3 * unit.Second
-	// maxQuestions bounds the work that a proposer can ask for in one round.
-	maxQuestions = 2 * maxAttempts
+	// maxQuestions bounds the work that a proposer can ask for in one round. An honest one asks again only if its
+	// early cut has lost its parent or grown old.
+	maxQuestions = 3
 	// maxWork is how long a witness waits for what it needs to answer one question. A match that has begun is finished.
 	maxWork = 5 * time.Second
 	// A question from a round not yet reached here is held for as long as an early round may last. The proposer
@@ -38,7 +38,7 @@ const (
 	longMatch = 125 * time.Millisecond
 )
 
-// errAbstain is a witness's silence: it cannot tell, or it was not asked properly.
+// errAbstain says that a witness cannot tell, or it was not asked properly.
 var errAbstain = errors.New("abstaining")
 
 // desk serves one proposer, one question at a time. A new question replaces
@@ -46,19 +46,19 @@ var errAbstain = errors.New("abstaining")
 type desk struct {
 	*Service
 	proposer   unit.Validator
-	inbox      *watch.Value[any]            // the newest *borrow or *arrival
-	signed     atomic.Pointer[match.Result] // until it is fetched or its height is decided
-	firstMatch atomic.Pointer[timedMatch]   // of the proposer's latest turn
+	inbox      *watch.Value[*question]    // the newest
+	firstMatch atomic.Pointer[timedMatch] // of the proposer's latest turn
 
 	turn      turn // only serve uses these
 	questions int
 	matches   int // those of the questions whose cuts were matched
 }
 
-// An arrival is a request and the time at which it came, which may be long before the desk is free for it.
-type arrival struct {
-	*request
-	at unit.Time
+// A question is a request and the time at which it came, which may be long before the desk is free for it.
+type question struct {
+	*Request
+	asked  unit.Time
+	answer func(*match.Result, error) // is called once at most, and must not block
 }
 
 type turn struct {
@@ -67,31 +67,28 @@ type turn struct {
 }
 
 func newDesk(s *Service, proposer unit.Validator) *desk {
-	return &desk{Service: s, proposer: proposer, inbox: watch.New[any](nil)}
+	return &desk{Service: s, proposer: proposer, inbox: watch.New[*question](nil)}
+}
+
+// ask gives the desk a request. No answer comes if a later request replaces it before it is taken up.
+func (d *desk) ask(request *Request, answer func(*match.Result, error)) {
+	d.inbox.Store(&question{request, unit.TimeOf(time.Now()), answer})
 }
 
 func (d *desk) serve(ctx context.Context, turns Turns) error {
-	var last any
+	var last *question
 	for {
-		question, err := d.inbox.Await(ctx, func(q any) bool { return q != last })
+		q, err := d.inbox.Await(ctx, func(newest *question) bool { return newest != last })
 		if err != nil {
 			return err
 		}
-		last = question
-		current, stop := context.WithCancel(ctx)
+		last = q
+		work, stop := context.WithTimeout(ctx, maxWork)
 		go func() {
-			_, _ = d.inbox.Await(current, func(q any) bool { return q != question })
+			_, _ = d.inbox.Await(work, func(newest *question) bool { return newest != q })
 			stop()
 		}()
-		work, stopWork := context.WithTimeout(current, maxWork)
-		switch q := question.(type) {
-		case *borrow:
-			d.lend(work, turns, q)
-		case *arrival:
-			d.witness(work, turns, q.request, q.at)
-			d.holdSigned(current)
-		}
-		stopWork()
+		d.witness(work, turns, q)
 		stop()
 	}
 }
@@ -134,65 +131,58 @@ func (d *desk) awaitTurn(ctx context.Context, turns Turns, height unit.Height) b
 	return false
 }
 
-func (d *desk) lend(ctx context.Context, turns Turns, q *borrow) {
-	if head, ok := d.ready(ctx, turns, q.slot); ok && !d.Lanes.Behind() {
-		d.send(d.proposer, mesh.KindLoan, (&loan{q.slot, d.choose(head)}).Append(nil))
-	}
-}
-
-func (d *desk) witness(ctx context.Context, turns Turns, q *request, asked unit.Time) {
+func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	milestone.Asked.Passed(q.Time)
 	head, ok := d.ready(ctx, turns, q.slot)
 	if !ok {
+		q.answer(nil, errAbstain)
 		return
 	}
-	matched, took, err := d.match(ctx, turns, head, q, asked)
+	matched, took, err := d.match(ctx, turns, head, q)
 	if errors.Is(err, replica.ErrMoved) { // the parent's trial was undone, but it may still commit
 		d.matches--
 		if head, ok = d.parentOf(ctx, q.slot); ok {
-			matched, took, err = d.match(ctx, turns, head, q, asked)
+			matched, took, err = d.match(ctx, turns, head, q)
 		}
 	}
-	if errors.Is(err, errAbstain) || errors.Is(err, replica.ErrMoved) {
-		return
-	}
 	if err != nil {
-		d.Logger.Info("refused to witness", "height", q.Height, "proposer", d.proposer, "why", err)
-		d.send(d.proposer, mesh.KindVerdict, (&verdict{Request: q.Time}).Append(nil))
+		q.answer(nil, err)
+		d.refuse(ctx, head, q.Request, err)
 		return
 	}
 	d.timing.matched(took)
 	d.Lanes.Spread(head.State.Cut(), q.Cut)
-	d.signed.Store(matched)
 	d.Rehearse(d.proposer, head.State, matched.Result)
-	hash := matched.Header.Hash()
-	d.noteSigned(hash)
-	sig := signature.Sign(d.Key, block.WitnessMessage(d.Genesis.ChainID, hash))
-	d.send(d.proposer, mesh.KindVerdict, (&verdict{q.Time, true, hash, sig}).Append(nil))
+	d.noteWitnessed(matched.Header.Hash())
+	q.answer(matched, nil)
 	if took >= longMatch {
 		d.prepareNext(ctx, turns, voter.Head{Height: q.Height, State: matched.State})
 	}
 }
 
-// holdSigned keeps the block that has just been signed, if any, for the proposer to fetch. It returns when that
-// height is decided, and at the latest after maxWork and the time that slower witnesses may need.
-func (d *desk) holdSigned(ctx context.Context) {
-	matched := d.signed.Load()
-	if matched == nil {
+// refuse logs why a cut was not witnessed. If it was not level, the next round's proposer is sent what it left out.
+func (d *desk) refuse(ctx context.Context, head voter.Head, q *Request, why error) {
+	if errors.Is(why, errAbstain) || errors.Is(why, replica.ErrMoved) {
 		return
 	}
-	defer d.signed.Store(nil)
-	height := matched.Header.Height
-	ctx, cancel := context.WithTimeout(ctx, maxWork+slowestWitness*d.matchTime(height))
-	defer cancel()
-	_, _ = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= height })
+	d.Logger.Info("refused to witness", "height", q.Height, "proposer", d.proposer, "why", why)
+	for errors.Is(why, lane.ErrNotLevel) && d.Head.Load().Height < q.Height {
+		if proposers := d.Outlook(q.Height).Proposers; proposers != nil {
+			next := proposers[(slices.Index(proposers, int(d.proposer))+1)%len(proposers)]
+			d.Lanes.Remind(unit.Validator(next), head.State.Cut(), q.Cut, head.State.Budget().Credits())
+			return
+		}
+		if watch.Sleep(ctx, turnPoll) != nil {
+			return
+		}
+	}
 }
 
-// prepareNext begins the round after a block that has only been witnessed, if
+// prepareNext begins the block after a block that has only been witnessed, if
 // that is this validator's. It waits for the block before to commit, since a
 // book holds only two that have not.
 //
-// Behind proposers that are passed over, one validator has several heights in a row.
+// In a small network one validator may have several heights in a row.
 // It does not begin on its own block here, since that would drop the block unproposed.
 func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Head) {
 	if d.proposer == d.Self {
@@ -209,37 +199,32 @@ func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Hea
 	}
 }
 
-// match judges the cut of a request that arrived at the time asked, and matches
-// it while its batches are saved. It then saves the outcomes. It also returns how long the matching took.
-func (d *desk) match(
-	ctx context.Context, turns Turns, head voter.Head, q *request, asked unit.Time,
-) (*match.Result, time.Duration, error) {
+// match judges a question's cut, and matches it while its batches are saved. It then saves the outcomes. It also
+// returns how long the matching took.
+func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *question) (*match.Result, time.Duration, error) {
 	d.restart.followClock()
-	switch n := len(d.Genesis.Validators); {
-	case len(q.Cut) != n || int(q.Source) >= n:
+	switch {
+	case len(q.Cut) != len(d.Genesis.Validators):
 		return nil, 0, errors.New("the cut is not for this validator set")
 	case q.Time < head.Earliest():
 		return nil, 0, errors.New("the cut comes too soon after the last")
-	case q.Time > asked+maxAhead || q.Time < asked-maxBehind:
-		return nil, 0, fmt.Errorf("the cut's time is %v from this clock", (q.Time - asked).Duration())
+	case q.Time > q.asked+maxAhead || q.Time < q.asked-maxBehind:
+		return nil, 0, fmt.Errorf("the cut's time is %v from this clock", (q.Time - q.asked).Duration())
 	case d.restart.forbids(head.State, q.Time):
 		return nil, 0, errAbstain
 	}
 	from := head.State.Cut()
-	beganReading := time.Now()
-	span, err := d.Lanes.Read(ctx, from, q.Cut, q.Source)
+	span, err := d.Lanes.Read(ctx, from, q.Cut, d.proposer)
 	if ctx.Err() != nil {
 		return nil, 0, errAbstain
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	readTook := time.Since(beganReading)
 	milestone.Read.Passed(q.Time)
 	if err := d.judge(from, q.Cut, head.State.Budget().Credits()); err != nil {
 		return nil, 0, err
 	}
-	d.lastMatched(q.slot).Store(&takenUp{*q, d.proposer})
 	d.matches++
 	if d.matches == 1 {
 		defer d.timeMatch(q.Height)()
@@ -257,7 +242,6 @@ func (d *desk) match(
 		return nil, 0, err
 	}
 	d.restart.witnessed(q.Time)
-	d.timing.read(readTook)
 	milestone.Matched.Passed(q.Time)
 	return matched, took, nil
 }
@@ -281,13 +265,5 @@ func (d *desk) judge(from, to block.Cut, credits lane.Credits) error {
 	if errors.Is(err, lane.ErrUnverified) || d.Lanes.Behind() {
 		return errAbstain
 	}
-	d.Lanes.Remind(d.proposer, from, to, credits)
 	return err
-}
-
-// deliver sends the proposer the block that this witness signed, once.
-func (d *desk) deliver(header unit.Hash) {
-	if m := d.signed.Load(); m != nil && m.Header.Hash() == header && d.signed.CompareAndSwap(m, nil) {
-		d.send(d.proposer, mesh.KindResult, (&result{m.Header, m.EncodedBody}).Append(nil))
-	}
 }

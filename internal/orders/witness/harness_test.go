@@ -2,12 +2,14 @@ package witness
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -35,8 +37,9 @@ type network struct {
 
 type validator struct {
 	*Service
-	voter  *voter.Voter
-	gossip *gossip.Gossip
+	voter   *voter.Voter
+	gossip  *gossip.Gossip
+	outlook *watch.Value[Outlook] // what the test tells it about the turns
 }
 
 func (n *network) MayPropose(v int, _ uint64) bool { return int64(v) == n.proposer.Load() }
@@ -46,17 +49,6 @@ func (n *network) OpensNext(v int, h uint64) bool {
 }
 func (n *network) Round() (uint64, int32) { return uint64(n.height()) + 1, 0 }
 func (n *network) height() unit.Height    { return n.validators[0].Head.Load().Height }
-
-// outlook is what a test tells a validator about the turns.
-type outlook struct{ calm, attacked, careful, caughtFirst atomic.Bool }
-
-func (o *outlook) IsCalm() bool                 { return o.calm.Load() }
-func (o *outlook) Failed() int                  { return 0 }
-func (o *outlook) MayBeUnderAttack() bool       { return o.attacked.Load() }
-func (o *outlook) MustBeCareful() bool          { return o.careful.Load() }
-func (o *outlook) IsLiar(v unit.Validator) bool { return v == 0 && o.caughtFirst.Load() }
-
-func (v *validator) outlook() *outlook { return v.Outlook.(*outlook) }
 
 func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 	const size = 4
@@ -82,8 +74,9 @@ func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 		g.Committed(0, state, nil, 0)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
-		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Outlook: new(outlook), Logger: quiet})
-		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)
+		outlook := watch.New(Outlook{})
+		s := New(Config{Genesis: n.genesis, Self: self, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Outlook: func(unit.Height) Outlook { return outlook.Load() }, Logger: quiet})
+		n.validators, meshes = append(n.validators, &validator{s, v, g, outlook}), append(meshes, c, o)
 	}
 	for _, v := range n.validators {
 		running.Go(func() { v.gossip.Run(t.Context()) })
@@ -116,7 +109,7 @@ func (n *network) reportPrices() {
 	for _, v := range n.validators {
 		meshtest.Eventually(n, "the reports arrive", func() bool {
 			head := v.Head.Load()
-			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.choose(head), v.Self)
+			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.cutAfter(head), v.Self)
 			return len(span.Reports) == len(reporters)
 		})
 	}
@@ -132,7 +125,7 @@ func (n *network) send(via int, trader string, action envelope.Action, holders .
 		v := n.validators[i]
 		meshtest.Eventually(n, "the envelope arrives", func() bool {
 			head := v.Head.Load()
-			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.choose(head), v.Self)
+			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.cutAfter(head), v.Self)
 			for _, held := range span.Envelopes {
 				if held.Nonce == e.Nonce {
 					return true
@@ -203,16 +196,26 @@ func (n *network) prepare(next int, txs [][]byte) [][]byte {
 
 func (n *network) first() slot { return slot{1, ledger.New(n.genesis).Root()} }
 
-// ask sends validator 1 a request in validator 0's name, and returns its verdict, if any comes.
-func (n *network) ask(q request, wait time.Duration) *verdict {
-	proposer := n.validators[0]
-	a := newAnswers(len(n.validators))
-	proposer.answers.Store(a)
-	proposer.send(1, mesh.KindRequest, q.Append(nil))
+var errNoAnswer = errors.New("no answer came")
+
+// ask gives validator 1 a request in validator 0's name, and returns why it was not witnessed, or nil.
+func (n *network) ask(q Request, wait time.Duration) error {
+	answered := make(chan error, 1)
+	n.validators[1].desks[0].ask(&q, func(_ *match.Result, err error) { answered <- err })
 	select {
-	case got := <-a.queue:
-		return got.message.(*verdict)
+	case err := <-answered:
+		return err
 	case <-time.After(wait):
-		return nil
+		return errNoAnswer
 	}
+}
+
+func isRefusal(err error) bool { return err != nil && err != errNoAnswer && err != errAbstain }
+
+// hasWitnessed reports whether a validator has witnessed a block, or does so in that time.
+func (v *validator) hasWitnessed(txs [][]byte, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	b, err := block.Decode(txs)
+	return err == nil && v.AwaitWitnessed(ctx, b.Header.Hash())
 }

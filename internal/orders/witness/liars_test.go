@@ -3,7 +3,6 @@ package witness
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,10 +25,10 @@ func TestNoRunOfEmptyBlocksWaivesTheLevelCheck(t *testing.T) {
 	n.send(0, "ben", order(unit.Buy), 1)
 	witness := n.validators[1]
 	head := witness.Head.Load()
-	q := request{slot: slotAfter(head), Time: unit.TimeOf(time.Now()), Cut: witness.choose(head)}
+	q := Request{slot: slotAfter(head), Time: unit.TimeOf(time.Now()), Cut: witness.cutAfter(head)}
 	q.Cut[2] = block.Tip{}
-	if v := n.ask(q, time.Minute); v == nil || v.Signed {
-		t.Fatalf("got %+v, want a refusal", v)
+	if err := n.ask(q, time.Minute); !isRefusal(err) {
+		t.Fatalf("got %v, want a refusal", err)
 	}
 }
 
@@ -63,57 +62,46 @@ func (p privateTail) Judge(from, to block.Cut, credits lane.Credits) error {
 	return p.Lanes.Judge(from, p.public(from, to), nil)
 }
 
-func TestAProposerFallsBackWhenWitnessesCannotReadItsCut(t *testing.T) {
+func TestALaterRoundFallsBackWhenWitnessesCannotReadACut(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.send(1, "ana", order(unit.Sell), 0)
 	n.send(2, "ben", order(unit.Buy), 0)
 	n.validators[0].Lanes = privateTail{n.validators[0].Lanes}
-	if r := n.commit(0); len(r.Fills) != 1 || r.Body.Cut[3] == privateTip {
+	if n.validators[1].hasWitnessed(n.propose(0), 100*time.Millisecond) {
+		t.Fatal("a cut is witnessed without its batches")
+	}
+	n.validators[0].outlook.Store(Outlook{FailedRounds: 2})
+	txs := n.propose(0)
+	if !n.validators[1].hasWitnessed(txs, time.Minute) {
+		t.Fatal("the fallback is not witnessed")
+	}
+	if r := n.decide(0, txs); len(r.Fills) != 1 || r.Body.Cut[3] == privateTip {
 		t.Fatalf("%d fills, in the cut %v", len(r.Fills), r.Body.Cut)
 	}
 }
 
-func TestAResultIsTakenOnlyFromAWitnessThatWasAsked(t *testing.T) {
-	s, a := new(Service), newAnswers(2)
-	s.answers.Store(a)
-	a.fetched[1].Store(true)
-	for range answersEach {
-		s.answered(0, new(result))
-		s.answered(1, new(result))
-	}
-	if len(a.queue) != 1 {
-		t.Fatalf("%d results are queued, where one was asked for", len(a.queue))
-	}
-}
-
-// behindOnce is a proposer's gossip that has caught up by the second time that it is asked.
-type behindOnce struct {
+// reminders is gossip that tells of each proposer that it reminds.
+type reminders struct {
 	Lanes
-	asked atomic.Bool
+	sentTo chan unit.Validator
 }
 
-func (b *behindOnce) Behind() bool { return !b.asked.Swap(true) }
+func (r reminders) Remind(proposer unit.Validator, _, _ block.Cut, _ lane.Credits) {
+	r.sentTo <- proposer
+}
 
-func TestABorrowerThatHasCaughtUpGivesUpAFalseLoan(t *testing.T) {
-	t.Parallel()
+func (reminders) Judge(_, _ block.Cut, _ lane.Credits) error { return lane.ErrNotLevel }
+
+func TestTheNextRoundsProposerIsSentWhatARefusedCutLeftOut(t *testing.T) {
 	n := newNetwork(t)
-	n.send(1, "ana", order(unit.Sell), 0)
-	n.send(2, "ben", order(unit.Buy), 0)
-	n.validators[0].Lanes = &behindOnce{Lanes: n.validators[0].Lanes}
-	for _, lender := range n.validators[1:] {
-		lender.Lanes = falseLender{lender.Lanes}
+	witness, sentTo := n.validators[1], make(chan unit.Validator, 1)
+	witness.Lanes = reminders{witness.Lanes, sentTo}
+	n.propose(0)
+	witness.outlook.Store(Outlook{Proposers: []int{2, 0, 3, 1}})
+	if next := <-sentTo; next != 3 {
+		t.Errorf("validator %d is reminded", next)
 	}
-	if r := n.commit(0); len(r.Fills) != 1 {
-		t.Fatalf("%d fills, want 1", len(r.Fills))
-	}
-}
-
-// A falseLender offers a cut that nobody can read.
-type falseLender struct{ Lanes }
-
-func (f falseLender) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
-	return privateTail(f).Choose(from, credits, room)
 }
 
 // A proposer may go on asking until its block commits. Meanwhile the next proposer's block has been matched,
@@ -131,9 +119,9 @@ func TestAProposerCannotMakeWitnessesForgetTheNextBlock(t *testing.T) {
 		t.Fatal("the witness never matched the next block")
 	}
 	for range 3 {
-		q := request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, len(n.validators))}
-		for v := n.ask(q, time.Minute); v.Request != q.Time; { // A verdict on its first request may come late.
-			v = n.ask(q, time.Minute)
+		q := Request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, len(n.validators))}
+		if err := n.ask(q, time.Minute); isRefusal(err) {
+			t.Fatal(err)
 		}
 	}
 	if !recalls(0) {

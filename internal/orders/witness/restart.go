@@ -46,7 +46,7 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	return !isFirstCut && !chainWentOn && (!isHalt || mayPassForSlow)
 }
 
-// witnessed notes that this validator has signed for a cut of that time.
+// witnessed notes that this validator has witnessed a cut of that time.
 func (r *restart) witnessed(cutTime unit.Time) {
 	for first := r.firstWitness.Load(); int64(cutTime) < first; first = r.firstWitness.Load() {
 		r.firstWitness.CompareAndSwap(first, int64(cutTime))

@@ -3,8 +3,8 @@ package witness
 // This file sees that a block's batches are on the disks of two honest validators before it commits.
 //
 // No book can follow a block without its batches, and a block is sure of only one honest witness. So a validator
-// proposes or prevotes for a block only if it has saved the batches itself, or if f+2 others have given their word:
-// in the certificate, or by their prevotes (see package engine). The first two honest validators to do so cannot have
+// proposes or prevotes for a block only if it has saved the batches itself, or if f+2 others have given their word
+// by their prevotes (see package engine). The first two honest validators to do so cannot have
 // had the word of so many, so each has saved them. That needs no book, and a witness has done it already.
 
 import (
@@ -16,7 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -26,27 +25,21 @@ const wordWait = 100 * time.Millisecond
 
 // A saving is a wish for the batches of a block to be saved, which lasts as long as its context.
 type saving struct {
-	ctx    context.Context
-	txs    [][]byte
-	parent *voter.Head // nil if the block follows the committed head
-	saved  func()
+	ctx   context.Context
+	txs   [][]byte
+	saved func()
 }
 
 // AwaitSaved reports whether this validator needs no other's prevote to know that a block's batches are safe, or comes
 // to need none before ctx ends. It fetches and saves them if it must. It returns false only when ctx has ended.
 func (s *Service) AwaitSaved(ctx context.Context, txs [][]byte) bool {
-	s.noteProposal(txs)
-	return s.awaitSaved(ctx, nil, txs)
-}
-
-func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]byte) bool {
 	header := s.headerToSave(txs)
 	if header == nil {
 		return true
 	}
 	patient, stopWaiting := context.WithTimeout(ctx, wordWait)
 	defer stopWaiting()
-	if s.AwaitSigned(patient, header.Hash()) {
+	if s.AwaitWitnessed(patient, header.Hash()) {
 		return true
 	}
 	if ctx.Err() != nil {
@@ -55,43 +48,14 @@ func (s *Service) awaitSaved(ctx context.Context, parent *voter.Head, txs [][]by
 	untilSaved, saved := context.WithCancel(ctx)
 	defer saved()
 	select {
-	case s.savings <- saving{untilSaved, txs, parent, saved}:
+	case s.savings <- saving{untilSaved, txs, saved}:
 	case <-ctx.Done():
 	}
-	return s.AwaitSigned(untilSaved, header.Hash()) || ctx.Err() == nil
+	return s.AwaitWitnessed(untilSaved, header.Hash()) || ctx.Err() == nil
 }
 
-// mayLeaveSavingToVoters reports whether a proposer may offer a block that fewer than f+2 have signed. It may not once
-// the height has stayed open for longStall after another such block. Perhaps nobody else can get the batches, and then
-// only an empty block can commit. A single failed round shows no such thing, since any crash can cause one.
-func (s *Service) mayLeaveSavingToVoters(height unit.Height) bool {
-	first := s.firstVotedOn.Load()
-	return first == nil || first.height != height || time.Since(first.at) < longStall
-}
-
-// noteProposal is told of every block that is offered for the open height, this validator's own included.
-func (s *Service) noteProposal(txs [][]byte) {
-	header := s.headerToSave(txs)
-	isOpen := header != nil && header.Height == s.Head.Load().Height+1 // A liar's header may name any height.
-	if isOpen && !s.hasVotedOn(header.Height) {
-		s.firstVotedOn.Store(&sighting{header.Height, time.Now()})
-	}
-}
-
-// hasVotedOn reports whether that height has had a proposal that fewer than f+2 had signed.
-func (s *Service) hasVotedOn(height unit.Height) bool {
-	first := s.firstVotedOn.Load()
-	return first != nil && first.height == height
-}
-
-// A sighting is when a proposal of some height was seen.
-type sighting struct {
-	height unit.Height
-	at     time.Time
-}
-
-// headerToSave is nil if the block has no cut, or if its certificate shows that two honest witnesses have saved the
-// batches. It is nil for a malformed block too, since the voter refuses that, as it does a false certificate.
+// headerToSave is nil if the block has no cut, or if it is one of protocol 1 whose certificate shows that two honest
+// witnesses have saved the batches. It is nil for a malformed block too, since the voter refuses that, as it does a false certificate.
 func (s *Service) headerToSave(txs [][]byte) *block.Header {
 	if len(txs) != block.TxCount {
 		return nil
@@ -141,15 +105,8 @@ func (s *Service) save(ctx context.Context, wish saving) {
 	if err != nil {
 		return
 	}
-	parent := wish.parent
-	if parent == nil {
-		head, err := s.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= b.Header.Height })
-		if err != nil {
-			return
-		}
-		parent = &head
-	}
-	if slotAfter(*parent) != (slot{Height: b.Header.Height, Parent: b.Header.Parent}) {
+	parent, err := s.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= b.Header.Height })
+	if err != nil || slotAfter(parent) != (slot{Height: b.Header.Height, Parent: b.Header.Parent}) {
 		return
 	}
 	from := parent.State.Cut()

@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	// A proposer allows slowestWitness times its own match, since the witnesses that it needs may be that much slower.
-	slowestWitness = 2
-	// It allows at most firstMatchLimit before it offers an empty block. Each of those in a row doubles the limit.
+	// A proposer allows its own match at most firstMatchLimit before it offers an empty block. Each of those in a row doubles the limit.
 	firstMatchLimit   = 8 * time.Second
 	maxMatchDoublings = 8
 )
@@ -57,9 +55,6 @@ func (s *Service) matchLimit() time.Duration {
 	return firstMatchLimit << min(s.Head.Load().Idle, maxMatchDoublings)
 }
 
-// timeLeftKey finds the function by which a context of withMatchTime says how long it has left.
-type timeLeftKey struct{}
-
 // withMatchTime returns a context for this validator's own turn at that height. It ends when ctx is cancelled, or when
 // both the deadline of ctx and the allowance for its match have passed.
 func (s *Service) withMatchTime(ctx context.Context, height unit.Height) (context.Context, context.CancelFunc) {
@@ -69,24 +64,18 @@ func (s *Service) withMatchTime(ctx context.Context, height unit.Height) (contex
 		return context.WithCancel(ctx)
 	}
 	timeLeft := func() time.Duration {
-		return time.Until(deadline) + min(slowestWitness*s.desks[s.Self].matchTime(height), s.matchLimit())
+		return time.Until(deadline) + min(s.desks[s.Self].matchTime(height), s.matchLimit())
 	}
-	turn, end := context.WithCancelCause(context.WithValue(live.ctx, timeLeftKey{}, timeLeft))
+	turn, end := context.WithCancelCause(live.ctx)
 	go func() {
 		select {
 		case <-ctx.Done():
 		case <-turn.Done():
 		}
 		for errors.Is(ctx.Err(), context.DeadlineExceeded) && turn.Err() == nil && timeLeft() > 0 {
-			_ = watch.Sleep(turn, timeLeft())
+			_ = watch.Sleep(turn, max(timeLeft(), turnPoll))
 		}
 		end(ctx.Err())
 	}()
 	return turn, func() { end(nil) }
-}
-
-// hasTimeToRetry reports whether a turn has time left for another attempt.
-func hasTimeToRetry(ctx context.Context) bool {
-	timeLeft, isLimited := ctx.Value(timeLeftKey{}).(func() time.Duration)
-	return !isLimited || timeLeft() >= retryTime
 }

@@ -44,7 +44,7 @@ func TestATurnLastsAsLongAsItsMatchNeeds(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, v := range n.validators {
-		if v.IsOutdated(b.Header.Time, b.Header.Height, time.Second) {
+		if !v.hasWitnessed(txs, time.Minute) || v.IsOutdated(b.Header.Time, b.Header.Height, time.Second) {
 			t.Errorf("validator %d finds the cut outdated", v.Self)
 		}
 	}
@@ -93,7 +93,7 @@ func TestALongRunOfEmptyBlocksBringsACutThatReadsNothing(t *testing.T) {
 	v := n.validators[0]
 	for empty := range emptyBlocksPerRenewal + 1 {
 		head := v.Head.Load()
-		readsNothing := slices.Equal(v.firstCut(head), head.State.Cut())
+		readsNothing := slices.Equal(v.cutAfter(head), head.State.Cut())
 		if readsNothing != (empty == emptyBlocksPerRenewal-1) {
 			t.Errorf("after %d empty blocks, that the first cut reads nothing is %v", empty, readsNothing)
 		}

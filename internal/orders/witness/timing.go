@@ -13,19 +13,15 @@ import (
 // timedBlocks is how many recent blocks the time of the next commit is guessed from.
 const timedBlocks = 15
 
-// promptReading is how long a cut may take to read while gossip keeps up, and liars withhold no batches.
-const promptReading = 75 * time.Millisecond
-
-// timing decides when an early round takes its cut.
+// timing decides when an early cut is taken.
 //
 // A block cannot be proposed before its parent has committed. One that is ready sooner only grows stale, and every
 // order in the next cut waits that much longer. So the cut is taken just in time for the block to be ready then.
 type timing struct {
 	mu       sync.Mutex
 	toCommit []time.Duration // from each recent block's cut to its commit here, oldest first
-	readings []time.Duration // how long each recent cut took to read, oldest first
 	match    time.Duration   // how long the last match took here
-	overhead time.Duration   // how much longer than its match this validator's last round without a certificate took
+	overhead time.Duration   // how much longer than its match this validator's last block took to make
 }
 
 // follow times each commit until ctx ends.
@@ -47,19 +43,6 @@ func (t *timing) committed(sinceCut time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.toCommit = withNewest(t.toCommit, sinceCut)
-}
-
-func (t *timing) read(took time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.readings = withNewest(t.readings, took)
-}
-
-// readsPromptly reports whether the batches of most cuts are here when the cut comes.
-func (t *timing) readsPromptly() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.readings) == 0 || median(t.readings) < promptReading
 }
 
 func withNewest(recent []time.Duration, newest time.Duration) []time.Duration {

@@ -40,9 +40,9 @@ func TestALaggardVotesWithoutTheOrders(t *testing.T) {
 			g := testkit.Genesis(validators, 1)
 			state := ledger.New(g)
 			laggard := &Service{
-				Config:        Config{Genesis: g, Self: unit.Validator(validators - 1), Lanes: lateLanes{lag: lag}, Head: watch.New(voter.Head{State: state})},
-				savings:       make(chan saving),
-				signedHeaders: watch.New[[]unit.Hash](nil),
+				Config:    Config{Genesis: g, Self: unit.Validator(validators - 1), Lanes: lateLanes{lag: lag}, Head: watch.New(voter.Head{State: state})},
+				savings:   make(chan saving),
+				witnessed: watch.New[[]unit.Hash](nil),
 			}
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()

@@ -120,20 +120,23 @@ func (c *consensus) swallows(e p2p.Envelope) bool {
 // prove nothing but that it voted twice.
 func (c *consensus) swallowsOwn(vote *cmtproto.Vote) bool {
 	at := step{round{vote.Height, vote.Round}, vote.Type}
-	if c.does(workload.VoteNone) {
+	if lie, isWithheld := c.withheldAs(vote.Type); isWithheld {
 		if at != c.silence {
 			c.silence = at
-			c.count(workload.VoteNone, 1)
+			c.count(lie, 1)
 		}
 		return true
 	}
 	return len(c.backed[at.round]) > 0 || c.does(workload.VoteAll) && len(vote.BlockID.Hash) == 0
 }
 
-// see votes for a proposal at once, unread, if the liar votes for all.
+// see votes for a proposal at once, unread, if the liar votes for all. A false witness that does so too takes every other height.
 func (c *consensus) see(p *cmtproto.Proposal) {
 	at := round{p.Height, p.Round}
-	if !slices.Contains(c.backed[at], string(p.BlockID.Hash)) && c.tries(workload.VoteAll) {
+	mayPerjure := len(c.backed[at]) == 0 && (p.Height%2 == 0 || !c.does(workload.VoteAll))
+	if mayPerjure && c.tries(workload.FalseWitness) {
+		c.perjure(p)
+	} else if !slices.Contains(c.backed[at], string(p.BlockID.Hash)) && c.tries(workload.VoteAll) {
 		c.sendTo(c.everyone(), c.back(p, c.self)...)
 	}
 }

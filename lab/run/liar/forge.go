@@ -164,17 +164,11 @@ func (t *turn) addFill(maker, taker envelope.Excerpt, size unit.Lots) (b *block.
 	return b, passed
 }
 
-// certify has every liar witness b. If they are too few, they make up the number with
-// what honest witnesses signed for the true block.
+// certify has every liar witness b.
 func (t *turn) certify(b *block.Block) [][]byte {
 	message := block.WitnessMessage(t.genesis.ChainID, b.Header.Hash())
 	for _, v := range t.coalition() {
 		b.Certificate = append(b.Certificate, block.Endorsement{Validator: unit.Validator(v), Signature: signature.Sign(t.plot.Load().keysOf(v).Node, message)})
-	}
-	for _, e := range t.block.Certificate {
-		if !t.strong() && !t.isAccomplice(int(e.Validator)) {
-			b.Certificate = append(b.Certificate, e)
-		}
 	}
 	slices.SortFunc(b.Certificate, func(a, b block.Endorsement) int { return cmp.Compare(a.Validator, b.Validator) })
 	return b.Txs()

@@ -111,8 +111,6 @@ func (l *liar) tries(b workload.Behaviour) bool {
 
 func (l *liar) coalition() []int { return l.plot.Load().coalition(time.Now()) }
 
-func (l *liar) isAccomplice(v int) bool { return slices.Contains(l.coalition(), v) }
-
 // honest is everyone outside the coalition, in rising order.
 func (l *liar) honest() (honest []int) {
 	coalition := l.coalition()

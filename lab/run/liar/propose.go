@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -46,6 +45,7 @@ var moves = []move{
 	{workload.StallInside, "", (*turn).stallInside},
 	{workload.StallSplit, "", (*turn).stallSplit},
 	{workload.StallBeyond, "", (*turn).stallBeyond},
+	{workload.PhantomCut, "", (*turn).phantomCut},
 	{workload.Slow, "", (*turn).slow},
 	{workload.Withhold, "", (*turn).withhold},
 	{workload.Equivocate, "", (*turn).equivocate},
@@ -67,9 +67,8 @@ type proposer struct {
 	engine.App
 	*liar
 	node.Parts
-	hands           map[int]*hand // by the spell's place in the plot
-	played          int           // turns in which it has lied
-	lastCertificate []byte        // of the last committed block that had one
+	hands  map[int]*hand // by the spell's place in the plot
+	played int           // turns in which it has lied
 }
 
 func (l *liar) tapApp(app engine.App, parts node.Parts) engine.App {
@@ -94,7 +93,7 @@ type turn struct {
 	foiled bool
 }
 
-// Propose always begins with a true witness round. That keeps the others waiting for
+// Propose always begins with a true cut. That keeps the others waiting for
 // this proposer, and yields a block to doctor.
 func (p *proposer) Propose(ctx context.Context, height uint64, round int32) [][]byte {
 	t := &turn{proposer: p, ctx: ctx, began: time.Now(), height: unit.Height(height), round: round}
@@ -176,9 +175,6 @@ func (t *turn) matchAlone() *block.Block {
 func (p *proposer) Apply(d engine.Decided) ([32]byte, error) {
 	root, err := p.App.Apply(d)
 	if err == nil && len(d.Txs) == block.TxCount {
-		if certificate := d.Txs[block.TxCount-1]; !bytes.Equal(certificate, noCertificate) {
-			p.lastCertificate = certificate
-		}
 		p.origin.watchIndex(p.Head.Load().State)
 	}
 	return root, err
@@ -217,14 +213,14 @@ func (t *turn) reencode() ([][]byte, bool) {
 	return t.txs, true
 }
 
-// replayCertificate offers a doctored block under the last true certificate. A network that has always been
-// calm has made none, so this lie needs another fault to come first.
+// replayCertificate offers a doctored block under a certificate that is good for the true one. Honest validators sign
+// none, so it is made with as many keys as the liars have.
 func (t *turn) replayCertificate() ([][]byte, bool) {
 	txs, ok := t.breakPriority()
-	if !ok || t.lastCertificate == nil {
+	if !ok {
 		return nil, false
 	}
-	return append(txs[:block.TxCount-1], t.lastCertificate), true
+	return append(txs[:block.TxCount-1], t.certify(&block.Block{Header: t.block.Header})[block.TxCount-1]), true
 }
 
 // noCertificate stands in the certificate's place in a block that is left to the voters.

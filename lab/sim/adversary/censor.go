@@ -8,7 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
-// A censorship has the liars propose and lend cuts that leave out some honest lanes. It is the one lie that is
+// A censorship has the liars propose cuts that leave out some honest lanes. It is the one lie that is
 // not made on the wire, because such a cut must be built on the last one to be worth anything.
 type censorship struct {
 	lanes []*machine
@@ -28,6 +28,9 @@ func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
 	}
 	return censor{lanes, p.plot, p.machine}
 }
+
+// Judge passes any cut, so that liars match and vote for each other's.
+func (censor) Judge(_, _ block.Cut, _ lane.Credits) error { return nil }
 
 func (c censor) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	if c.plot.row != nil && c.plot.row.waste != framing {

@@ -8,7 +8,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
 	"github.com/halyard-exchange/halyard/lab/sim/checker"
@@ -144,8 +143,6 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	switch {
 	case r.spoilers != nil && r.spoilers.withholds(to, m):
 		return true
-	case m.Kind.Name == mesh.KindBorrow.String():
-		return true // An honest lender's cut would end the stall.
 	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
 	case r.waste == framing:
@@ -162,7 +159,7 @@ func (m *machine) malingers() bool { return m.row != nil && slices.Contains(m.ro
 // awaitLastMoment holds up a liar's cut until there is only just time to have it witnessed, so that it is dated late.
 func (r *row) awaitLastMoment(liar *machine) {
 	defer useClock(nil)()
-	const witnessRound = 4*farthest + 20*time.Millisecond
+	const witnessRound = 2*farthest + 20*time.Millisecond
 	poll(time.Second, func() bool { return r.proposer == int(liar.id) })
 	time.Sleep(time.Until(r.sendAt.Add(-witnessRound)))
 }

@@ -29,7 +29,7 @@ const (
 var spoils = []spoil{mixed, confide, fork, restart, exclude, scatter}
 
 // Spoilers are the liars of a row, who also write their lanes by hand so as to spoil the honest turns around it.
-// They advertise all those batches, serve none, and witness no honest cut.
+// They advertise all those batches, and serve none.
 type spoilers struct {
 	*row
 	spoil spoil
@@ -138,7 +138,7 @@ func (s *spoilers) withholds(to *machine, m forge.Message) bool {
 	switch m.Kind.Name {
 	case mesh.KindPush.String(), mesh.KindEntrust.String(), mesh.KindRelay.String(), mesh.KindForks.String():
 		return true
-	case mesh.KindServed.String(), mesh.KindVerdict.String():
+	case mesh.KindServed.String():
 		return !to.liar
 	}
 	return false

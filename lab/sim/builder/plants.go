@@ -28,7 +28,7 @@ var plants = map[string][]edit{
 	"cuts-are-not-synced": {{"internal/store/cutlog/file.go", "l.buffer.Flush(), out.Sync(), out.Close()", "l.buffer.Flush(), out.Close()"}},
 
 	// The witness round.
-	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitSigned(ctx, header.Hash())", "true"}},
+	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitWitnessed(ctx, header.Hash())", "true"}},
 
 	// Recovery.
 	"chunks-are-not-checked": {{"internal/catchup/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},

@@ -105,7 +105,7 @@ func (d *Draft) Advance() {
 // SpeaksOfLanes reports whether messages of this kind say how far each lane goes.
 func (k *Kind) SpeaksOfLanes() bool {
 	switch reflect.New(k.Form).Interface().(type) {
-	case *request, *loan, *advert:
+	case *request, *advert:
 		return true
 	}
 	return false
@@ -117,8 +117,6 @@ func (d *Draft) NameBatches(tips map[unit.Validator]block.Tip) {
 	var heads []place
 	switch value := d.value.(type) {
 	case *request:
-		cut = value.Cut
-	case *loan:
 		cut = value.Cut
 	case *advert:
 		heads = value.Heads

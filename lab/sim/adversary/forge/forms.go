@@ -41,26 +41,10 @@ type (
 		Height unit.Height
 		Parent unit.Hash
 	}
-	loan struct {
-		Slot slot
-		Cut  block.Cut
-	}
 	request struct {
-		Slot   slot
-		Time   unit.Time
-		Source unit.Validator
-		Cut    block.Cut
-	}
-	verdict struct {
-		Request   unit.Time
-		Signed    bool
-		Header    unit.Hash
-		Signature signature.Signature
-	}
-	fetch  struct{ Header unit.Hash }
-	result struct {
-		Header block.Header
-		Body   []byte
+		Slot slot
+		Time unit.Time
+		Cut  block.Cut
 	}
 
 	height struct{ Height unit.Height }

@@ -111,11 +111,6 @@ var LaneKinds = []*Kind{
 	meshKind[served](Orders, mesh.KindServed, 1),
 	meshKind[forks](Control, mesh.KindForks, 3),
 	meshKind[advert](Control, mesh.KindAdvert, 3),
-	meshKind[slot](Control, mesh.KindBorrow, 1),
-	meshKind[loan](Control, mesh.KindLoan, 2),
-	meshKind[verdict](Control, mesh.KindVerdict, 3),
-	meshKind[fetch](Control, mesh.KindFetch, 1),
-	meshKind[result](Control, mesh.KindResult, 2),
 }
 
 // RecoveryKinds bring back a validator that has been away.

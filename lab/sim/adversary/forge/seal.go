@@ -100,8 +100,6 @@ func (d *Draft) sign(depth Depth) {
 		d.signBatch(m, depth)
 	case *forks:
 		d.signForks(m)
-	case *verdict:
-		m.Signature = signature.Sign(key, block.WitnessMessage(chainID, m.Header))
 	case *bookless:
 		m.Signature = signature.Sign(key, block.ResetMessage(chainID, m.Ledger))
 	case *attestations:
@@ -110,10 +108,6 @@ func (d *Draft) sign(depth Depth) {
 			content := append(wire.AppendUint(nil, a.Checkpoint.Height), a.Checkpoint.Chunks.Root[:]...)
 			content = wire.AppendUint(content, a.Checkpoint.Chunks.Count)
 			a.Signature = signature.Sign(key, signature.Message("halyard/checkpoint", chainID, content))
-		}
-	case *result:
-		if depth >= Header {
-			m.Header.Body = unit.Sum(m.Body)
 		}
 	}
 }

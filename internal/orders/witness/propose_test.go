@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -10,28 +9,24 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func TestACalmProposerLeavesItsBlockToTheVoters(t *testing.T) {
+func TestAProposerLeavesItsBlockToTheVoters(t *testing.T) {
 	n := newNetwork(t)
-	n.validators[0].outlook().calm.Store(true)
 	for deaf := 1; deaf < len(n.validators); deaf++ {
 		n.orders.Relays[deaf].Blackhole(true)
 	}
 	n.send(0, "ana", order(unit.Sell), 0)
 
-	b, err := block.Decode(n.propose(0))
+	txs := n.propose(0)
+	b, err := block.Decode(txs)
 	if err != nil || !b.Certificate.LeftToVoters(&b.Header) {
 		t.Fatalf("the proposer waited for witnesses: %v", err)
 	}
-	hasSigned := func(v int) bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		return n.validators[v].AwaitSigned(ctx, b.Header.Hash())
-	}
-	if !hasSigned(0) || hasSigned(3) {
+	vouches := func(v int) bool { return n.validators[v].hasWitnessed(txs, 50*time.Millisecond) }
+	if !vouches(0) || vouches(3) {
 		t.Fatal("only the proposer has the cut's batches, so only it may vouch for the block")
 	}
 	n.orders.Relays[1].Blackhole(false)
-	meshtest.Eventually(t, "a validator that gets the batches vouches too", func() bool { return hasSigned(1) })
+	meshtest.Eventually(t, "a validator that gets the batches vouches too", func() bool { return vouches(1) })
 }
 
 func TestTheNextCutIsTimedToBeMatchedAsItsParentCommits(t *testing.T) {
