@@ -76,7 +76,7 @@ func TestLiarsCheapWorkDoesNotRaiseTheBudgetBeyondWhatBlocksCarry(t *testing.T) 
 	var seen atomic.Pointer[Parts]
 	for v, cfg := range configs[:honest] {
 		cfg.Logger = slog.New(slog.DiscardHandler)
-		cfg.CPU = func(cputime.Detail) cputime.Reading { // its share of the process, as if it had four cores
+		cfg.CPU = func() cputime.Reading { // its share of the process, as if it had four cores
 			return cputime.Reading{Used: cputime.Used() * time.Duration(runtime.GOMAXPROCS(0)) / (4 * honest)}
 		}
 		cfg.Taps.App = func(app engine.App, parts Parts) engine.App {

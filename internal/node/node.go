@@ -64,7 +64,7 @@ type Config struct {
 	Logger            *slog.Logger
 	Taps              Taps
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
-	CPU func(cputime.Detail) cputime.Reading
+	CPU func() cputime.Reading
 	// DiskUsage measures the disks of Dir. If it is nil, the node neither watches them nor keeps a reserve on them.
 	DiskUsage room.Gauge
 	// ReloadPrices, if set, gives the price settings as the operator has last saved them.

@@ -26,8 +26,6 @@ const (
 	// keptTips is how many of a peer's adverts have their tips kept. The newer may name batches that have yet to come here.
 	keptTips = 8
 
-	// Nothing is chased while answers take chaseLatency. What is missing is then only late, and copies would make it later.
-	chaseLatency = 400 * unit.Millisecond
 	// A forked lane may have more branches than the store will take, so a peer is asked for those only once in forkChaseInterval.
 	forkChaseInterval = 5 * unit.Second
 )
@@ -116,9 +114,8 @@ func (g *Gossip) chase(from unit.Validator, v view) {
 		return
 	}
 	b.reviewedUntil = now + span(tickInterval)
-	latency := g.repair.latency()
 	_, _, ledger := g.store.Heights()
-	if g.parking || g.IsStarved() || latency >= chaseLatency || p.book > ledger+g.cfg.Genesis.Rules.Blocks(farAhead) {
+	if g.parking || g.answersAreSlow() || p.book > ledger+g.cfg.Genesis.Rules.Blocks(farAhead) {
 		return
 	}
 	mayAskForForks := now >= b.forksChasedUntil
@@ -145,7 +142,7 @@ func (g *Gossip) chase(from unit.Validator, v view) {
 	// An answer has only so much room, which one lane must not always take.
 	rand.Shuffle(len(wants), func(i, j int) { wants[i], wants[j] = wants[j], wants[i] })
 	b.awaited = wants
-	b.awaitedUntil = now + minPatience + latency
+	b.awaitedUntil = now + minPatience + g.repair.latency()
 	g.stats.Pulls += uint64(len(wants))
 	g.cfg.Control.Send(int(from), mesh.KindPull, (&pull{now, wants}).Append(nil))
 }

@@ -21,7 +21,7 @@ const (
 func (g *Gossip) watchCores(ctx context.Context) {
 	var gauge coreGauge
 	for watch.Sleep(ctx, coresInterval) == nil {
-		cpu := g.cfg.CPU(cputime.WithoutWaits)
+		cpu := g.cfg.CPU()
 		readAt := g.now()
 		g.write(func(unit.Time) {
 			g.terms.CoresAreFull = gauge.note(cpu, readAt)

@@ -84,8 +84,8 @@ type Config struct {
 	Unready func() bool
 	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.
 	Capacity lane.Work
-	// CPU, if set, gives the processor time that the whole validator has used. That shows whether its cores are full, or its host is starved.
-	CPU func(cputime.Detail) cputime.Reading
+	// CPU, if set, gives the processor time that the whole validator has used. That shows whether its cores are full.
+	CPU func() cputime.Reading
 	// RestoredTo is the newest block of the last archive that the operator restored from a copy, or 0; see Forgotten.
 	RestoredTo unit.Height
 }
@@ -130,21 +130,19 @@ type Gossip struct {
 	bookNews chan func()   // for followBook to carry out, in order
 	stopped  chan struct{} // closed when followBook has ended
 
-	writerMu   sync.Mutex // apart from mu, so that traders do not wait for peers
-	writer     *lane.Writer
-	queue      *admission.Queue
-	terms      admission.Terms
-	shortLog   *rate.Limiter // of the lines that say that the lane is short of room
-	load       block.Load
-	budget     budget.Budget
-	window     budget.Window
-	starvation starvation
-	relayed    []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
+	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
+	writer   *lane.Writer
+	queue    *admission.Queue
+	terms    admission.Terms
+	shortLog *rate.Limiter // of the lines that say that the lane is short of room
+	load     block.Load
+	budget   budget.Budget
+	window   budget.Window
+	relayed  []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
 
 	directUpload, forwardUpload *rate.Limiter // in bytes
 
-	abstains  atomic.Bool // see Abstain
-	isStarved atomic.Bool // see starved.go
+	abstains atomic.Bool // see Abstain
 
 	runIsReached *watch.Value[bool] // see restarts.go
 

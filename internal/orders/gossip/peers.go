@@ -91,17 +91,14 @@ func (g *Gossip) advertise(tick int) {
 	g.mu.Lock()
 	a := g.ownAdvert()
 	g.peers[g.cfg.Self].advert, g.peers[g.cfg.Self].advertised = a, g.now()
+	mayHurry := !g.answersAreSlow()
 	g.mu.Unlock()
 
 	msg, n := a.Append(nil), len(g.peers)
-	period := advertTicks
-	if g.IsStarved() {
-		period *= 2
-	}
-	for offset := 1 + tick%period; offset < n; offset += period {
+	for offset := 1 + tick%advertTicks; offset < n; offset += advertTicks {
 		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
 	}
-	if g.cfg.Wary != nil && g.cfg.Wary() {
+	if mayHurry && g.cfg.Wary != nil && g.cfg.Wary() {
 		g.advertiseTips(tick, &advert{tips: a.tips, restarts: a.restarts})
 	}
 }

@@ -13,6 +13,8 @@ const (
 	openProbes     = 32 // an answer counts only if fewer probes than this have been sent since
 	latencySamples = 9
 	maxLatency     = 4 * unit.Second
+	// slowAnswers is far more than distance explains.
+	slowAnswers = 400 * unit.Millisecond
 )
 
 // A probe is a pull with no wants. Its answer takes the same road as a batch,
@@ -36,6 +38,11 @@ func (p *prober) latency() unit.Time {
 	slices.Sort(sorted[:])
 	return sorted[latencySamples/3-1]
 }
+
+// answersAreSlow reports whether this validator, or most of its peers, are short of processors or bandwidth. Any lane
+// may then come late, with no liar's help. What defends a turn against liars is more messages and older cuts, which
+// would only lose the next turn too. So gossip then chases no lane, holds none back, and does not hurry its adverts.
+func (g *Gossip) answersAreSlow() bool { return g.repair.latency() >= slowAnswers }
 
 func (p *prober) note(answered probe, now unit.Time) {
 	if i := slices.Index(p.open[:], answered); i >= 0 && answered.sent != 0 {

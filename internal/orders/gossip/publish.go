@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -33,16 +32,8 @@ func (g *Gossip) Appraise(e *envelope.Envelope) admission.Effect {
 
 // Report signs index prices, by market, into the next batch, together with this validator's load.
 func (g *Gossip) Report(prices []unit.Ticks) {
-	var cpu cputime.Reading
-	if g.cfg.CPU != nil {
-		cpu = g.cfg.CPU(cputime.WithWaits)
-	}
-	readAt := g.now()
 	isUnready := g.cfg.Unready != nil && g.cfg.Unready()
 	g.write(func(now unit.Time) {
-		if g.cfg.CPU != nil {
-			g.isStarved.Store(g.starvation.note(cpu, readAt))
-		}
 		g.load = g.queue.Load(now)
 		g.load.Capacity = g.cfg.Capacity
 		g.load.SetUnready(isUnready)

@@ -33,7 +33,7 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 		power += validators[origin].Power
 	}
 	ownGossipIsLate := power >= validators.OneHonest()
-	if took < slowPull || ownGossipIsLate || g.IsStarved() {
+	if took < slowPull || ownGossipIsLate || g.answersAreSlow() {
 		return
 	}
 	for _, origin := range pulled {
@@ -42,11 +42,7 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 }
 
 // holdBack lowers the credits of the lanes that have spoiled a cut, to what enough witnesses have.
-// On a starved host any lane may have come late, and a cut that left out its last batches would seldom be level.
 func (g *Gossip) holdBack(from block.Cut, credits lane.Credits) lane.Credits {
-	if g.IsStarved() {
-		return credits
-	}
 	return g.limitToSpread(from, credits, func(p *peer) bool { return g.now() < p.withholdsUntil })
 }
 
@@ -63,6 +59,9 @@ func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
 // No witness insists on a lane that has forked or restarted, once it has the proof. Each such lane may be held by
 // other witnesses than the next, so only one is read, which is drawn by lot.
 func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts func(*peer) bool) lane.Credits {
+	if g.answersAreSlow() {
+		return credits
+	}
 	spread := slices.Clone(credits)
 	var rare []rareLane
 	readsAFork := false
