@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -159,14 +160,15 @@ func spendCredit(t *testing.T, split bool) {
 
 	small, large := spentCreditFiller(32), spentCreditFiller(1990)
 	for range attempts {
-		var share lane.Work
+		var lanes []budget.Lane
 		lieUntil("the spare budget to be claimed", func(h voter.Head) bool {
 			b := h.State.Budget()
 			l := b.Lanes[spenders[0].self]
-			share = l.Credit + 3*l.Rate
+			lanes = b.Lanes
 			return b.Lanes[claimant.self].Rate > b.Total/2 && l.Credit < 8*l.Rate+1<<14
 		})
 		for _, l := range spenders {
+			share := lanes[l.self].Credit + 3*lanes[l.self].Rate // An earlier attempt may have left them unequal.
 			for goal := l.sealed[l.last] + share; l.sealed[l.last] < goal; {
 				l.extend(large, honest)
 			}
