@@ -27,6 +27,9 @@ const (
 	// The reader waits for giveUpAfter in all, and leastPace more for each chunk that
 	// it has had, which is 10 MB/s. So donors that drip gain no more than silent ones.
 	giveUpAfter, leastPace = 20 * time.Second, 50 * time.Millisecond
+	// It gives up sooner if no chunk at all comes in the time of silentPaces, which is 5 s at first. Its donors may
+	// have crashed or left, and nobody else writes a checkpoint until it asks again.
+	silentPaces = 100
 )
 
 // download reads a checkpoint from all its donors at once. It yields only chunks
@@ -41,6 +44,7 @@ type download struct {
 	unvouched  bool          // only its donor vouches for the checkpoint
 	earning    int64         // how many more bytes may earn time
 	waited     time.Duration // by the reader, less what the chunks read have earned
+	silent     time.Duration // how long the reader has waited since a chunk last came
 	unread     []byte        // of the chunk before next
 
 	mu      sync.Mutex
@@ -176,13 +180,15 @@ func (d *download) earned() time.Duration {
 
 // wait returns when a chunk has come, or one may be late.
 func (d *download) wait() error {
-	if d.waited > giveUpAfter {
+	if d.waited > giveUpAfter || d.silent > silentPaces*d.pace {
 		return errors.New("its donors are too slow, or have stopped answering")
 	}
 	began := time.Now()
 	select {
 	case <-d.arrived:
+		d.silent = 0
 	case <-time.After(chunkWait / 4):
+		d.silent += chunkWait / 4
 	case <-d.ctx.Done():
 	}
 	d.waited += time.Since(began)
