@@ -255,7 +255,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 230 | [A node refused so late in a halt that a new client could not connect](bug-230-late-refusal-in-a-halt.md) | fixed |
 | 231 | [The guide's steps restored no archive on a disk that had none](bug-231-restore-on-a-new-disk.md) | fixed |
 | 232 | [Outcomes that were written while the clock was behind were dropped early](bug-232-clock-behind-drops-outcomes.md) | fixed |
-| 233 | [A validator's own threads could make its host count as starved](bug-233-flood-looks-like-starvation.md) | gone with its cause |
+| 233 | [A validator's own threads could make its host count as starved](bug-233-flood-looks-like-starvation.md) | fixed |
 | 234 | [An honest proposer was passed over for a careful cut that it took as a row ended](bug-234-careful-cut-after-a-row.md) | fixed |
 | 235 | [The TypeScript client called a cancel refused that had worked](bug-235-bigint-id-in-a-cancel.md) | fixed |
 | 236 | [`order --with-stop --wait` named a stop that had ended](bug-236-stop-named-after-its-end.md) | fixed |

@@ -1,6 +1,6 @@
 # Bug 233: a validator's own threads could make its host count as starved
 
-**Status: gone with its cause.** A validator [no longer reads the kernel's counters](the-rota.md#starved-hosts) to tell whether it is starved. The rest of this page is as it was before that.
+**Status: fixed.** It went with its cause: a validator [no longer reads the kernel's counters](the-rota.md#starved-hosts) to tell whether it is starved. The rest of this page is as it was before that.
 
 ## How it showed
 
