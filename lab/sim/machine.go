@@ -130,7 +130,7 @@ func (p *process) yield() {
 
 func (p *process) run() {
 	cfg := node.Config{Genesis: p.genesis, Key: testkit.ValidatorKey(int(p.id)), Settings: p.settings, Dir: p.String(), Logger: p.logger()}
-	hosted, err := node.Host(cfg, p.id, p.ports[control], p.ports[annex], p.ports[orders], errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.diskDelay)))
+	hosted, err := node.Host(cfg, p.id, p.ports[control], p.ports[annex], p.ports[orders], errorfs.Wrap(processDisk{p.disk, p}, errorfs.InjectorFunc(p.diskDelay)))
 	if p.yield(); err != nil {
 		p.fail("%v cannot start: %v", p, err)
 	}
