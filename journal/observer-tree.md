@@ -29,3 +29,6 @@ The search does not prefer near parents, and was run only on loopback. Over long
 | Observers | Machine | Tiers | Calm: median, farthest | A tenth killed |
 |---|---|---|---|---|
 | 60 | 14 shared cores | 6 | 42 ms, 55 ms | 67 ms, 159 ms |
+| 220 | 22 shared cores | 6 | 470 ms, 499 ms | 873 ms, 901 ms |
+
+In the second run the median is as late as the farthest, so the wait was above the tree, or in the machine. That was not looked into.

@@ -53,6 +53,20 @@ So a run of one series' chunks becomes a bundle under the first one's key, and a
 - Transactions were first taken from the engine at the end of the local window, and so stayed for two windows.
 - minio-go rewrites Amazon's host names to their dual-stack forms unless told not to, asks for a bucket's region if none is given, and takes a proxy from the environment. All three are off.
 
+## Results
+
+One validator at the whole peak then wrote 16.6 MB/s, of which the archive had 2.6 and history 1.4. The rest is the cut log, checkpoints and the engine, which this does not touch.
+In that run's profile the archive took 0.07 cores, history 0.06, and Pebble's flushes 0.006; no compaction fell within its 15 s. The earlier profile of the peak had 0.05, 0.03 and 0.05, with blocks five times as long and on another day.
+So compaction's cost has gone, compression has taken its place, and no fall in all is shown. The cost of a fill was not measured again.
+
+Sixty blocks that the first release had stored were served the same after an upgrade and a move to a folder.
+
+**A soak of 15 minutes at 3% of the peak was not level.** It had four validators, and a build that allowed 256 local blocks. The quarters had 62, 117, 159 and 199 MB of disk, and 401, 522, 563 and 590 MB of memory.
+The volumes stayed at 6 MB, and the first fill was proved from the store. What grew was Pebble's recycled logs and the engine's log, which have fixed bounds that so light a load takes long to reach.
+That run also kept outcomes for two minutes, and the lab called the 3,074 blocks whose outcomes had expired violations. The soak now keeps them all.
+
+The simulator hung on a write to a volume, since its disk reads the clock under a lock, and its clock stops a paused process.
+
 ## Not done
 
 A node does not mend a store that has lost a file, and a wiped node does not adopt its old volumes. Frames carry their keys, so that can be added. Nodes that share a bucket do not share files.

@@ -1,5 +1,7 @@
 // Command soak has the lab play a workload to validators that have a cold store, and watches the first of them. It fails
 // unless that one's disk and memory are level, and it can still prove its first fill at the end. Run it with "make soak".
+//
+// The lab checks every outcome of the run at its end, so the validators must keep them all. The disk is measured without them.
 package main
 
 import (
@@ -31,7 +33,7 @@ var (
 	outDir      = flag.String("out", "out/soak", "the folder for the run and the store, which is replaced")
 	duration    = flag.Duration("for", time.Hour, "how long the peak's load lasts")
 	localBlocks = flag.Int("local-blocks", 4096, "store.local_blocks")
-	keep        = flag.Duration("keep", 5*time.Minute, "keep_outcomes and history.keep_unfilled; the disk is level only once they are full")
+	keep        = flag.Duration("keep", 5*time.Minute, "history.keep_unfilled; the disk is level only once that is full")
 	growth      = flag.Float64("growth", 0.1, "by how much the last quarter's mean may pass the third's")
 )
 
@@ -62,7 +64,7 @@ func run() error {
 	play := exec.Command(*lab, append([]string{
 		"run", workload, "--out", filepath.Join(*outDir, "run"),
 		"--set", fmt.Sprintf("store.location=%q", store), "--set", fmt.Sprint("store.local_blocks=", *localBlocks),
-		"--set", fmt.Sprintf("keep_outcomes=%q", *keep), "--set", fmt.Sprintf("history.keep_unfilled=%q", *keep),
+		"--set", fmt.Sprintf("keep_outcomes=%q", 2**duration+time.Hour), "--set", fmt.Sprintf("history.keep_unfilled=%q", *keep),
 	}, flag.Args()...)...)
 	play.Stdout, play.Stderr = os.Stdout, os.Stderr
 	if err := play.Start(); err != nil {
@@ -125,6 +127,9 @@ func get(home *config.Home, path string, read func(*http.Response) error) error 
 
 func take(home *config.Home) (s sample, err error) {
 	_ = filepath.WalkDir(home.DataDir(), func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && entry.Name() == "outcomes" {
+			return fs.SkipDir
+		}
 		if err != nil || entry.IsDir() {
 			return nil // Files come and go.
 		}
