@@ -26,11 +26,11 @@ import (
 )
 
 const (
-	// usualHeadroom is some seconds of garbage at the design peak. A small heap
+	// usualHeadroom is for a light load. A small heap
 	// gets less, since it never gets more than Go would give it.
 	usualHeadroom = 320 << 20
 	// Beyond that load, it is usualPeriod of garbage, so that collecting takes no more CPU just when there is none to spare.
-	usualPeriod = 3 * time.Second
+	usualPeriod = 6 * time.Second
 	// However short memory is, there is room for leastHeadroom of garbage, and for half as much as must be scanned.
 	leastHeadroom = 128 << 20
 	// One part in slackParts of the memory is kept for what grows between two reviews, and for the kernel's buffers.

@@ -24,7 +24,7 @@ func TestGarbageGrowsOnlyWithWhatIsScanned(t *testing.T) {
 }
 
 func TestHeavyLoadEarnsMoreGarbageWithinABound(t *testing.T) {
-	for rate, want := range map[uint64]uint64{100 * mib: 25, 320 * mib: 75, 5000 * mib: 100} {
+	for rate, want := range map[uint64]uint64{50 * mib: 25, 160 * mib: 75, 5000 * mib: 100} {
 		if got := (usage{live: 1280 * mib, scanned: 100 * mib, garbage: rate}).percent(); got != want {
 			t.Errorf("at %d MiB a second: GOGC is %d, want %d", rate/mib, got, want)
 		}
