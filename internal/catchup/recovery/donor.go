@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -82,7 +84,11 @@ func (d *donor) due(at replica.Position, passed unit.Height) (height unit.Height
 // be fetching it already, from the first f+1 to offer it, of whom f may be liars.
 func (d *donor) donate(ctx context.Context, height unit.Height, askers []unit.Validator) {
 	began := time.Now()
-	s, err := d.write(height, func(w io.Writer) error { return d.Replica.WriteCheckpoint(ctx, height, w) })
+	s, err := d.write(height, func(w io.Writer) error { return d.Replica.WriteCheckpoint(ctx, height, whileWanted{w, d}) })
+	if errors.Is(err, errUnwanted) {
+		d.Logger.Info("left a checkpoint of the book to quicker peers", "height", height, "after", time.Since(began))
+		return
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			d.Logger.Warn("could not write a checkpoint of the book", "height", height, "err", err)
@@ -99,6 +105,31 @@ func (d *donor) donate(ctx context.Context, height unit.Height, askers []unit.Va
 			d.attest(v)
 		}
 	}
+}
+
+// wantedFor is how long a checkpoint goes on being written after the last want. An asker falls silent once f+1 have
+// offered, and its download is about over by then. So the slowest hosts, which can least afford to, need not finish.
+const wantedFor = 5 * time.Second
+
+var errUnwanted = errors.New("nobody asks for it any more")
+
+// whileWanted is a writer that fails once nobody has asked the donor for wantedFor.
+type whileWanted struct {
+	to    io.Writer
+	donor *donor
+}
+
+func (w whileWanted) Write(p []byte) (int, error) {
+	if !w.donor.anyAskedSince(time.Now().Add(-wantedFor)) {
+		return 0, errUnwanted
+	}
+	return w.to.Write(p)
+}
+
+func (d *donor) anyAskedSince(t time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.ration.askers, func(a asker) bool { return a.heard.After(t) })
 }
 
 func (d *donor) askedSince(v unit.Validator, t time.Time) bool {

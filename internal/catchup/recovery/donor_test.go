@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"testing"
@@ -56,6 +58,42 @@ func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {
 		}
 		if !slices.Equal(written, []unit.Height{22, 24}) || out.sent[1] != blocks+2 || len(out.sent) != 1 {
 			t.Errorf("wrote heights %v, and sent offers %v", written, out.sent)
+		}
+	})
+}
+
+func TestASlowDonorStopsWritingOnceNobodyAsks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := newDonor(Config{Genesis: testkit.Genesis(4, 1)})
+		w := whileWanted{io.Discard, d}
+		for range 60 {
+			d.ration.ask(1, want{}, 0, time.Now())
+			time.Sleep(wantedFor - time.Millisecond)
+			if _, err := w.Write([]byte{1}); err != nil {
+				t.Fatalf("while a peer asks: %v", err)
+			}
+		}
+		time.Sleep(time.Millisecond)
+		if _, err := w.Write([]byte{1}); !errors.Is(err, errUnwanted) {
+			t.Errorf("once it has stopped, a write gives %v", err)
+		}
+	})
+}
+
+func TestASeekerThatHasAskedTakesTheCheckpointThoughItsBookGains(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := testkit.Genesis(4, 1)
+		state := ledger.New(g)
+		book := replica.New(replica.Config{Lanes: noLanes{}}, 0, state)
+		s := newSeeker(Config{Genesis: g, Replica: book}, nil)
+		book.Committed(1, 0, nil, state)
+		if time.Sleep(leapAfter); s.stillNeeded() {
+			t.Error("a book that is near enough is to be replaced")
+		}
+		time.Sleep(time.Second)
+		s.trend = trend{began: time.Now(), catchingUp: true}
+		if s.needed() || !s.stillNeeded() {
+			t.Errorf("with a book that gains, it asks: %v; it goes on asking: %v", s.needed(), s.stillNeeded())
 		}
 	})
 }

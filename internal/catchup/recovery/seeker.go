@@ -80,16 +80,22 @@ func (s *seeker) needed() bool {
 		s.trend = trend{}
 		return !at.Restoring
 	}
-	lag, now := s.Replica.Lag(), time.Now()
+	lag, now := s.Replica.Backlog(), time.Now()
 	s.trend.observe(lag, now)
 	return lag > leapAfter && !s.trend.catchingUp && now.After(s.rest.until)
+}
+
+// stillNeeded is needed for a seeker that has asked. Its peers are writing a checkpoint by then, so it takes that even
+// if its own book has begun to gain. A replay often gains at first and then stalls, and all would have to write another.
+func (s *seeker) stillNeeded() bool {
+	return s.needed() || s.Replica.Position.Load().HasBook && s.Replica.Backlog() > leapAfter && time.Now().After(s.rest.until)
 }
 
 // seek returns once there is a recent book, however that came about. The
 // ledger goes first: votes need it, and a checkpoint would only age meanwhile.
 func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 	defer s.copies.stop()
-	for waiting := (despair{}); s.needed(); {
+	for waiting := (despair{}); s.stillNeeded(); {
 		if !syncing() {
 			s.ask()
 		}

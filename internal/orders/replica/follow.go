@@ -53,6 +53,17 @@ func (r *Replica) Lag() time.Duration {
 	return 0
 }
 
+// Backlog is how much trading the book has yet to follow: Lag, or the time between the cuts of the oldest such block
+// and of the newest. That is the longer after a restart, when the blocks of a minute have been committed here in seconds.
+func (r *Replica) Backlog() time.Duration {
+	next, _ := r.backlog.get(r.Position.Load().Height + 1)
+	newest, _ := r.backlog.get(r.backlog.newest.Load())
+	if next.header == nil || newest.after == nil {
+		return r.Lag()
+	}
+	return max(r.Lag(), (newest.after.Time() - next.header.Time).Duration())
+}
+
 // MatchingLag is Lag without a block that the book has matched already. Following that takes no work, but
 // must wait for a match of the next block to end. A book that is so busy is as far ahead as any can be.
 func (r *Replica) MatchingLag() time.Duration {

@@ -60,6 +60,23 @@ func TestLagIsTheAgeOfTheOldestBlockNotFollowed(t *testing.T) {
 	})
 }
 
+func TestTheBacklogCountsTradingThatWasCommittedHereOnlyJustNow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := stalled(0)
+		ahead := match.New(r.state.Genesis())
+		state := r.state
+		for height := unit.Height(1); height <= 61; height++ {
+			matched := ahead.Run(state, match.Input{Height: height, Time: state.Time() + unit.Second, Cut: state.Cut()})
+			ahead.Commit()
+			state = matched.State
+			r.Committed(height, 0, matched.Result, state)
+		}
+		if lag, backlog := r.Lag(), r.Backlog(); lag != 0 || backlog != time.Minute {
+			t.Errorf("the lag is %v, and the backlog %v", lag, backlog)
+		}
+	})
+}
+
 func TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := stalled(0)
