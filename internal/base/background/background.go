@@ -10,6 +10,7 @@ package background
 import (
 	"io"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,9 +19,14 @@ const (
 	restPerWork = 3
 	// At most longestRest is saved up. That outlasts a match.
 	longestRest = time.Second
+	// Rest up to keptRest is taken only while others are queueing for a core. On a small host some other core is nearly
+	// always busy, and the work would otherwise have no rest left when a match begins.
+	keptRest = 400 * time.Millisecond
 	// Work looks at the cores once in each step, and a pause lasts for a whole number of naps.
 	step = 250 * time.Microsecond
 	nap  = 2 * time.Millisecond
+	// A step of over longestStep has waited for something, such as the disk, and has not used a core all that time.
+	longestStep = 5 * time.Millisecond
 )
 
 // A Pacer paces one task. The zero Pacer is ready for use, and belongs to one goroutine at a time.
@@ -29,7 +35,7 @@ type Pacer struct {
 	rest    time.Duration // earned and not yet taken
 	samples []metrics.Sample
 
-	isCrowded func() bool // replaces the scheduler's figures in tests
+	fakeDemand func() demand // replaces the scheduler's figures in tests
 }
 
 // Pause waits while other goroutines want the cores, for as long as the task has earned.
@@ -41,8 +47,9 @@ func (p *Pacer) Pause() {
 	if worked < step {
 		return
 	}
+	allWork.Add(int64(min(worked, longestStep)))
 	p.rest = min(p.rest+restPerWork*worked, longestRest)
-	for p.rest >= nap && p.coresAreWanted() {
+	for p.mustRest() {
 		began := time.Now()
 		time.Sleep(nap)
 		p.rest -= time.Since(began)
@@ -50,11 +57,29 @@ func (p *Pacer) Pause() {
 	p.resumed = time.Now()
 }
 
-// coresAreWanted reports whether the caller would leave no core idle. One must be, or a
-// vote that arrives is not even read until the scheduler next polls the network.
-func (p *Pacer) coresAreWanted() bool {
-	if p.isCrowded != nil {
-		return p.isCrowded()
+func (p *Pacer) mustRest() bool {
+	switch p.demand() {
+	case queueing:
+		return p.rest >= nap
+	case noCoreIdle:
+		return p.rest > keptRest
+	}
+	return false
+}
+
+// A demand is how much other goroutines want the cores, while the caller has one.
+type demand int
+
+const (
+	coreIdle demand = iota
+	// noCoreIdle delays nothing that is ready to run. But a vote that arrives is not read until the scheduler next polls the network.
+	noCoreIdle
+	queueing
+)
+
+func (p *Pacer) demand() demand {
+	if p.fakeDemand != nil {
+		return p.fakeDemand()
 	}
 	if p.samples == nil {
 		p.samples = []metrics.Sample{
@@ -66,8 +91,19 @@ func (p *Pacer) coresAreWanted() bool {
 	metrics.Read(p.samples)
 	wanting := p.samples[0].Value.Uint64() + p.samples[1].Value.Uint64() // The caller is among them.
 	cores := p.samples[2].Value.Uint64()
-	return wanting > 1 && wanting >= cores
+	switch {
+	case wanting > cores:
+		return queueing
+	case wanting == cores && wanting > 1:
+		return noCoreIdle
+	}
+	return coreIdle
 }
+
+var allWork atomic.Int64
+
+// Worked is about how much processor time all paced tasks of this process have used.
+func Worked() time.Duration { return time.Duration(allWork.Load()) }
 
 // Writer returns a writer that pauses before each write to w.
 func Writer(w io.Writer) io.Writer { return &writer{to: w} }

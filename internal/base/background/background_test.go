@@ -20,8 +20,12 @@ func TestWorkPausesForAMatchButTakesAtMostFourTimesAsLong(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			isMatching := func() bool { return time.Since(began) >= c.from && time.Since(began) < c.from+c.lasts }
-			w := &writer{to: io.Discard, pacer: Pacer{isCrowded: isMatching}}
+			w := &writer{to: io.Discard, pacer: Pacer{fakeDemand: func() demand {
+				if time.Since(began) >= c.from && time.Since(began) < c.from+c.lasts {
+					return queueing
+				}
+				return coreIdle
+			}}}
 			for range 1000 {
 				if n, err := w.Write([]byte{1}); n != 1 || err != nil {
 					t.Fatal(n, err)
@@ -35,12 +39,31 @@ func TestWorkPausesForAMatchButTakesAtMostFourTimesAsLong(t *testing.T) {
 	}
 }
 
+func TestWorkOnABusyHostKeepsSomeRestForAMatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		now, before := noCoreIdle, Worked()
+		p := Pacer{fakeDemand: func() demand { return now }}
+		for range 1000 {
+			p.Pause()
+			time.Sleep(time.Millisecond)
+		}
+		now = queueing
+		began := time.Now()
+		if p.Pause(); time.Since(began) < keptRest {
+			t.Errorf("it paused for only %v of a match", time.Since(began))
+		}
+		if worked := Worked() - before; worked != time.Second {
+			t.Errorf("a second of work counted as %v", worked)
+		}
+	})
+}
+
 func TestTheCoresAreWantedOnlyWhileOthersWouldLeaveNoneIdle(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	var p Pacer
 	isEver := func(wanted bool) bool {
 		for range 1000 {
-			if time.Sleep(time.Millisecond); p.coresAreWanted() == wanted {
+			if time.Sleep(time.Millisecond); (p.demand() != coreIdle) == wanted {
 				return true
 			}
 		}

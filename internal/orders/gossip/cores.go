@@ -5,14 +5,17 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// The processor time is read every coresInterval. An overload runs unchecked for about that long.
+	// The processor time is read every coresInterval, and judged over the last coresReadings of those. One long match
+	// fills the cores for a moment, just when the backlog is at its highest, and that is no overload.
 	coresInterval = 250 * time.Millisecond
+	coresReadings = 4
 	// The cores are full if the validator has used fullPercent of the processor time that it could have had.
 	fullPercent = 95
 )
@@ -21,7 +24,7 @@ const (
 func (g *Gossip) watchCores(ctx context.Context) {
 	var gauge coreGauge
 	for watch.Sleep(ctx, coresInterval) == nil {
-		cpu := g.cfg.CPU()
+		cpu := withoutBackground(g.cfg.CPU(), background.Worked())
 		readAt := g.now()
 		g.write(func(unit.Time) {
 			g.terms.CoresAreFull = gauge.note(cpu, readAt)
@@ -30,23 +33,37 @@ func (g *Gossip) watchCores(ctx context.Context) {
 	}
 }
 
-// A coreGauge tells from readings of the processor time whether the validator has any to spare. It reads no clock.
-type coreGauge struct {
-	last   cputime.Reading
-	readAt unit.Time
+// withoutBackground counts the time of checkpoints and compactions as spare. They take whatever
+// is idle, so a validator that helps a peer to catch up would otherwise seem overloaded, and shed orders.
+func withoutBackground(cpu cputime.Reading, worked time.Duration) cputime.Reading {
+	cpu.Used -= worked
+	if cpu.Spare > 0 {
+		cpu.Spare += worked
+	}
+	return cpu
 }
 
-// note takes a reading, and reports whether the cores have been full since the one before.
+// A coreGauge tells from readings of the processor time whether the validator has any to spare. It reads no clock.
+type coreGauge struct {
+	readings []timedReading // the last few, oldest first
+}
+
+type timedReading struct {
+	cputime.Reading
+	at unit.Time
+}
+
+// note takes a reading, and reports whether the cores have been full since the oldest that is kept.
 func (c *coreGauge) note(cpu cputime.Reading, now unit.Time) (areFull bool) {
-	before := *c
-	*c = coreGauge{last: cpu, readAt: now}
-	if before.readAt == 0 || now <= before.readAt {
+	c.readings = append(c.readings[max(len(c.readings)-coresReadings, 0):], timedReading{cpu, now})
+	before := c.readings[0]
+	if now <= before.at {
 		return false
 	}
-	used := cpu.Used - before.last.Used
-	available := (now - before.readAt).Duration() * time.Duration(runtime.GOMAXPROCS(0))
+	used := cpu.Used - before.Used
+	available := (now - before.at).Duration() * time.Duration(runtime.GOMAXPROCS(0))
 	if cpu.Spare > 0 {
-		available = min(available, used+cpu.Spare-before.last.Spare)
+		available = min(available, used+cpu.Spare-before.Spare)
 	}
 	return 100*used >= fullPercent*available
 }

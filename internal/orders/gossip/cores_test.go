@@ -30,3 +30,24 @@ func TestCoresAreFullWhenNoneHasTimeToSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLongMatchDoesNotFillTheCoresButASecondOfWorkDoes(t *testing.T) {
+	all := time.Duration(runtime.GOMAXPROCS(0)) * coresInterval
+	var gauge coreGauge
+	var cpu cputime.Reading
+	for i, percent := range []time.Duration{0, 50, 100, 100, 50, 100, 100, 100, 100} {
+		cpu.Used += all * percent / 100
+		if got, want := gauge.note(cpu, unit.Time(i+1)*span(coresInterval)), i == 8; got != want {
+			t.Errorf("at reading %d, that the cores are full is %v", i, got)
+		}
+	}
+}
+
+func TestACheckpointThatTakesWhatIsIdleDoesNotFillTheCores(t *testing.T) {
+	all := time.Duration(runtime.GOMAXPROCS(0)) * time.Second
+	var gauge coreGauge
+	gauge.note(withoutBackground(cputime.Reading{Spare: time.Hour}, 0), unit.Second)
+	if gauge.note(withoutBackground(cputime.Reading{Used: all, Spare: time.Hour}, all/8), 2*unit.Second) {
+		t.Error("the cores are full")
+	}
+}
