@@ -86,14 +86,13 @@ func (g *Gossip) ownTips() (tips []block.Tip, restarts []restart) {
 }
 
 // advertiseTips sends the tips alone to the peers that are due for them and get no whole advert on this tick.
-func (g *Gossip) advertiseTips(tick int, tips *advert) {
+func (g *Gossip) advertiseTips(tick int, whole advertSchedule, tips *advert) {
 	n := len(g.peers)
 	period := max(waryTicks, n/maxWaryAdverts)
 	msg := tips.Append(nil)
 	for offset := 1 + tick%period; offset < n; offset += period {
-		getsWholeAdvert := (offset-1)%advertTicks == tick%advertTicks
-		if !getsWholeAdvert {
-			g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
+		if peer := (int(g.cfg.Self) + offset) % n; !whole.isDue(unit.Validator(peer), tick) {
+			g.cfg.Control.Send(peer, mesh.KindAdvert, msg)
 		}
 	}
 }

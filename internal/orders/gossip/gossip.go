@@ -82,6 +82,8 @@ type Config struct {
 	Wary func() bool
 	// Unready, if set, reports whether this validator should be given no turns to propose. Its reports say so.
 	Unready func() bool
+	// Proposers, if set, lists the validators that are about to propose; see adverts.go.
+	Proposers func() []unit.Validator
 	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.
 	Capacity lane.Work
 	// CPU, if set, gives the processor time that the whole validator has used. That shows whether its cores are full.

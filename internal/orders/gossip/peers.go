@@ -8,18 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-)
-
-const (
-	// advertTicks is how often each peer gets an advert. Peers take turns, so in
-	// a large network somebody's advert arrives on every tick.
-	advertTicks = 6
-
-	// advertLife is how long a silent peer's advert is believed.
-	advertLife = 5 * unit.Second
 )
 
 // A peer is what is known of one validator.
@@ -27,7 +17,7 @@ type peer struct {
 	advert
 	advertised unit.Time
 	previous   []place // the heads in its advert before that
-	earlier    []place // the heads in the one before that, or else the same
+	earlier    []place // the heads in the one before that, or the same if adverts come seldom
 
 	// A claim is ripe once what it names has had time to arrive unasked.
 	ripe, ripening []place
@@ -71,57 +61,6 @@ func newPeers(n int) []peer {
 		peers[i].share = rate.NewLimiter(rate.Limit(lane.MaxBlockWork), int(lane.MaxBlockWork))
 	}
 	return peers
-}
-
-func (g *Gossip) ownAdvert() advert {
-	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
-	a.tips, a.restarts = g.ownTips()
-	a.oldest, a.book, _ = g.store.Heights()
-	if g.bookGivenUp {
-		a.book = 0 // or other books would count it as waiting with them
-	}
-	for i := range a.heads {
-		head, _ := g.store.Head(unit.Validator(i))
-		a.heads[i] = place{head.Incarnation, head.Number}
-	}
-	return a
-}
-
-func (g *Gossip) advertise(tick int) {
-	g.mu.Lock()
-	a := g.ownAdvert()
-	g.peers[g.cfg.Self].advert, g.peers[g.cfg.Self].advertised = a, g.now()
-	mayHurry := !g.answersAreSlow()
-	g.mu.Unlock()
-
-	msg, n := a.Append(nil), len(g.peers)
-	for offset := 1 + tick%advertTicks; offset < n; offset += advertTicks {
-		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
-	}
-	if mayHurry && g.cfg.Wary != nil && g.cfg.Wary() {
-		g.advertiseTips(tick, &advert{tips: a.tips, restarts: a.restarts})
-	}
-}
-
-func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(a.tips) == len(g.peers) {
-		g.onTips(from, nextBranch, a.tips)
-		g.onTips(from, latestBranch, a.restartedTips())
-	}
-	if len(a.heads) != len(g.peers) {
-		return
-	}
-	p := &g.peers[from]
-	p.earlier, p.previous = p.previous, p.heads
-	if p.earlier == nil {
-		p.earlier = p.previous
-	}
-	p.advert, p.advertised = *a, g.now()
-	if p.ripening == nil {
-		p.ripening, p.ripeningSince = a.heads, p.advertised
-	}
 }
 
 // Behind reports whether this validator still lacks batches that f+1 peers had

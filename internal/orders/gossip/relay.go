@@ -23,9 +23,10 @@ import (
 
 const (
 	// DefaultDirectRate is the upload, in bytes a second, that an origin spends on pushing straight to every peer.
-	DefaultDirectRate = 24 << 20
+	// At 500,000 messages a second, that covers a lane with twice the even share.
+	DefaultDirectRate = 48 << 20
 	// directBurst is how long a time's worth of that may be spent at once. Votes queue behind such a burst.
-	directBurst = 200 * time.Millisecond
+	directBurst = 100 * time.Millisecond
 
 	// maxForwardRate bounds what a relay uploads for all origins together, in bytes a second.
 	// It is about half of a gigabit link, and covers the busiest lane that the peak can have.

@@ -1,0 +1,104 @@
+package gossip
+
+// This file tells the peers what this validator holds.
+//
+// An advert names every lane, so one for each peer at a fixed interval would grow with the square of the validators.
+// Only the next proposers must know soon, so that their cuts leave out nothing on which this witness would insist.
+// The others take turns at a fixed number of adverts a second.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// advertTicks is how often a next proposer gets an advert, and every peer does among up to 61 validators.
+	advertTicks = 6
+	// The peers take turns at advertsPerTick, but none waits for over mostAdvertTicks, which is that of 201 validators.
+	// The times after which a peer counts as lagging, or a batch as rare, rest on that.
+	advertsPerTick  = 10
+	mostAdvertTicks = 20
+	// advertLife is how long a silent peer's advert is believed.
+	advertLife = 5 * unit.Second
+	// behindAfter is a little over two of the shortest intervals between adverts; see Behind.
+	behindAfter = 700 * unit.Millisecond
+)
+
+// An advertSchedule says which peers get an advert in each tick.
+type advertSchedule struct {
+	self       unit.Validator
+	validators int
+	proposers  []unit.Validator
+}
+
+func (s advertSchedule) isDue(peer unit.Validator, tick int) bool {
+	if peer == s.self {
+		return false
+	}
+	peers := s.validators - 1
+	period := min(max((peers+advertsPerTick-1)/advertsPerTick, advertTicks), mostAdvertTicks)
+	if slices.Contains(s.proposers, peer) {
+		period = advertTicks
+	}
+	placeAfterSelf := (int(peer) - int(s.self) + peers) % s.validators
+	return placeAfterSelf%period == tick%period
+}
+
+func (g *Gossip) ownAdvert() advert {
+	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
+	a.tips, a.restarts = g.ownTips()
+	a.oldest, a.book, _ = g.store.Heights()
+	if g.bookGivenUp {
+		a.book = 0 // or other books would count it as waiting with them
+	}
+	for i := range a.heads {
+		head, _ := g.store.Head(unit.Validator(i))
+		a.heads[i] = place{head.Incarnation, head.Number}
+	}
+	return a
+}
+
+func (g *Gossip) advertise(tick int) {
+	g.mu.Lock()
+	a := g.ownAdvert()
+	g.peers[g.cfg.Self].advert, g.peers[g.cfg.Self].advertised = a, g.now()
+	mayHurry := !g.answersAreSlow()
+	g.mu.Unlock()
+
+	schedule := advertSchedule{self: g.cfg.Self, validators: len(g.peers)}
+	if g.cfg.Proposers != nil {
+		schedule.proposers = g.cfg.Proposers()
+	}
+	msg := a.Append(nil)
+	for peer := range unit.Validator(len(g.peers)) {
+		if schedule.isDue(peer, tick) {
+			g.cfg.Control.Send(int(peer), mesh.KindAdvert, msg)
+		}
+	}
+	if mayHurry && g.cfg.Wary != nil && g.cfg.Wary() {
+		g.advertiseTips(tick, schedule, &advert{tips: a.tips, restarts: a.restarts})
+	}
+}
+
+func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(a.tips) == len(g.peers) {
+		g.onTips(from, nextBranch, a.tips)
+		g.onTips(from, latestBranch, a.restartedTips())
+	}
+	if len(a.heads) != len(g.peers) {
+		return
+	}
+	p := &g.peers[from]
+	p.earlier, p.previous = p.previous, p.heads
+	if previousIsOldEnough := g.now()-p.advertised > behindAfter; p.earlier == nil || previousIsOldEnough {
+		p.earlier = p.previous
+	}
+	p.advert, p.advertised = *a, g.now()
+	if p.ripening == nil {
+		p.ripening, p.ripeningSince = a.heads, p.advertised
+	}
+}
