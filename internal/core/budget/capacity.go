@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// CoreCapacity is the work that one core verifies, matches and stores in a second; see journal/stated-capacity.md.
-	CoreCapacity unit.Work = 150_000
+	// CoreCapacity is the work that one core verifies, matches and stores in a second; see journal/window-by-what-commits.md.
+	CoreCapacity unit.Work = 200_000
 
 	// usefulCores is how many cores a validator can keep busy. Beyond it the serial part of a match is the limit.
 	usefulCores = 8

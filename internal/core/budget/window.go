@@ -13,6 +13,8 @@ const (
 	// Fills shrink the window to no less than one part in maxShrinkForFills, since one order can sweep a whole book.
 	maxShrinkForFills = 8
 
+	// What blocks have carried counts for carriedPercent. If it counted in full, a backlog at the limit would never shrink.
+	carriedPercent = 95
 	// recentTime is the time over which the contents of blocks are averaged.
 	recentTime = unit.Second
 )
@@ -23,10 +25,13 @@ const (
 //
 // Each validator keeps its own. It depends only on the last second or so of blocks. The zero Window is ready for use.
 type Window struct {
-	// work and fills are what recent blocks have held, for each second.
+	// work and fills are what recent ordinary blocks have held, for each second.
 	work, fills unit.Work
-	lastCut     unit.Time
-	lastGap     unit.Time
+	// drained is the same for the work of all recent blocks, the cancel-only ones included.
+	drained    unit.Work
+	cancelOnly bool // the last block was
+	lastCut    unit.Time
+	lastGap    unit.Time
 }
 
 // Committed notes a block with a cut of that time.
@@ -38,11 +43,18 @@ func (w *Window) Committed(cutTime unit.Time, work unit.Work, fills int, cancelO
 		w.lastGap = cutTime - w.lastCut
 	}
 	w.lastCut = cutTime
+	w.cancelOnly = cancelOnly
+	w.drained = w.averaged(w.drained, work)
 	if cancelOnly {
 		return // Lanes took no placements for it, so it says nothing of what trading costs.
 	}
-	w.work = (w.work.During(recentTime) + work).PerSecond(recentTime + w.lastGap)
-	w.fills = (w.fills.During(recentTime) + unit.Work(fills)).PerSecond(recentTime + w.lastGap)
+	w.work = w.averaged(w.work, work)
+	w.fills = w.averaged(w.fills, unit.Work(fills))
+}
+
+// averaged adds what the last block held to a recent rate.
+func (w *Window) averaged(rate, held unit.Work) unit.Work {
+	return (rate.During(recentTime) + held).PerSecond(recentTime + w.lastGap)
 }
 
 // Size is the work that may be uncommitted under a budget.
@@ -51,25 +63,36 @@ func (w *Window) Committed(cutTime unit.Time, work unit.Work, fills int, cancelO
 // of it fits in the next block. One that left a backlog would lack fresh reports, and be cancel-only.
 func (w *Window) Size(b Budget, coresAreFull bool, haltGap unit.Time) unit.Work {
 	blocksAreSlow := haltGap > 0 && w.lastGap > haltGap
-	return w.speed(b, coresAreFull || blocksAreSlow).During(windowTime)
+	return speed(b, w.work, w.expected(b), coresAreFull || blocksAreSlow).During(windowTime)
 }
 
 // CutWork is the most that a proposer puts in one cut.
+//
+// While blocks are cancel-only, what waits is cancels, which make no fills. Nothing trades until they have
+// drained, so their cuts are not held to the pace at which trading went.
 func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
-	return w.speed(b, coresAreFull).During(blockTime)
+	if w.cancelOnly {
+		return min(speed(b, max(w.work, w.drained), b.Total, coresAreFull).During(windowTime), b.BlockWork())
+	}
+	return speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)
 }
 
-// speed is the work a second that blocks can be expected to take: the budget, less what its fills will cost.
+// expected is the work a second that the budget promises: all of it, less what its fills will cost.
+func (w *Window) expected(b Budget) unit.Work {
+	if w.fills == 0 {
+		return b.Total
+	}
+	return max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
+}
+
+// speed is the work a second that blocks are taken to carry. What they have really carried is not doubted, so
+// the window sheds nothing while work commits well within windowTime, however wrong the expectation is.
 //
-// The budget rests on what validators have stated, which may be far too much for hosts that are slow or shared.
-// So when there is a sign of that, the speed is no more than what blocks have really carried.
-func (w *Window) speed(b Budget, budgetIsInDoubt bool) unit.Work {
-	speed := b.Total
-	if w.fills > 0 {
-		speed = max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
+// The expectation lets a quiet network take a burst. But it rests on what validators have stated, which
+// may be far too much for hosts that are slow or shared. So it counts for nothing when there is a sign of that.
+func speed(b Budget, carried, expected unit.Work, isInDoubt bool) unit.Work {
+	if isInDoubt {
+		expected = minShared
 	}
-	if budgetIsInDoubt {
-		speed = min(speed, max(w.work, leastTotal(len(b.Lanes))))
-	}
-	return speed
+	return min(max(carried*carriedPercent/100, expected), b.Total)
 }

@@ -69,24 +69,16 @@ func TestBlocksThatAreSlowForOtherReasonsShedNothing(t *testing.T) {
 	if got := newFlow().steady(30, 1900*unit.Millisecond, peak); got != peak {
 		t.Errorf("only %d a second was admitted", got)
 	}
+	fourCores := newFlow()
+	fourCores.budget.Total = bounded(Capacity(0, 4, promptly), validators)
+	if got := fourCores.steady(30, 2*unit.Second, peak); got != peak {
+		t.Errorf("on four cores, only %d a second was admitted", got)
+	}
 }
 
 func TestBlocksOfTwoSecondsShedLittle(t *testing.T) {
 	if got := newFlow().steady(30, 2*unit.Second, peak); got < peak*96/100 {
 		t.Errorf("only %d a second was admitted", got)
-	}
-}
-
-// The window is never below the least budget, which for sixty lanes is about twice what these machines can do.
-func TestSixtySmallMachinesAreHeldToTheLeastBudgetWithinTwoLateBlocks(t *testing.T) {
-	const limit, interval = 20_000, 700 * unit.Millisecond
-	f := newFlow()
-	f.steady(100, promptly, 1_000)
-	f.coresAreFull = true
-	f.commit(interval, limit, 0)
-	f.commit(interval, limit, 0)
-	if got := f.admits(peak, interval); got > 56_000 {
-		t.Errorf("%d a second is admitted", got)
 	}
 }
 
@@ -103,7 +95,6 @@ func TestFullCoresAloneShedNothing(t *testing.T) {
 func TestASmallMachineFindsItsLimitWithinTwoLateBlocks(t *testing.T) {
 	const limit, interval = 20_000, 700 * unit.Millisecond
 	f := newFlow()
-	f.budget = New(4)
 	f.steady(100, promptly, 1_000)
 	f.coresAreFull = true
 	f.commit(interval, limit, 0)
@@ -191,6 +182,46 @@ func TestWhatLanesTakeBetweenSlowBlocksFitsInOne(t *testing.T) {
 			if f.size() > f.CutWork(f.budget, f.coresAreFull) {
 				t.Fatalf("after a gap of %v the window is %d, and a cut reads %d", gap.Duration(), f.size(), f.CutWork(f.budget, f.coresAreFull))
 			}
+		}
+	}
+}
+
+// Validators of two cores state a budget that, less the fills of a crash day, is under half of the peak.
+func TestWorkThatCommitsPromptlyIsNotShedWhateverItsFillsWereExpectedToCost(t *testing.T) {
+	const interval = 700 * unit.Millisecond
+	for _, coresAreFull := range []bool{false, true} {
+		f := newFlow()
+		f.budget.Total = 210_000
+		f.steady(100, promptly, peak)
+		f.coresAreFull = coresAreFull
+		for block := range 100 {
+			if got := f.admits(peak, interval); got != peak || f.CutWork(f.budget, coresAreFull) < peak.During(interval) {
+				t.Fatalf("in block %d, %d a second is admitted, and a cut reads %d", block, got, f.CutWork(f.budget, coresAreFull))
+			}
+			f.commit(interval, peak, 20_000)
+		}
+	}
+}
+
+// Ten seconds of failed rounds end a crash in which blocks were already slow. Cancels go on coming, and a block takes a second.
+func TestTheCancelsOfAHaltDrainInAFewBlocks(t *testing.T) {
+	const cancels unit.Work = 60_000
+	for coresAreFull, mostBlocks := range map[bool]int{false: 3, true: 6} {
+		f := newFlow()
+		for range 10 {
+			f.commit(2*unit.Second, 55_000, 6_500)
+		}
+		waiting := 10 * cancels
+		f.now += 9 * unit.Second
+		for block := 1; waiting > 0; block++ {
+			if block > mostBlocks {
+				t.Fatalf("with full cores %v, %d still waits after %d blocks", coresAreFull, waiting, mostBlocks)
+			}
+			waiting += cancels
+			read := min(waiting, f.CutWork(f.budget, coresAreFull))
+			waiting -= read
+			f.now += unit.Second
+			f.Committed(f.now, read, 0, true)
 		}
 	}
 }

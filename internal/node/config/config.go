@@ -140,7 +140,7 @@ type History struct {
 // Gossip tunes this validator's lane and what it keeps of the others.
 type Gossip struct {
 	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch. 0s suits it to the network: 40ms for 60 validators, 100ms for 150."`
-	Capacity     int      `toml:"capacity" comment:"The work that this validator can do in a second, of which 120,000 messages are about 170,000. 0 means 150,000 for each core, up to 8. State less if the cores are slow or shared."`
+	Capacity     int      `toml:"capacity" comment:"The work that this validator can do in a second, of which 120,000 messages are about 170,000. 0 means 200,000 for each core, up to 8. State less if the cores are slow or shared."`
 	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays, except cancels within the lane's quota."`
 	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
 	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take. Twice as much is allowed while this book, or a third of all books, trail."`
@@ -186,7 +186,7 @@ func Default() Config {
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
 		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
 		Store:          Store{LocalBlocks: 100_000},
-		Gossip:         Gossip{DirectKiB: 24 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 320},
+		Gossip:         Gossip{DirectKiB: 48 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 320},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}, Settings: feed.DefaultSettings()},
 	}
 }
