@@ -66,7 +66,7 @@ The volumes stayed at 6 MB, and the first fill was proved from the store. What g
 That run also kept outcomes for two minutes, and the lab called the 3,074 blocks whose outcomes had expired violations. The soak now keeps them all.
 
 A second soak, of nine minutes at 30% of the peak on one validator, had 339, 771, 972 and 1,097 MB of disk, and 1,154, 1,652, 1,715 and 1,754 MB of memory.
-So memory was level, and the disk missed the limit of 10% by 3 points, though it was flat for the last 90 s. At the end the book's files had 742 MB, the engine 187, and volumes 49, with 121 in the store.
+So memory was level, and the disk missed the limit of 10% by 3 points, and its flat last 90 s prove little, since the busy machine had let the load fall behind. At the end the book's files had 742 MB, the engine 187, and volumes 49, with 121 in the store.
 
 The simulator hung on a write to a volume, since its disk reads the clock under a lock, and its clock stops a paused process.
 
