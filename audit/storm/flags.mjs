@@ -13,6 +13,9 @@ const NUMBERS = {
   // loosens the checks. Turn it on after a change to what nodes keep. See
   // journal/bug-111-history-outlasts-blocks.md.
   "keep-blocks": 0,
+  // With a cold store, most of the past is read from it. It is off because only a devnet may keep so few blocks.
+  // Turn it on after a change to volumes or stores. See journal/volumes.md.
+  "local-blocks": 0,
 };
 
 const OPTIONS = {
@@ -25,6 +28,7 @@ const OPTIONS = {
   // With volumes a snapshot is of a whole file system, and not an imitation. It is off because it needs root. The schedules
   // that cannot do without turn it on. See journal/test-rigs.md.
   volumes: { type: "boolean" },
+  "round-trip": { type: "string" },
   out: { type: "string" },
   judge: { type: "string" },
   controls: { type: "string" },

@@ -211,6 +211,7 @@ export async function makeNetwork({
   relayed,
   upstreams = [],
   domains = ["--stock-domains"],
+  roundTrip,
 }) {
   const prices = {};
   const server = http.createServer((_, response) =>
@@ -231,6 +232,7 @@ export async function makeNetwork({
     "--port",
     String(port + 5),
     ...domains,
+    ...(roundTrip ? ["--round-trip", roundTrip] : []),
     "--hosts",
     Array(count).fill("127.0.0.1").join(","),
     "--prices",

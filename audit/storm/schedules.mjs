@@ -11,7 +11,7 @@ export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES };
 export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
-    volumes: flags.volumes || hasAny("power", "full", "hang", "eio"),
+    volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio"),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),
   };

@@ -1,4 +1,5 @@
 // Makes the network that a run's flags and schedules call for.
+import fs from "node:fs";
 import path from "node:path";
 import { Folder } from "./faults/folder.mjs";
 import { enlist } from "./faults/liars.mjs";
@@ -7,11 +8,19 @@ import { Volume } from "./faults/volume.mjs";
 import { makeNetwork } from "./network.mjs";
 import { needs } from "./schedules.mjs";
 
+// coldStore makes a folder that all validators share, beyond the reach of their disks' faults, and gives the settings that name it.
+function coldStore(folder, localBlocks) {
+  const location = `${folder}-store`;
+  fs.mkdirSync(location);
+  return { location: `'${location}'`, local_blocks: localBlocks };
+}
+
 // setUp adds each process to `processes` before there is anything of it to clean up.
 export async function setUp(flags, folder, accounts, random, processes) {
   const count = Number(flags.validators);
   const everyone = [...Array(count).keys()];
   const keepBlocks = Number(flags["keep-blocks"]);
+  const localBlocks = Number(flags["local-blocks"]);
   const port = Number(process.env.STORM_PORT ?? 14100);
   const { liars, signers, volumes } = needs(flags);
   const network = await makeNetwork({
@@ -19,11 +28,12 @@ export async function setUp(flags, folder, accounts, random, processes) {
     folder,
     port,
     count,
-    chainID: keepBlocks ? "devnet-storm" : "storm", // only a devnet may keep so few blocks that a run prunes any
+    chainID: keepBlocks || localBlocks ? "devnet-storm" : "storm", // only a devnet may keep so few blocks that a run drops any
+    roundTrip: flags["round-trip"],
     custodian: accounts.custodian.key.toString("hex"),
     funds: accounts.all.map((a) => [a.address, a.dollars]),
     relayed: true,
-    settings: { state_sync_after: flags["sync-after"], keep_blocks: keepBlocks },
+    settings: { state_sync_after: flags["sync-after"], keep_blocks: keepBlocks, ...(localBlocks && coldStore(folder, localBlocks)) },
     upstreams: Array.from({ length: Number(flags.observers) }, (_, k) => random.draw(everyone, 1 + (k % 3))),
     editGenesis(genesis, validators) {
       genesis.markets.length = 3;

@@ -34,7 +34,7 @@ export function damage(node, random) {
 }
 
 // A Folder stands in for a volume that has snapshots. A copy of the record of signatures would give itself away by
-// its inode, so a hard link keeps the original. The validator replaces that file, and never rewrites it.
+// its inode, so a hard link keeps the original. The validator writes over that file, so its bytes are kept too.
 export class Folder {
   constructor(node) {
     this.node = node;
@@ -46,12 +46,14 @@ export class Folder {
     await fs.promises.rm(this.kept, { recursive: true, force: true });
     await fs.promises.cp(this.node.data, path.join(this.kept, "data"), { recursive: true });
     fs.linkSync(this.node.record, path.join(this.kept, "record"));
+    this.recordBytes = fs.readFileSync(this.node.record);
   }
 
   async rollBack() {
     this.node.wipe();
     fs.renameSync(path.join(this.kept, "data"), this.node.data);
     fs.renameSync(path.join(this.kept, "record"), this.node.record);
+    fs.writeFileSync(this.node.record, this.recordBytes);
   }
 
   release() {}

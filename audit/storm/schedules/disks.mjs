@@ -30,6 +30,18 @@ export const DISKS = {
   // The same, but every write that was not synced is lost.
   power: (n, r) => loseMachines(n, r, "power"),
 
+  // All lose power several times over, each time within a few blocks of the chain's return, and so at many moments of a block.
+  async flicker(n, r) {
+    for (let cuts = r.pick([3, 4, 5]); cuts > 0; cuts--) {
+      await n.kill(n.validators, "power");
+      n.heal();
+      await n.ready(90_000);
+      await n.nextBlock();
+      await r.rest(0, 1);
+    }
+    await r.rest(8, 12);
+  },
+
   // Up to f volumes go back to a snapshot while the chain goes on, with or without a reboot.
   async snapshot(n, r) {
     const some = r.draw(n.validators, r.pick([1, n.f]));
