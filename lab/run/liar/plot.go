@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 )
@@ -96,7 +97,7 @@ func (l *liar) tapAdmin(admin http.Handler) http.Handler {
 	mux.Handle("/", admin)
 	mux.HandleFunc("POST "+plotPath, func(w http.ResponseWriter, r *http.Request) {
 		text, err := io.ReadAll(r.Body)
-		if err = errors.Join(err, os.WriteFile(filepath.Join(l.home.Dir, plotFile), text, 0o600), l.loadPlot()); err != nil {
+		if err = errors.Join(err, durable.WriteFile(filepath.Join(l.home.Dir, plotFile), text, 0o600), l.loadPlot()); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})
