@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/store/kv"
@@ -157,16 +156,20 @@ func (s *store) awaitWrites() {
 	defer s.writes.Unlock()
 }
 
+// hasAnyIn looks at all the spaces as they are at one moment, since a reference may pass from one to another.
 func (s *store) hasAnyIn(spaces []byte, heights volume.Span) (found bool, err error) {
-	for _, space := range spaces {
-		err := s.scan(space, func(it *pebble.Iterator) {
-			found = it.SeekGE(numbered(space, heights.Low)) && uint64(heightOf(it.Key())) <= heights.High
-		})
-		if found || err != nil {
-			return found, err
+	err = s.use(func(db *kv.DB) error {
+		it, err := db.NewIter(nil)
+		if err != nil {
+			return err
 		}
-	}
-	return false, nil
+		for i := 0; i < len(spaces) && !found && it.Error() == nil; i++ {
+			it.SetBounds(numbered(spaces[i], heights.Low), []byte{spaces[i] + 1})
+			found = it.First() && uint64(heightOf(it.Key())) <= heights.High
+		}
+		return it.Close()
+	})
+	return found, err
 }
 
 // sweepVolumes follows a pruning.

@@ -161,3 +161,31 @@ func TestALostVolumeIsDamage(t *testing.T) {
 		t.Errorf("its block gives %v", err)
 	}
 }
+
+// A block's outcomes are first its candidate's, and then its Book's. A sweep that saw neither would delete their volume.
+func TestASweepSeesOutcomesThatChangeHandsWhileItLooks(t *testing.T) {
+	c := newChain(t, Options{FS: vfs.NewMem()})
+	disk := c.bookStore
+	outcomes := disk.classOf([]byte{bookSpace})
+	for h := unit.Height(1); h <= 3000; h++ {
+		witnessed := candidate{height: h}.key()
+		if err := disk.write(func(b *batch) { b.put(witnessed, []byte{1}) }); err != nil {
+			t.Fatal(err)
+		}
+		settled := make(chan error, 1)
+		go func() {
+			settled <- disk.write(func(b *batch) {
+				b.put(partKey(bookSpace, h, statementsPart), []byte{1})
+				b.put(witnessed, nil)
+			})
+		}()
+		for len(settled) == 0 {
+			if isUsed, err := disk.hasAnyIn(outcomes.spaces, volume.Span{Low: uint64(h), High: uint64(h)}); !isUsed || err != nil {
+				t.Fatalf("the volume of block %d seems unused: %v", h, errors.Join(err, <-settled))
+			}
+		}
+		if err := <-settled; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
