@@ -48,6 +48,7 @@ type Draft struct {
 	edited   []*Trader        // Seal puts their accounts in the directory
 	survey   func() survey    // takeSurvey, run once
 	watching func() watchlist // renewWatchlist, likewise
+	unopened func() *Draft    // the block as it began, for Trial to copy
 	emptied  []*Trader        // by a payment, or see listEmptied; Seal closes those that stay so
 	lostKeys []unit.Address   // see TakeLostKeys
 	records  []filledOrder    // of body.Orders; see storeRecords
@@ -113,6 +114,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.parent, d.rules = s.knowing(d.genesis), &d.genesis.Rules
 	d.body.Cut = d.cut
 	d.noteStaleness()
+	d.unopened = sync.OnceValue(func() *Draft { return d.parent.Begin(d.height, d.time, nil) })
 	d.survey, d.watching = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.renewWatchlist)
 	return d
 }

@@ -10,10 +10,14 @@ import (
 
 // A Trial finds out how much of some resting orders could really fill, one after
 // another. It keeps its fills to itself, and changes no block.
-type Trial struct{ scratch *Draft }
+type Trial struct {
+	scratch *Draft                  // shares its markets with the block's other trials, and changes none
+	markets map[unit.Market]*market // its own copies of those in which it has been asked
+}
 
 // Trial starts one at the last block's prices and accounts. It may be called before Open.
-func (d *Draft) Trial() Trial { return Trial{d.parent.Begin(d.height, d.time, nil)} }
+// A block has one for each side of each market, so none may copy all the markets.
+func (d *Draft) Trial() Trial { return Trial{new(*d.unopened()), map[unit.Market]*market{}} }
 
 // Fill has a taker ask a resting order for lots, and returns how many it would get. An
 // order fills at its own price and pays its fee, and uses up margin that the next cannot.
@@ -33,6 +37,10 @@ func (t Trial) Fill(account, signer unit.Address, o *envelope.Order, lots unit.L
 		lots = min(lots, -o.Side.Signed(owner.Position(o.Market)))
 	}
 	s := owner.stake(o.Market)
+	if t.markets[o.Market] == nil {
+		t.markets[o.Market] = new(*s.market)
+	}
+	s.market = t.markets[o.Market]
 	if lots < 1 || !s.pricesAllow(o.Side.Signed(lots)) {
 		return 0
 	}

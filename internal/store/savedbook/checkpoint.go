@@ -18,6 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -263,20 +265,49 @@ func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(book io.Re
 	if _, err := r.label(); err != nil {
 		return nil, err
 	}
-	state, err := ledger.Load(g, r.records)
-	if err := errors.Join(r.err, err); err != nil {
+	// With a million accounts the ledger takes seconds to build, so that runs beside the reading of the book.
+	var records [][2][]byte
+	for key, value := range r.records {
+		records = append(records, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+	}
+	if r.err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, r.err)
+	}
+	var state *ledger.State
+	var loading errgroup.Group
+	loading.Go(func() (err error) {
+		state, err = loadLedger(g, root, records)
+		return err
+	})
+	restoreErr := restore(r)
+	if err := loading.Wait(); err != nil {
+		return nil, err
+	}
+	if restoreErr != nil {
+		// The checksum tells damage from what restore cannot read for another reason, such as a later version.
+		_, _ = io.Copy(io.Discard, r) // If this fails, so does the checksum.
+		return nil, cmp.Or(r.verify(), restoreErr)
+	}
+	if err := r.verify(); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+// loadLedger builds the ledger of some keys and values, which must have that root.
+func loadLedger(g *genesis.Genesis, root unit.Hash, records [][2][]byte) (*ledger.State, error) {
+	state, err := ledger.Load(g, func(yield func(key, value []byte) bool) {
+		for _, record := range records {
+			if !yield(record[0], record[1]) {
+				return
+			}
+		}
+	})
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if state.Root() != root {
 		return nil, fmt.Errorf("%w: its ledger has the root %v, and not %v", ErrDamaged, state.Root(), root)
-	}
-	if err := restore(r); err != nil {
-		// The checksum tells damage from what restore cannot read for another reason, such as a later version.
-		_, _ = io.Copy(io.Discard, r) // If this fails, so does the checksum.
-		return nil, cmp.Or(r.verify(), err)
-	}
-	if err := r.verify(); err != nil {
-		return nil, err
 	}
 	return state, nil
 }
