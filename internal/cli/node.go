@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/base/collector"
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node"
@@ -45,6 +46,7 @@ func nodeCommand() *cobra.Command {
 				}()
 			}
 			logger := home.Config.Logger(cmd.ErrOrStderr())
+			cores.AddSpareThreads()
 			home.Genesis.Freeze()
 			logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", time.Since(began))
 			go collector.Pace(ctx, collector.Given(uint64(home.Config.MemoryMiB)<<20), logger)

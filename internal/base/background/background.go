@@ -12,6 +12,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 )
 
 const (
@@ -85,16 +87,15 @@ func (p *Pacer) demand() demand {
 		p.samples = []metrics.Sample{
 			{Name: "/sched/goroutines/running:goroutines"},
 			{Name: "/sched/goroutines/runnable:goroutines"},
-			{Name: "/sched/gomaxprocs:threads"},
 		}
 	}
 	metrics.Read(p.samples)
 	wanting := p.samples[0].Value.Uint64() + p.samples[1].Value.Uint64() // The caller is among them.
-	cores := p.samples[2].Value.Uint64()
+	all := uint64(cores.Count())
 	switch {
-	case wanting > cores:
+	case wanting > all:
 		return queueing
-	case wanting == cores && wanting > 1:
+	case wanting == all && wanting > 1:
 		return noCoreIdle
 	}
 	return coreIdle

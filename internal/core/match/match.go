@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
@@ -100,7 +101,7 @@ const (
 )
 
 func crewFor(envelopes int) shard.Crew {
-	return shard.Crew(min(1+envelopes/envelopesPerHelper, runtime.GOMAXPROCS(0), maxCrew))
+	return shard.Crew(min(1+envelopes/envelopesPerHelper, cores.Count(), maxCrew))
 }
 
 // Run matches a block on top of state, which must be the ledger as of the last

@@ -2,9 +2,9 @@ package gate
 
 import (
 	"context"
-	"runtime"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -20,7 +20,7 @@ const (
 // recoveryCores holds a token for each recovery under way. Half the cores are left to consensus.
 type recoveryCores chan struct{}
 
-func newRecoveryCores() recoveryCores { return make(recoveryCores, max(1, runtime.GOMAXPROCS(0)/2)) }
+func newRecoveryCores() recoveryCores { return make(recoveryCores, max(1, cores.Count()/2)) }
 
 func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envelope, error)) (*envelope.Envelope, error) {
 	select {

@@ -2,12 +2,12 @@ package gate
 
 import (
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/contain"
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -49,7 +49,7 @@ type pool struct {
 
 func newVerifier() *verifier {
 	v := &verifier{linger: poolLinger, limit: maxUnverified, open: map[bool]*pool{}}
-	v.batches = make(chan *signature.Batch, max(1, runtime.GOMAXPROCS(0)/2))
+	v.batches = make(chan *signature.Batch, max(1, cores.Count()/2))
 	for range cap(v.batches) {
 		v.batches <- new(signature.Batch)
 	}

@@ -2,10 +2,10 @@ package gossip
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -61,7 +61,7 @@ func (c *coreGauge) note(cpu cputime.Reading, now unit.Time) (areFull bool) {
 		return false
 	}
 	used := cpu.Used - before.Used
-	available := (now - before.at).Duration() * time.Duration(runtime.GOMAXPROCS(0))
+	available := (now - before.at).Duration() * time.Duration(cores.Count())
 	if cpu.Spare > 0 {
 		available = min(available, used+cpu.Spare-before.Spare)
 	}

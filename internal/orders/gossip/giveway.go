@@ -40,6 +40,20 @@ func (g *Gossip) GiveWay() (resume func()) {
 	}
 }
 
+// Hurry has batches verified as they come, and not gathered first, until relax is called. It is for the next proposer,
+// whose cut can read only what it has verified.
+func (g *Gossip) Hurry() (relax func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hurrying++
+	g.checkNow.raise()
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.hurrying--
+	}
+}
+
 // givingWay lasts until the first round after the match has ended. Till then this validator seems to
 // lack batches that its peers have, though they are in its inbox.
 func (g *Gossip) givingWay() bool { return g.giveWayUntil != 0 }

@@ -11,7 +11,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
@@ -162,6 +162,7 @@ type Gossip struct {
 	stats   Stats
 
 	bookGivenUp  bool        // since Forgotten said so, and until there is another book
+	hurrying     int         // calls of Hurry that have not ended
 	giveWayUntil unit.Time   // or 0; see giveway.go
 	reloaded     unit.Height // the last block whose batches have been read back from the disk; see disk.go
 }
@@ -172,7 +173,7 @@ func New(cfg Config) *Gossip {
 	cfg.DirectRate = cmp.Or(cfg.DirectRate, DefaultDirectRate)
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, DefaultRetainBytes)
 	cfg.RetainFor = cmp.Or(cfg.RetainFor, DefaultRetainFor)
-	cfg.Capacity = budget.Capacity(cfg.Capacity, runtime.GOMAXPROCS(0), cfg.Genesis.Rules.BlockInterval)
+	cfg.Capacity = budget.Capacity(cfg.Capacity, cores.Count(), cfg.Genesis.Rules.BlockInterval)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n, now := len(cfg.Genesis.Validators), time.Now()
 	g := &Gossip{

@@ -3,10 +3,10 @@ package gossip
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -101,7 +101,7 @@ func (g *Gossip) deliver(d *delivery) bool {
 	if idle {
 		g.checkWake.raise()
 	}
-	if g.inbox.work >= poolWork || len(g.readers) > 0 {
+	if g.inbox.work >= poolWork || len(g.readers) > 0 || g.hurrying > 0 {
 		g.checkNow.raise()
 	}
 	return true
@@ -139,7 +139,7 @@ func (g *Gossip) verifyLoop(ctx context.Context) {
 
 // verifyCores leaves one core to the matcher, for which every block waits, unless there are only two.
 func verifyCores() int {
-	all := runtime.GOMAXPROCS(0)
+	all := cores.Count()
 	return min(max(all-1, 2), all, maxVerifyCores)
 }
 

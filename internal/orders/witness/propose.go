@@ -56,6 +56,7 @@ func (s *Service) Prepare(expected voter.Head) {
 	go func() {
 		defer close(e.done)
 		defer release()
+		defer s.Lanes.Hurry()()
 		s.awaitCutTime(ctx, expected)
 		if !s.Lanes.Behind() { // Otherwise every book would match a cut that is not level, and the turn is likely to be declined.
 			e.txs, e.cutTime, _ = s.makeBlock(ctx, expected) // Propose tries again, and says why it fails.

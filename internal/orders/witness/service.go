@@ -45,6 +45,7 @@ type Lanes interface {
 	OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	GiveWay() (resume func())
+	Hurry() (relax func())
 	Behind() bool
 	Judge(from, to block.Cut, credits lane.Credits) error
 	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
