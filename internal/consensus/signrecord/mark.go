@@ -29,6 +29,8 @@ const RuntimeDirVariable = "HALYARD_RUNTIME_DIR"
 
 const (
 	sharedMemory = "/dev/shm"
+	// markBytes has room for the boot and two digests.
+	markBytes = 256
 	// vouchedWord is in a mark that rests on an operator's word, and not on a write.
 	vouchedWord = "vouched"
 )
@@ -170,16 +172,20 @@ func (m mark) set(words ...string) error {
 	return os.Remove(string(m))
 }
 
-// write needs no sync, since a mark is not meant to outlive the machine's memory.
+// write needs no sync, since a mark is not meant to outlive the machine's memory. Every mark has one length, so a
+// single call replaces it, and a kill cannot come in the middle.
 func (m mark) write(words []string) error {
-	if err := m.makeFolder(); err != nil {
+	if m.checkFolder() != nil {
+		if err := m.makeFolder(); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return err
 	}
-	draft := string(m) + ".draft"
-	if err := os.WriteFile(draft, fmt.Appendln(nil, thisBoot(), strings.Join(words, " ")), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(draft, string(m))
+	_, err = fmt.Fprintf(file, "%-*s\n", markBytes-1, thisBoot()+" "+strings.Join(words, " "))
+	return errors.Join(err, file.Close())
 }
 
 func (m mark) makeFolder() error {
