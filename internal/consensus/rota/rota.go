@@ -46,6 +46,8 @@ type Network struct {
 	Validators genesis.Validators
 	// Draw lists every validator once, in the order in which they open heights.
 	Draw []int
+	// Pace is how many of its blocks stand for one of 250 ms; 0 means 1.
+	Pace int
 	// Pardoned lists validators that never rest, and are ready until they first report. It is for test rigs, whose liars need many turns.
 	Pardoned []int
 }
@@ -159,7 +161,7 @@ func (r *Rota) charge(t turn, ended unit.Time) {
 	}
 	cost := (ended - t.began) + (ended - t.cutTime)
 	if isParKnown := r.medianCost() > 0; isParKnown {
-		r.restForSlowness(t.maker, cost-r.par()*5/4)
+		r.restForSlowness(t.maker, cost-r.parForRests()*5/4)
 	}
 	r.seats[t.maker].setCost(cost)
 }
@@ -270,6 +272,12 @@ func (s *seat) setReady(isReady bool) {
 
 // par is the usual cost of a turn.
 func (r *Rota) par() unit.Time { return max(r.medianCost(), leastPar) }
+
+// parForRests has a lower floor where blocks are quicker, or a host that doubled every wait would never seem slow.
+// The timeout keeps the higher floor, since a failed round costs more than a slow one.
+func (r *Rota) parForRests() unit.Time {
+	return max(r.medianCost(), leastPar/unit.Time(max(r.network.Pace, 1)))
+}
 
 // medianCost takes one cost from each ready validator, so that liars count for no more than their power, however
 // many of the turns they have had. It is 0 until half of that power has had a turn.

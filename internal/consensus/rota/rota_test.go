@@ -236,6 +236,20 @@ func TestASlowTurnEarnsItsOwnMakerARest(t *testing.T) {
 	}
 }
 
+func TestAHostThatIsSlowForAQuickNetworkRests(t *testing.T) {
+	for pace, rests := range map[int]bool{1: false, 5: true} {
+		c := sixty(t)
+		c.network.Pace = pace
+		for v := range c.seats {
+			c.seats[v].setCost(120 * ms)
+		}
+		c.charge(turn{maker: 7, began: c.now, cutTime: c.now + 100*ms}, c.now+200*ms)
+		if got := c.seats[7].rest; got > 0 != rests || c.Timeout(0) != 350*time.Millisecond {
+			t.Errorf("at the pace %d, a turn that cost 300 ms earned %v of rest, and the timeout is %v", pace, got.Duration(), c.Timeout(0))
+		}
+	}
+}
+
 func TestAStaleCutEarnsARestAndDoesNotEndAnAttack(t *testing.T) {
 	c := sixty(t)
 	liars := c.network.Draw[:8]
