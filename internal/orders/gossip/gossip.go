@@ -123,9 +123,8 @@ type Gossip struct {
 	cfg       Config
 	started   time.Time
 	sealWake  signal
-	nextCut   chan time.Time // see ExpectCut
-	checkWake signal         // there is something to verify
-	checkNow  signal         // and it should not wait for more
+	checkWake signal // there is something to verify
+	checkNow  signal // and it should not wait for more
 	pullWake  signal
 	dueWake   signal // admission has signatures to be checked
 	diskWake  signal // the book may need batches that were saved before the last start
@@ -179,7 +178,6 @@ func New(cfg Config) *Gossip {
 	n, now := len(cfg.Genesis.Validators), time.Now()
 	g := &Gossip{
 		cfg: cfg, started: now,
-		nextCut:  make(chan time.Time, 1),
 		sealWake: newSignal(), checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(),
 		writer:   lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
 		shortLog: rate.NewLimiter(1, 1),

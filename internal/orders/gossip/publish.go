@@ -91,29 +91,12 @@ func (g *Gossip) updateTerms() {
 	g.queue.SetTerms(g.terms)
 }
 
-// sealLead is about how long a batch takes to reach a proposer in the same city, and to be verified there.
-const sealLead = 10 * time.Millisecond
-
-// ExpectCut has what is waiting sealed just before a cut that is likely at that time. Otherwise an order
-// would wait for its batch, and then for a cut, and could just miss both.
-func (g *Gossip) ExpectCut(at time.Time) {
-	select {
-	case g.nextCut <- at:
-	default:
-	}
-}
-
 // sealLoop seals one interval after a batch's first envelope, so that a quiet
-// lane seals seldom and an idle one never. It seals sooner if that is in time for a cut.
+// lane seals seldom and an idle one never.
 func (g *Gossip) sealLoop(ctx context.Context) {
-	var due, lastCall <-chan time.Time
+	var due <-chan time.Time
 	for {
 		select {
-		case at := <-g.nextCut:
-			lastCall = time.After(time.Until(at) - sealLead)
-		case <-lastCall:
-			due = nil
-			g.seal(true)
 		case <-g.sealWake:
 			g.seal(false)
 			if due == nil {

@@ -229,7 +229,6 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	if d.matches == 1 {
 		defer d.timeMatch(q.Height)()
 	}
-	d.Lanes.ExpectCut((q.Time + d.Genesis.Rules.BlockInterval).Clock())
 	awaitSaved := d.Lanes.Save(q.Height, from, q.Cut)
 	began := time.Now()
 	resumeGossip := d.claimCores(turns, q.Height)

@@ -46,7 +46,6 @@ type Lanes interface {
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	GiveWay() (resume func())
 	Hurry() (relax func())
-	ExpectCut(at time.Time)
 	Behind() bool
 	Judge(from, to block.Cut, credits lane.Credits) error
 	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
