@@ -24,7 +24,7 @@ type abciApp struct {
 
 func (a *abciApp) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
 	height, root := a.app.Last()
-	appHash, err := a.engine.stores.storedAppHash(int64(height), root)
+	appHash, err := storedAppHash(a.engine.stores, int64(height), root)
 	if err != nil {
 		return nil, a.engine.abort(fmt.Errorf("the rota after block %d: %w", height, err))
 	}
@@ -110,7 +110,7 @@ func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBloc
 
 func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err error) {
 	e := a.engine
-	meta := e.stores.blocks.LoadBlockMeta(req.Height)
+	meta := e.stores.Blocks.LoadBlockMeta(req.Height)
 	if meta == nil {
 		return nil, ErrNoBlock
 	}
@@ -133,7 +133,7 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	if next != nil {
 		e.schedule.follow(req.Height+1, next)
 	}
-	voted, _ := sm.MedianTime(e.stores.blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
+	voted, _ := sm.MedianTime(e.stores.Blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
 	if isInherited(voted, meta.Header.Time) {
 		voted = time.Time{} // The block is then no evidence either way, and the peers' answers decide.
 	}

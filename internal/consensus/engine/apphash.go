@@ -13,6 +13,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -63,15 +64,15 @@ func (e *Engine) appHashAfter(header *types.Header, txs int, root [32]byte) ([]b
 
 // storedAppHash returns the app's hash after a block that the app applied before this start. It is made of the app's
 // own root, so that CometBFT still compares that with the chain's.
-func (s *stores) storedAppHash(height int64, root [32]byte) ([]byte, error) {
-	state, err := s.state.Load()
+func storedAppHash(s *storage.Stores, height int64, root [32]byte) ([]byte, error) {
+	state, err := s.State.Load()
 	if err != nil {
 		return nil, err
 	}
 	// If the state is a block behind the app, CometBFT ignores this hash, and uses the one that it saved with that block.
 	stored := state.AppHash
 	if height < state.LastBlockHeight {
-		next := s.blocks.LoadBlockMeta(height + 1)
+		next := s.Blocks.LoadBlockMeta(height + 1)
 		if next == nil {
 			return nil, ErrDamaged
 		}

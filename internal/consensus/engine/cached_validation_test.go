@@ -161,7 +161,7 @@ func proposeOneHeaderTwice(t *testing.T, addedRounds int32) {
 	vote(1, altered)
 
 	w.reach(height, shown...)
-	id := w.engines[shown[0]].stores.blocks.LoadSeenCommit(height).BlockID
+	id := w.engines[shown[0]].stores.Blocks.LoadSeenCommit(height).BlockID
 	committed := slices.Equal(id.PartSetHeader.Hash, altered.PartSetHeader.Hash)
 	if addedRounds == 0 {
 		if !committed {

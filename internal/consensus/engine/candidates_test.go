@@ -3,21 +3,23 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 )
 
 // Liars can have any number of rounds fail after the one whose polka they hide.
 func TestEveryCandidateIsKeptUntilTheNextHeight(t *testing.T) {
-	db, err := openDatabase(t.TempDir(), noLog, func(err error) { t.Error(err) })
+	db, err := storage.Open(t.TempDir(), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	c, err := openCandidates(db)
+	c, err := openCandidates(db.DB())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -101,7 +101,7 @@ func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err err
 // checkCommit verifies that a quorum precommitted a block. Since the validators
 // never change, it needs no other block.
 func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, err error) {
-	err = catch(func() error {
+	err = comet.Catch(func() error {
 		if commit, err = types.CommitFromProto(encoded); err != nil {
 			return err
 		}

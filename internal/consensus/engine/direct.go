@@ -169,7 +169,7 @@ func (d *direct) Receive(e p2p.Envelope) {
 // deliver passes on a vote, a proposal or a part that is due, and drops a peer
 // that sent what no honest one would. CometBFT panics at some malformed messages.
 func (d *direct) deliver(e p2p.Envelope) {
-	if err := catch(func() error { return d.engine.takeIn(e) }); err != nil {
+	if err := comet.Catch(func() error { return d.engine.takeIn(e) }); err != nil {
 		d.Switch.StopPeerForError(e.Src, err)
 	}
 }

@@ -3,11 +3,13 @@ package engine
 import (
 	"slices"
 	"testing"
+
+	dbm "github.com/cometbft/cometbft-db"
 )
 
 // storedBytes is the size of all that a validator's consensus database holds.
 func (w *network) storedBytes(v int) (bytes int) {
-	it, err := w.engines[v].stores.db.Iterator(nil, nil)
+	it, err := w.engines[v].stores.DB().Iterator(nil, nil)
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -91,7 +93,7 @@ func TestKeepBlocksBoundsTheBlockStore(t *testing.T) {
 		w.start(0)
 		w.reach(height, 0)
 		defer w.engines[0].Stop()
-		all, err := w.engines[0].stores.blockDB.Iterator(nil, nil)
+		all, err := dbm.NewPrefixDB(w.engines[0].stores.DB(), []byte("b/")).Iterator(nil, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -41,6 +41,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/wal"
 )
 
@@ -110,7 +111,7 @@ type Engine struct {
 	done       lastNotice // this validator's own
 	candidates *candidates
 	forwarded  position // the last round whose polka has been forwarded; see locks.go
-	stores     *stores
+	stores     *storage.Stores
 	signer     *signer
 	meter      *meter
 	state      *consensus.State
@@ -142,24 +143,24 @@ func Start(cfg Config, app App) (*Engine, error) {
 	}
 	e.commits = NewCommits(cfg.ChainID, cfg.Validators)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	if err := catch(func() error { return e.start(app) }); err != nil {
+	if err := comet.Catch(func() error { return e.start(app) }); err != nil {
 		select {
 		case cause := <-e.failed: // CometBFT keeps only the text of the app's error, and callers must tell damage.
 			err = cause
 		default:
 		}
 		e.Stop()
-		return nil, fmt.Errorf("starting consensus: %w", nameDamage(err))
+		return nil, fmt.Errorf("starting consensus: %w", storage.NameDamage(err))
 	}
 	return e, nil
 }
 
 func (e *Engine) start(app App) (err error) {
-	if e.stores, err = openStores(e.cfg.Dir, e.cfg.Logger, e.fail); err != nil {
+	if e.stores, err = storage.Open(e.cfg.Dir, e.cfg.Logger, e.fail); err != nil {
 		return err
 	}
-	e.onStop(e.stores.close)
-	if e.candidates, err = openCandidates(e.stores.db); err != nil {
+	e.onStop(e.stores.Close)
+	if e.candidates, err = openCandidates(e.stores.DB()); err != nil {
 		return err
 	}
 	e.signer, err = openSigner(e.cfg, e.self, e.signerNeeds())
@@ -179,15 +180,15 @@ func (e *Engine) start(app App) (err error) {
 		return err
 	}
 	comet.SetFirstProposer(state.Validators, e.opener(state.LastBlockHeight+1))
-	states := comet.WithFirstProposers(e.stores.state, e.opener)
+	states := comet.WithFirstProposers(e.stores.State, e.opener)
 	e.seen = newSeenVotes(e.addresses, e.cfg.peerPowers(e.self))
 	e.poll = newStatusPoll(e.cfg, e.self, state.LastBlockHeight, e.signer.recorded(), e.pollNeeds())
 	e.fetcher = newFetcher(e.cfg, e.fetcherNeeds())
 
 	pool := intake.NewEvidence(e.rules(), state, e.reportDoubleVote)
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
-	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.blocks)
-	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.blocks, &mempool.NopMempool{}, pool)
+	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.Blocks)
+	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.Blocks, &mempool.NopMempool{}, pool)
 	e.blocks = e.newBlockIntake()
 	e.votes = intake.NewVotes(e.rules())
 	e.laterVotes = intake.NewLaterVotes(e.rules())
@@ -198,57 +199,6 @@ func (e *Engine) start(app App) (err error) {
 		return err
 	}
 	return e.join(state)
-}
-
-// replay loads the stored state and applies the blocks that the app lacks.
-func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
-	genesis, err := e.cfg.genesis()
-	if err != nil {
-		return sm.State{}, err
-	}
-	first, err := e.cfg.firstState(genesis)
-	if err != nil {
-		return sm.State{}, err
-	}
-	state, err := e.loadState(first, app)
-	if err != nil {
-		return sm.State{}, fmt.Errorf("%s: %w", e.cfg.Dir, err)
-	}
-	handshake := consensus.NewHandshaker(e.stores.state, state, e.stores.blocks, genesis)
-	handshake.SetLogger(e.logger())
-	if err := handshake.HandshakeWithContext(e.ctx, conns); err != nil {
-		return sm.State{}, err
-	}
-	return e.stores.state.Load()
-}
-
-// loadState checks the stores against genesis and the app, completing any jump or restore.
-func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
-	state, err := e.stores.loadState(first)
-	if err != nil {
-		return state, err
-	}
-	e.validators = comet.SharedSet(state.Validators)
-	if err := e.land(first, app); err != nil {
-		return state, err
-	}
-	if state, err = e.stores.loadState(first); err != nil {
-		return state, err
-	}
-	if state, err = e.restore(first, state, app); err != nil {
-		return state, err
-	}
-	applied, root := app.Last()
-	if block := e.stores.lacksResultOf(state, int64(applied)); block != nil {
-		appHash, _, err := e.appHashAfter(&block.Header, block.NumTxs, root)
-		if err != nil {
-			return state, err
-		}
-		if err := e.stores.saveResult(block, appHash); err != nil {
-			return state, err
-		}
-	}
-	return state, e.stores.agree(state, int64(applied))
 }
 
 // join connects to the peers and starts consensus, at whatever height the disk has.
@@ -333,7 +283,7 @@ func (e *Engine) Failed() <-chan error { return e.failed }
 
 func (e *Engine) fail(err error) {
 	e.failOnce.Do(func() {
-		e.failed <- fmt.Errorf("consensus failed: %w", nameDamage(err))
+		e.failed <- fmt.Errorf("consensus failed: %w", storage.NameDamage(err))
 		close(e.dead)
 	})
 }
@@ -369,12 +319,19 @@ func (e *Engine) GoAhead(height uint64) error {
 
 // ErrNoBlock is returned by Block for a height that is still to come, was jumped
 // over, or has been pruned.
-var ErrNoBlock = errors.New("no such block")
+var ErrNoBlock = storage.ErrNoBlock
+
+// ErrDamaged is wrapped by an error that shows the stored bytes to be wrong, as
+// opposed to a disk that is full, in use, or of another chain.
+var ErrDamaged = storage.ErrDamaged
+
+// HoldsNoBlock reports whether the stores in dir are known to have no block. No engine may be running on them.
+func HoldsNoBlock(dir string) bool { return storage.HoldsNoBlock(dir) }
 
 // Block returns a stored block.
 func (e *Engine) Block(height uint64) (d Decided, err error) {
-	err = catch(func() error {
-		block := e.stores.blocks.LoadBlock(int64(height))
+	err = comet.Catch(func() error {
+		block := e.stores.Blocks.LoadBlock(int64(height))
 		if block == nil {
 			return ErrNoBlock
 		}
@@ -388,27 +345,9 @@ func (e *Engine) Block(height uint64) (d Decided, err error) {
 }
 
 func (e *Engine) decided(header *types.Header, txs [][]byte) (Decided, error) {
-	commit := e.stores.blocks.LoadSeenCommit(header.Height)
+	commit := e.stores.Blocks.LoadSeenCommit(header.Height)
 	if commit == nil {
 		return Decided{}, errors.New("its commit is missing from the store")
 	}
 	return e.commits.decidedBy(types.SignedHeader{Header: header, Commit: commit}, txs)
-}
-
-// catch turns a panic into an error. It is how CometBFT reports a damaged
-// store, or an app whose root differs from the chain's.
-func catch(f func() error) (err error) {
-	defer func() {
-		if r := recover(); r != nil {
-			err = asError(r)
-		}
-	}()
-	return f()
-}
-
-func asError(panicked any) error {
-	if err, ok := panicked.(error); ok {
-		return err
-	}
-	return fmt.Errorf("%v", panicked)
 }

@@ -64,7 +64,7 @@ func floodWithDoubleVotes(t *testing.T, votes int) {
 	e.Stop()
 	w.start(liar) // honest again
 	after := interval()
-	block := w.engines[0].stores.blocks.LoadBlock(int64(w.apps[0].height()))
+	block := w.engines[0].stores.Blocks.LoadBlock(int64(w.apps[0].height()))
 	t.Logf("%d double votes sent in %v: a block every %v before and %v after, with %d proofs in the last", votes, lied, before, after, len(block.Evidence.Evidence))
 	if after > 3*before {
 		t.Error("blocks stay slow after the lie has ended")

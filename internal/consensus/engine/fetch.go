@@ -266,7 +266,8 @@ func (f *fetcher) choose(height int64) (int, p2p.Peer) {
 
 func (e *Engine) load(get *getBlock) (*sentBlock, error) {
 	if len(get.Candidate) == 0 {
-		return e.stores.encodedBlock(get.Height)
+		encoded, commit, err := e.stores.EncodedBlock(get.Height)
+		return &sentBlock{Commit: commit.ToProto(), Block: encoded}, err
 	}
 	encoded, err := e.candidates.encoded(get.Candidate)
 	return &sentBlock{Block: encoded}, err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 )
 
 // The ledger is saved every 16 blocks, so after a kill the engine replays blocks that are only in the database's log.
@@ -24,7 +26,7 @@ func TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage(t *testing.T) {
 		e.Stop()
 	}
 	had := w.apps[victim]
-	journals, _ := filepath.Glob(filepath.Join(w.configs[victim].Dir, databaseDir, "*.log"))
+	journals, _ := filepath.Glob(filepath.Join(w.configs[victim].Dir, storage.DatabaseDir, "*.log"))
 	slices.Reverse(journals) // The newest comes first.
 	journal, err := os.ReadFile(journals[0])
 	if err != nil {
@@ -34,7 +36,7 @@ func TestAFlippedBitInTheBlockStoresJournalIsNamedAsDamage(t *testing.T) {
 	startOn := func(journal []byte) error {
 		cfg := w.configs[victim]
 		cfg.Dir = t.TempDir()
-		path := filepath.Join(cfg.Dir, databaseDir, filepath.Base(journals[0]))
+		path := filepath.Join(cfg.Dir, storage.DatabaseDir, filepath.Base(journals[0]))
 		if err := errors.Join(os.CopyFS(cfg.Dir, os.DirFS(w.configs[victim].Dir)), os.WriteFile(path, journal, 0o600)); err != nil {
 			t.Fatal(err)
 		}

@@ -154,7 +154,7 @@ func forkAfterMishap(t *testing.T, mishap func(*network, int)) {
 		w.start(committer)
 		w.reach(height, unaware)
 	}
-	if second := w.engines[unaware].stores.blocks.LoadBlock(height).Hash(); !bytes.Equal(second, first.Hash) {
+	if second := w.engines[unaware].stores.Blocks.LoadBlock(height).Hash(); !bytes.Equal(second, first.Hash) {
 		t.Errorf("the chain has forked with one liar of four: at height %d, honest validator %d committed %.6X and honest validator %d committed %.6X",
 			height, committer, []byte(first.Hash), unaware, []byte(second))
 	}

@@ -111,7 +111,7 @@ func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
 	})
 	slow.Store(false)
 	w.reach(int(height)+2, w.all()...)
-	if got := w.engines[laggard].stores.blocks.LoadBlock(height).Hash(); !bytes.Equal(got, decided) {
+	if got := w.engines[laggard].stores.Blocks.LoadBlock(height).Hash(); !bytes.Equal(got, decided) {
 		t.Errorf("a quorum precommitted block %X at height %d, and then block %X was decided there", decided, height, got)
 	}
 }

@@ -20,9 +20,6 @@ import (
 // The second step is the one that counts, so a crash anywhere leaves the
 // validator wholly before the jump or wholly after it.
 
-// jumpKey holds the block to land on, in the database beside CometBFT's stores.
-var jumpKey = []byte("jump")
-
 // Behind is how many decided blocks are known to be missing here. stranded says
 // that no peer has lately been of use for the first of them.
 func (e *Engine) Behind() (blocks uint64, stranded bool) {
@@ -40,7 +37,7 @@ func (e *Engine) PrepareJump(ctx context.Context, height uint64) error {
 	if err != nil {
 		return err
 	}
-	return e.stores.db.SetSync(jumpKey, b.sent.Append(nil))
+	return e.stores.SaveLanding(b.sent.Append(nil))
 }
 
 // BlockAhead fetches the decided block of a height that is ahead. It returns the
@@ -71,7 +68,7 @@ func (e *Engine) awaitAhead(ctx context.Context, height int64) (*proved, error) 
 
 // land completes a jump if the app has made it, and otherwise forgets it.
 func (e *Engine) land(first sm.State, app App) error {
-	stored, err := e.stores.db.Get(jumpKey)
+	stored, err := e.stores.Landing()
 	if err != nil || stored == nil {
 		return err
 	}
@@ -83,28 +80,23 @@ func (e *Engine) land(first sm.State, app App) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	before, err := e.stores.loadState(first)
+	before, err := e.stores.LoadState(first)
 	if err != nil {
 		return err
 	}
 	// The app may also have reached that height block by block, and the stores may then hold later ones.
 	height, root := app.Last()
 	if int64(height) == b.Height && before.LastBlockHeight < b.Height {
-		if err := e.stores.strand(b.Height); err != nil {
-			return err
-		}
 		appHash, _, err := e.appHashAfter(&b.Header, len(b.Txs), root)
 		if err != nil {
 			return err
 		}
 		state := comet.StateAfter(first, b.decided(), appHash)
-		blocks, err := comet.RestartStores(e.stores.blockDB, e.stores.state, b.decided(), state)
-		if err != nil {
+		if err := e.stores.RestartAt(b.decided(), state); err != nil {
 			return err
 		}
-		e.stores.blocks = blocks
 	}
-	return e.stores.db.DeleteSync(jumpKey)
+	return e.stores.ForgetLanding()
 }
 
 // Verify is Commits.Verify, for this engine's validators.

@@ -69,7 +69,7 @@ func TestOnlyWhatAQuorumSignedIsBelieved(t *testing.T) {
 			}
 		},
 	} {
-		sent, err := e.stores.encodedBlock(2)
+		sent, err := e.load(&getBlock{Height: 2})
 		if err != nil {
 			t.Fatal(err)
 		}

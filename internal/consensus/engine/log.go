@@ -29,9 +29,9 @@ func (l logger) Error(msg string, keyvals ...any) {
 			l.Info(msg, keyvals...)
 			return
 		default:
-			l.engine.fail(asError(panicked))
+			l.engine.fail(comet.AsError(panicked))
 		}
-		if durable.IsFull(asError(panicked)) {
+		if durable.IsFull(comet.AsError(panicked)) {
 			return // The node says so plainly, and CometBFT's stack would add nothing.
 		}
 	}

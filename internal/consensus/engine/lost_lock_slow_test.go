@@ -68,7 +68,7 @@ func (l *lockStage) dismissLiar() {
 
 func (l *lockStage) expectDecided(hash []byte) {
 	l.decided()
-	if got := l.engines[l.victim].stores.blocks.LoadBlock(l.height).Hash(); !bytes.Equal(got, hash) {
+	if got := l.engines[l.victim].stores.Blocks.LoadBlock(l.height).Hash(); !bytes.Equal(got, hash) {
 		l.t.Errorf("block %X was decided, and the victim was locked on %X", got, hash)
 	}
 	for _, lie := range l.lies.list() {

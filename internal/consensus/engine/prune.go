@@ -5,25 +5,16 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 
-	sm "github.com/cometbft/cometbft/state"
-
-	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
-	"github.com/halyard-exchange/halyard/protocol/wire"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 )
 
-const (
-	pruneEvery = 16
-	// maxPruned bounds one pruning, for which consensus waits.
-	maxPruned = 256
-)
+const pruneEvery = 16
 
 // prune deletes old blocks from before a jump, if a pruning is due. It returns
 // the block below which CometBFT is to delete the others now, or 0.
 func (e *Engine) prune() (retainHeight int64, err error) {
-	base, top := e.stores.blocks.Base(), e.stores.blocks.Height()
+	top := e.stores.Blocks.Height()
 	if e.cfg.KeepBlocks == 0 && e.cfg.Gathered == nil || e.replaying() || top%pruneEvery != 0 {
 		return 0, nil
 	}
@@ -31,7 +22,7 @@ func (e *Engine) prune() (retainHeight int64, err error) {
 	if e.cfg.Gathered != nil {
 		oldestKept = min(int64(e.cfg.Gathered()), top)
 	}
-	return min(oldestKept, base+maxPruned), e.stores.pruneStranded(oldestKept)
+	return e.stores.BeginPruning(oldestKept)
 }
 
 // Prune deletes now the blocks that cfg.KeepBlocks does not cover, and gives their room back to the disk until there is
@@ -40,119 +31,10 @@ func Prune(ctx context.Context, cfg Config, applied uint64, isEnough func() bool
 	if cfg.KeepBlocks == 0 {
 		return nil
 	}
-	s, err := openStores(cfg.Dir, cfg.Logger, func(error) {})
+	s, err := storage.Open(cfg.Dir, cfg.Logger, func(error) {})
 	if err != nil {
 		return err
 	}
-	oldestKept := min(s.blocks.Height()-int64(cfg.KeepBlocks)+1, int64(applied))
-	for isDone := false; !isDone && err == nil && !isEnough(); {
-		err = catch(func() (err error) {
-			isDone, err = s.pruneSome(oldestKept)
-			return errors.Join(err, s.db.kv.Reclaim(ctx, isEnough), ctx.Err())
-		})
-	}
-	if err == nil {
-		err = s.db.moveUntil(ctx, isEnough) // The first release's blocks give up their room only as the move passes them.
-	}
-	return errors.Join(err, s.close())
-}
-
-// pruneSome deletes blocks below a height, and reports whether none is left. A deletion takes room until it has been
-// compacted, so it stops after a few megabytes of them.
-func (s *stores) pruneSome(below int64) (isDone bool, err error) {
-	const steps = 128
-	state, err := s.state.Load()
-	if err != nil {
-		return false, err
-	}
-	for range steps {
-		spans, err := s.stranded()
-		switch base := s.blocks.Base(); {
-		case err != nil:
-		case len(spans) > 0 && spans[0].first < below:
-			err = s.pruneStranded(below)
-		case base < below:
-			err = s.pruneTo(min(below, base+maxPruned), state)
-		default:
-			return true, nil
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	return false, nil
-}
-
-// pruneTo does what CometBFT does when it is told to retain that height.
-func (s *stores) pruneTo(retained int64, state sm.State) error {
-	base := s.blocks.Base()
-	_, headersFrom, err := s.blocks.PruneBlocks(retained, state)
-	if err != nil {
-		return err
-	}
-	return s.state.PruneStates(base, retained, headersFrom)
-}
-
-// strandedKey holds the spans of blocks from before jumps, oldest first. CometBFT prunes
-// upwards from the block on which the last jump landed, and so never comes to them.
-var strandedKey = []byte("stranded")
-
-// A span is the heights from first to last, both included.
-type span struct{ first, last int64 }
-
-func (s *span) Append(b []byte) []byte { return wire.AppendInt(wire.AppendInt(b, s.first), s.last) }
-
-func (s *span) Read(r *wire.Reader) {
-	s.first = wire.Int[int64](r)
-	s.last = wire.Int[int64](r)
-}
-
-func (s *stores) stranded() ([]span, error) {
-	stored, err := s.db.Get(strandedKey)
-	if err != nil || stored == nil {
-		return nil, err
-	}
-	r := wire.NewReader(stored)
-	spans := wire.List[span](r, math.MaxInt32)
-	if err := r.Close(); err != nil {
-		return nil, fmt.Errorf("%w: the list of blocks from before jumps: %w", ErrDamaged, err)
-	}
-	return spans, nil
-}
-
-// strand notes the blocks that a jump to that height is about to leave behind. Repeating it does no harm.
-func (s *stores) strand(landing int64) error {
-	left := span{first: max(s.blocks.Base(), 1), last: min(s.blocks.Height(), landing-1)}
-	spans, err := s.stranded()
-	if err != nil || left.last < left.first {
-		return err
-	}
-	return s.db.SetSync(strandedKey, wire.AppendList(nil, append(spans, left)))
-}
-
-// pruneStranded deletes up to maxPruned of the stranded blocks below a height.
-func (s *stores) pruneStranded(below int64) error {
-	spans, err := s.stranded()
-	if err != nil || len(spans) == 0 || spans[0].first >= below {
-		return err
-	}
-	oldest := &spans[0]
-	end := min(oldest.last+1, oldest.first+maxPruned, below)
-	blocks, states := s.blockDB.NewBatch(), s.stateDB.NewBatch()
-	defer blocks.Close()
-	defer states.Close()
-	for height := oldest.first; height < end; height++ {
-		if err := comet.DeleteBlock(s.blocks, blocks, states, height); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(blocks.Write(), states.Write()); err != nil {
-		return err
-	}
-	oldest.first = end
-	if oldest.first > oldest.last {
-		spans = spans[1:]
-	}
-	// A crash may lose the last of these writes, and they are then made again.
-	return s.db.Set(strandedKey, wire.AppendList(nil, spans))
+	oldestKept := min(s.Blocks.Height()-int64(cfg.KeepBlocks)+1, int64(applied))
+	return errors.Join(s.PruneNow(ctx, oldestKept, isEnough), s.Close())
 }

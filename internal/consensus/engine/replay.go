@@ -62,7 +62,7 @@ func (e *Engine) begin(state sm.State) bool {
 	if err := e.log.BeginReplay(); err != nil {
 		e.cfg.Logger.Warn("counting the replays of the write-ahead log", "err", err)
 	}
-	err := catch(func() error {
+	err := comet.Catch(func() error {
 		if err := e.openLog(); err != nil {
 			return err
 		}

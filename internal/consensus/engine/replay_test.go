@@ -187,7 +187,7 @@ func TestABlockThatAllAreLockedOnOutlivesAllTheirLogs(t *testing.T) {
 				w.revive(v)
 			}
 			w.reach(height+2, w.all()...)
-			if !w.engines[0].stores.blocks.LoadBlock(height).HashesTo(locked) {
+			if !w.engines[0].stores.Blocks.LoadBlock(height).HashesTo(locked) {
 				t.Error("another block was committed")
 			}
 		})

@@ -20,7 +20,7 @@ import (
 func (e *Engine) restore(first, stored sm.State, app App) (sm.State, error) {
 	applied, root := app.Last()
 	height := int64(applied)
-	top := e.stores.blocks.Height()
+	top := e.stores.Blocks.Height()
 	storesAreBehind := top < height && stored.LastBlockHeight <= height
 	if !storesAreBehind || e.cfg.ProveLast == nil {
 		return stored, nil
@@ -39,20 +39,15 @@ func (e *Engine) restore(first, stored sm.State, app App) (sm.State, error) {
 	if err := e.cfg.LacksBlocks(); err != nil {
 		return stored, err
 	}
-	if err := e.stores.strand(height); err != nil {
-		return stored, err
-	}
 	appHash, _, err := e.appHashAfter(signed.Header, txs, root)
 	if err != nil {
 		return stored, err
 	}
 	state := comet.StateAfterHeader(first, signed, txs, appHash)
-	blocks, err := comet.RestartStoresAfter(e.stores.blockDB, e.stores.state, signed.Commit, state)
-	if err != nil {
+	if err := e.stores.RestartAfter(signed.Commit, state); err != nil {
 		return stored, err
 	}
-	e.stores.blocks = blocks
 	e.cfg.Logger.Warn("the consensus data is older than the ledger: going on from the ledger, which its commit proves",
 		"blocks_to", top, "ledger", height)
-	return e.stores.loadState(first)
+	return e.stores.LoadState(first)
 }

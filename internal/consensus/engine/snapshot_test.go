@@ -27,7 +27,7 @@ func TestACommitShowsThatASnapshotIsOld(t *testing.T) {
 	}
 	w.start(peer)
 	e := w.engines[peer]
-	newest := e.stores.blocks.LoadSeenCommit(e.stores.blocks.Height())
+	newest := e.stores.Blocks.LoadSeenCommit(e.stores.Blocks.Height())
 
 	for _, signature := range newest.Signatures {
 		v := e.roster.index(signature.ValidatorAddress)

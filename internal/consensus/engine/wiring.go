@@ -32,7 +32,7 @@ func (e *Engine) signerNeeds() signerNeeds {
 
 func (e *Engine) pollNeeds() pollNeeds {
 	return pollNeeds{
-		blocks:      e.stores.blocks,
+		blocks:      e.stores.Blocks,
 		seen:        e.seen,
 		checkCommit: e.commits.checkCommit,
 		isPolka:     e.commits.isPolka,

@@ -1,4 +1,4 @@
-package engine
+package storage
 
 import (
 	"bytes"
@@ -159,7 +159,7 @@ func TestTheMigrationNamesDamage(t *testing.T) {
 		if err := db.moveUntil(t.Context(), neverEnough); err != nil {
 			return err
 		}
-		// LevelDB passes over damage to its journal, and stores.agree finds what that has cost.
+		// LevelDB passes over damage to its journal, and stores.Agree finds what that has cost.
 		if got := contentsOf(t, db.kv); !maps.Equal(got, want) && !strings.Contains(what, ".log ") {
 			t.Errorf("with %s, it silently has %d keys of %d", what, len(got), len(want))
 		}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	dbm "github.com/cometbft/cometbft-db"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 )
 
 // The state store is not synced. So a power cut can leave the app with a block of which that store has heard nothing.
@@ -17,7 +19,7 @@ func TestAValidatorStartsWithItsAppAheadOfItsStateStore(t *testing.T) {
 	w.apps[victim].onApply = func(d Decided) error {
 		<-started
 		if d.Height == height {
-			walk(t, w.engines[victim].stores.stateDB, func(key, value []byte) { kept[string(key)] = value })
+			walk(t, stateKeysOf(w.engines[victim].stores), func(key, value []byte) { kept[string(key)] = value })
 		}
 		return nil
 	}
@@ -31,18 +33,18 @@ func TestAValidatorStartsWithItsAppAheadOfItsStateStore(t *testing.T) {
 	close(started)
 	w.expectFailure(victim)
 
-	s, err := openStores(w.configs[victim].Dir, w.configs[victim].withDefaults().Logger, func(err error) { t.Error(err) })
+	s, err := storage.Open(w.configs[victim].Dir, w.configs[victim].withDefaults().Logger, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	walk(t, s.stateDB, func(key, _ []byte) { _ = s.stateDB.Delete(key) })
+	walk(t, stateKeysOf(s), func(key, _ []byte) { _ = stateKeysOf(s).Delete(key) })
 	for key, value := range kept {
-		_ = s.stateDB.Set([]byte(key), value)
+		_ = stateKeysOf(s).Set([]byte(key), value)
 	}
-	if _, err := s.state.LoadLastFinalizeBlockResponse(height); err == nil {
+	if _, err := s.State.LoadLastFinalizeBlockResponse(height); err == nil {
 		t.Fatal("the block's result has not been lost")
 	}
-	if err := s.close(); err != nil {
+	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.RemoveAll(filepath.Join(w.configs[victim].Dir, "wal")); err != nil {
@@ -65,3 +67,5 @@ func walk(t *testing.T, db dbm.DB, visit func(key, value []byte)) {
 		visit(append([]byte(nil), cursor.Key()...), append([]byte(nil), cursor.Value()...))
 	}
 }
+
+func stateKeysOf(s *storage.Stores) dbm.DB { return dbm.NewPrefixDB(s.DB(), []byte("s/")) }

@@ -1,4 +1,4 @@
-package engine
+package storage
 
 // This file is the database under CometBFT's stores. CometBFT's own adapter for Pebble gives no say in how it is opened.
 
@@ -18,8 +18,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 )
 
-// databaseDir is the database's folder, within the engine's.
-const databaseDir = "chain"
+// DatabaseDir is the database's folder, within the engine's.
+const DatabaseDir = "chain"
 
 var errDatabaseClosed = errors.New("the consensus database is closed")
 
@@ -50,11 +50,11 @@ func openDatabase(dir string, logger *slog.Logger, onDamage func(error)) (*datab
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	store, err := kv.Open(filepath.Join(dir, databaseDir), kv.Options{
-		Logger: logger, Tune: forBlocks, OnDamage: func(err error) { onDamage(nameDamage(err)) },
+	store, err := kv.Open(filepath.Join(dir, DatabaseDir), kv.Options{
+		Logger: logger, Tune: forBlocks, OnDamage: func(err error) { onDamage(NameDamage(err)) },
 	})
 	if kv.ShowsDamage(err) || durable.IsFull(err) {
-		return nil, fmt.Errorf("opening %s: %w", dir, nameDamage(err))
+		return nil, fmt.Errorf("opening %s: %w", dir, NameDamage(err))
 	} else if err != nil {
 		return nil, fmt.Errorf("opening %s (is another validator using it?): %w", dir, err)
 	}
@@ -74,8 +74,8 @@ func forBlocks(options *pebble.Options) {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 }
 
-// nameDamage wraps ErrDamaged around an error that shows it.
-func nameDamage(err error) error {
+// NameDamage wraps ErrDamaged around an error that shows it.
+func NameDamage(err error) error {
 	if kv.ShowsDamage(err) && !errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -89,7 +89,7 @@ func (db *database) use(call func() error) error {
 	if db.closed {
 		return errDatabaseClosed
 	}
-	return nameDamage(call())
+	return NameDamage(call())
 }
 
 // Get returns nil if the key is absent.

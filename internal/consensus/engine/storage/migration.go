@@ -1,4 +1,4 @@
-package engine
+package storage
 
 // This file moves the first release's LevelDB database into the engine's own, while the engine runs.
 //
@@ -189,7 +189,7 @@ func (db *database) copyShare(keys util.Range) ([]entry, error) {
 			err = copies.Set(e.key, e.value, nil)
 		}
 		if err != nil {
-			return nil, nameDamage(err)
+			return nil, NameDamage(err)
 		}
 	}
 	return share, copies.Commit(pebble.NoSync)
@@ -252,5 +252,5 @@ func nameLevelDBDamage(err error) error {
 	if leveldberrors.IsCorrupted(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return nameDamage(err)
+	return NameDamage(err)
 }
