@@ -15,6 +15,8 @@ const (
 
 	// What blocks have carried counts for carriedPercent. If it counted in full, a backlog at the limit would never shrink.
 	carriedPercent = 95
+	// A cut may always read one part in backlogParts of what waits. All of it at once could take so long as to count as a halt.
+	backlogParts = 3
 	// recentTime is the time over which the contents of blocks are averaged.
 	recentTime = unit.Second
 )
@@ -75,6 +77,14 @@ func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
 		return min(speed(b, max(w.work, w.drained), b.Total, coresAreFull).During(windowTime), b.BlockWork())
 	}
 	return speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)
+}
+
+// LeastCutWork is what a proposer may put in a cut whatever CutWork says, while so much work is uncommitted.
+//
+// Blocks can be slow for reasons that have nothing to do with their size. A cut that went only by what they carried
+// would then shrink with each one, and leave the cancels that cannot be refused waiting for ever longer.
+func LeastCutWork(b Budget, backlog unit.Work) unit.Work {
+	return min(backlog/backlogParts, b.BlockWork())
 }
 
 // expected is the work a second that the budget promises: all of it, less what its fills will cost.

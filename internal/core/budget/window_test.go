@@ -225,3 +225,22 @@ func TestTheCancelsOfAHaltDrainInAFewBlocks(t *testing.T) {
 		}
 	}
 }
+
+// The cores are full of refusing a flood, so a block takes 1.6 s however little it holds. Cancels have piled up, and still come.
+func TestABacklogDrainsThoughBlocksAreSlowWhateverTheyHold(t *testing.T) {
+	const interval, cancels = 1600 * unit.Millisecond, unit.Work(4_000)
+	f := newFlow()
+	f.steady(100, promptly, 4_000)
+	backlog := unit.Work(120_000)
+	for range 6 {
+		read := min(backlog, max(f.CutWork(f.budget, true), LeastCutWork(f.budget, backlog)))
+		if read > 40_000 {
+			t.Fatalf("one cut reads %d", read)
+		}
+		f.commit(interval, read.PerSecond(interval), 0)
+		backlog += cancels.During(interval) - read
+	}
+	if backlog > 30_000 {
+		t.Errorf("after ten seconds %d still waits", backlog)
+	}
+}

@@ -33,5 +33,6 @@ func (g *Gossip) totalBacklog() (total lane.Work) {
 func (g *Gossip) CutWork(b budget.Budget) lane.Work {
 	g.writerMu.Lock()
 	defer g.writerMu.Unlock()
-	return min(g.window.CutWork(b, g.terms.CoresAreFull), lane.MaxBlockWork)
+	work := max(g.window.CutWork(b, g.terms.CoresAreFull), budget.LeastCutWork(b, g.terms.TotalBacklog))
+	return min(work, lane.MaxBlockWork)
 }
