@@ -34,11 +34,11 @@ type listedOrder struct {
 }
 
 // followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
-func (g *Gossip) followBook(ctx context.Context) {
-	defer close(g.stopped)
+func (p *Publisher) followBook(ctx context.Context) {
+	defer close(p.stopped)
 	for {
 		select {
-		case tell := <-g.bookNews:
+		case tell := <-p.bookNews:
 			tell()
 		case <-ctx.Done():
 			return
@@ -46,32 +46,32 @@ func (g *Gossip) followBook(ctx context.Context) {
 	}
 }
 
-func (g *Gossip) postBookNews(tell func()) {
+func (p *Publisher) postBookNews(tell func()) {
 	select {
-	case g.bookNews <- tell:
-	case <-g.stopped:
+	case p.bookNews <- tell:
+	case <-p.stopped:
 	}
 }
 
 // Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
 // Markets has the market of each outcome, by its sequence in the block.
-func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market) {
-	g.postBookNews(func() {
+func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market) {
+	p.postBookNews(func() {
 		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
-			g.write(func(unit.Time) { g.queue.Committed(part) })
+			p.write(func(unit.Time) { p.queue.Committed(part) })
 		}
 		for part := range slices.Chunk(statements, statementsAtOnce) {
-			g.write(func(unit.Time) { g.queue.Followed(part, markets) })
+			p.write(func(unit.Time) { p.queue.Followed(part, markets) })
 		}
-		g.write(func(unit.Time) { g.queue.Reached(cutTime) })
+		p.write(func(unit.Time) { p.queue.Reached(cutTime) })
 	})
 }
 
 // Fetched gives the statements of a block with that time. They came from a peer, because the book has not followed the block.
-func (g *Gossip) Fetched(cutTime unit.Time, statements []block.Statement) {
-	g.postBookNews(func() {
+func (p *Publisher) Fetched(cutTime unit.Time, statements []block.Statement) {
+	p.postBookNews(func() {
 		for part := range slices.Chunk(statements, statementsAtOnce) {
-			g.write(func(now unit.Time) { g.queue.Fetched(cutTime, part, now) })
+			p.write(func(now unit.Time) { p.queue.Fetched(cutTime, part, now) })
 		}
 	})
 }
@@ -80,7 +80,7 @@ func (g *Gossip) Fetched(cutTime unit.Time, statements []block.Statement) {
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
 //
 // The orders are counted on another goroutine, beside the restoring of the book that lists them.
-func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time)) {
+func (p *Publisher) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time)) {
 	summary := admission.NewBook()
 	parts := make(chan []listedOrder, partsAhead)
 	var counting sync.WaitGroup
@@ -103,8 +103,8 @@ func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.Client
 	close(parts)
 	counting.Wait()
 	return func(cutTime unit.Time) {
-		g.postBookNews(func() {
-			g.write(func(now unit.Time) { g.queue.Adopt(summary, cutTime, now) })
+		p.postBookNews(func() {
+			p.write(func(now unit.Time) { p.queue.Adopt(summary, cutTime, now) })
 		})
 	}
 }

@@ -6,16 +6,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// followCharter moves on to the charter of the next block, unless this binary lacks its protocol. It needs the writer's lock.
-func (g *Gossip) followCharter(charters charter.History, next unit.Height) {
+// followCharter moves on to the charter of the next block, unless this binary lacks its protocol. It needs the lock.
+func (p *Publisher) followCharter(charters charter.History, next unit.Height) {
 	if charters.CheckProtocol(next) == nil {
-		known := *g.charters.Load()
+		known := *p.charters.Load()
 		if charters.Last() > known.Last() {
 			known.History = charters
 		}
 		known.next = max(known.next, charters.At(next))
-		g.writer.Follow(known.History, known.next)
-		g.charters.Store(&known)
+		p.writer.Follow(known.History, known.next)
+		p.charters.Store(&known)
 	}
 }
 

@@ -21,14 +21,15 @@ const (
 )
 
 // watchCores reads the processor time until ctx ends.
-func (g *Gossip) watchCores(ctx context.Context) {
+func (p *Publisher) watchCores(ctx context.Context) {
 	var gauge coreGauge
+	began := time.Now()
 	for watch.Sleep(ctx, coresInterval) == nil {
-		cpu := withoutBackground(g.cfg.CPU(), background.Worked())
-		readAt := g.now()
-		g.write(func(unit.Time) {
-			g.terms.CoresAreFull = gauge.note(cpu, readAt)
-			g.updateTerms()
+		cpu := withoutBackground(p.cfg.CPU(), background.Worked())
+		readAt := span(time.Since(began))
+		p.write(func(unit.Time) {
+			p.terms.CoresAreFull = gauge.note(cpu, readAt)
+			p.updateTerms()
 		})
 	}
 }

@@ -20,12 +20,10 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
-	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -118,35 +116,18 @@ type Stats struct {
 
 // Gossip is one validator's end of all lanes. Any goroutine may call its methods.
 type Gossip struct {
-	charters atomic.Pointer[knownCharters] // see followCharter
+	*Publisher
 
 	cfg       Config
 	started   time.Time
-	sealWake  signal
 	checkWake signal // there is something to verify
 	checkNow  signal // and it should not wait for more
 	pullWake  signal
-	dueWake   signal // admission has signatures to be checked
 	diskWake  signal // the book may need batches that were saved before the last start
 
-	bookNews chan func()   // for followBook to carry out, in order
-	stopped  chan struct{} // closed when followBook has ended
-
-	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
-	writer   *lane.Writer
-	queue    *admission.Queue
-	terms    admission.Terms
-	shortLog *rate.Limiter // of the lines that say that the lane is short of room
-	load     block.Load
-	budget   budget.Budget
-	window   budget.Window
-	relayed  []*lane.Batch // those of this lane that may not have committed, and have gone only through relays
-
-	directUpload, forwardUpload *rate.Limiter // in bytes
+	forwardUpload *rate.Limiter // in bytes
 
 	abstains atomic.Bool // see Abstain
-
-	runIsReached *watch.Value[bool] // see restarts.go
 
 	mu      sync.Mutex
 	store   *lane.Store
@@ -178,27 +159,17 @@ func New(cfg Config) *Gossip {
 	n, now := len(cfg.Genesis.Validators), time.Now()
 	g := &Gossip{
 		cfg: cfg, started: now,
-		sealWake: newSignal(), checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(),
-		writer:   lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
-		shortLog: rate.NewLimiter(1, 1),
-		queue:    admission.New(cfg.Self, cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
-		dueWake:  newSignal(),
-		diskWake: newSignal(),
-		bookNews: make(chan func(), maxBookNews),
-		stopped:  make(chan struct{}),
-		store:    lane.NewStore(n).AtPace(cfg.Genesis.Rules.Pace()),
-		peers:    newPeers(n),
-		inbox:    newInbox(n),
-		ration:   newRation(n),
-		repair:   repair{requests: map[stretch]*request{}},
-		router:   newRouter(cfg.Genesis.Validators, cfg.Self),
+		checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(), diskWake: newSignal(),
+		store:  lane.NewStore(n).AtPace(cfg.Genesis.Rules.Pace()),
+		peers:  newPeers(n),
+		inbox:  newInbox(n),
+		ration: newRation(n),
+		repair: repair{requests: map[stretch]*request{}},
+		router: newRouter(cfg.Genesis.Validators, cfg.Self),
 
-		directUpload:  rate.NewLimiter(rate.Limit(cfg.DirectRate), int(float64(cfg.DirectRate)*directBurst.Seconds())),
 		forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
 	}
-	g.writer.Sealer = cfg.Seal
-	g.charters.Store(&knownCharters{History: charter.Founding(cfg.Genesis)})
-	g.runIsReached = watch.New(false)
+	g.Publisher = newPublisher(&g.cfg, now)
 	cfg.Orders.Handle(mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
 	cfg.Orders.Handle(mesh.KindEntrust, mesh.Decoded(g.onEntrusted))
@@ -326,24 +297,8 @@ type Ledger interface {
 // Committed gives the newest state of the ledger: first at start-up, then after each block.
 // Usage is what that block's witnesses vouch for, and nil if it had none or is not at hand. Fills is how many it made.
 func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage, fills int) {
-	cut := state.Cut()
-	share := state.Budget().Lanes[g.cfg.Self]
-	var work lane.Work
-	for _, used := range usage {
-		work += used.Work
-	}
 	backlog := g.commitToStore(height, state, usage)
-	g.write(func(unit.Time) {
-		g.followCharter(state.Charters(), height+1)
-		g.writer.Committed(cut[g.cfg.Self], share.Credit)
-		g.reviewRestarts(cut[g.cfg.Self])
-		g.budget = state.Budget()
-		g.window.Committed(state.Time(), work, fills, state.CancelOnly())
-		g.terms.Rate, g.terms.Total = share.Rate, state.Budget().Total
-		g.terms.CancelOnly, g.terms.CutTime = state.CancelOnly(), state.Time()
-		g.terms.TotalBacklog = backlog
-		g.updateTerms()
-	})
+	g.committed(height, state, usage, fills, backlog)
 }
 
 // commitToStore does the part of Committed that concerns all lanes. It returns the work that they still have uncommitted.
@@ -392,10 +347,7 @@ func (g *Gossip) Followed(height unit.Height, cut block.Cut) {
 
 // Stats returns the counters.
 func (g *Gossip) Stats() Stats {
-	g.writerMu.Lock()
-	backlog := g.writer.Backlog()
-	load := g.load
-	g.writerMu.Unlock()
+	load, backlog := g.loadAndBacklog()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

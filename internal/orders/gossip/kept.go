@@ -18,33 +18,33 @@ const dueAtOnce = 256
 
 // Keep takes an envelope whose signature has not been checked, if this validator would not carry it for now.
 // The verdict is then that of Publish. The envelope must have no deposit, since attestations are not checked later.
-func (g *Gossip) Keep(e *envelope.Envelope) (kept bool, verdict error) {
-	g.writerMu.Lock()
-	defer g.writerMu.Unlock()
-	return g.queue.Keep(e, unit.TimeOf(time.Now()))
+func (p *Publisher) Keep(e *envelope.Envelope) (kept bool, verdict error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.Keep(e, unit.TimeOf(time.Now()))
 }
 
-func (g *Gossip) checkDueLoop(ctx context.Context) {
-	for g.dueWake.wait(ctx) {
+func (p *Publisher) checkDueLoop(ctx context.Context) {
+	for p.dueWake.wait(ctx) {
 		var due []admission.Due
-		g.write(func(unit.Time) { due = g.queue.TakeDue() })
+		p.write(func(unit.Time) { due = p.queue.TakeDue() })
 		for part := range slices.Chunk(due, dueAtOnce) {
-			g.checkDue(part)
+			p.checkDue(part)
 		}
 	}
 }
 
 // checkDue gives admission back the envelopes that are well signed.
-func (g *Gossip) checkDue(due []admission.Due) {
+func (p *Publisher) checkDue(due []admission.Due) {
 	var batch signature.Batch
 	for _, d := range due {
-		d.Enlist(&batch, g.charters.Load().Newest())
+		d.Enlist(&batch, p.charters.Load().Newest())
 	}
 	allGood, good := batch.Verify()
-	g.write(func(now unit.Time) {
+	p.write(func(now unit.Time) {
 		for i, d := range due {
 			if allGood || good[i] {
-				g.queue.Resume(d, now)
+				p.queue.Resume(d, now)
 			}
 		}
 	})

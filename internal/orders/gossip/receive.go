@@ -193,16 +193,14 @@ func (g *Gossip) markDuplicates(deliveries []*delivery) {
 // tellQueue lets admission know what other lanes carry. A batch that the store has refused will reach no block, and
 // costs its sender no credit, so admission must keep nothing of it either.
 func (g *Gossip) tellQueue(deliveries []*delivery, carried lane.Work) {
-	g.writerMu.Lock()
-	defer g.writerMu.Unlock()
-	g.queue.Carried(carried)
-	now := unit.TimeOf(time.Now())
+	var news []*lane.Checked
 	for _, d := range deliveries {
 		isNews := d.kept && !d.overheard
-		if contents := d.checked.Contents; isNews && d.checked.Verdict == lane.Sound && contents != nil {
-			g.queue.Heard(d.checked.Origin, d.checked.Stamp, contents.Envelopes, now)
+		if isNews && d.checked.Verdict == lane.Sound && d.checked.Contents != nil {
+			news = append(news, &d.checked)
 		}
 	}
+	g.heard(news, carried)
 }
 
 // A pool is batches whose signatures are verified together.

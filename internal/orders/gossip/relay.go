@@ -54,23 +54,23 @@ type departure struct {
 	isDirect bool
 }
 
-// dispatch says what to send, now that b has been sealed. It needs writerMu.
+// dispatch says what to send, now that b has been sealed. It needs the lock.
 //
 // The upload for cancels is not rationed here, since the quota bounds it: until a block commits, the
 // copies for all peers together come to less than one block's work.
-func (g *Gossip) dispatch(b lane.Checked) (departures []departure) {
-	g.relayed = slices.DeleteFunc(g.relayed, func(earlier *lane.Batch) bool { return !g.writer.Uncommitted(earlier) })
-	upload := len(b.Raw) * (len(g.peers) - 1)
-	affordable := g.directUpload.AllowN(time.Now(), upload)
-	isUrgent := g.writer.WithinQuota() && hasCancel(b)
+func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
+	p.relayed = slices.DeleteFunc(p.relayed, func(earlier *lane.Batch) bool { return !p.writer.Uncommitted(earlier) })
+	upload := len(b.Raw) * (len(p.cfg.Genesis.Validators) - 1)
+	affordable := p.directUpload.AllowN(time.Now(), upload)
+	isUrgent := p.writer.WithinQuota() && hasCancel(b)
 	switch {
 	case isUrgent:
-		for _, earlier := range g.relayed {
+		for _, earlier := range p.relayed {
 			departures = append(departures, departure{batch: earlier, isDirect: true})
 		}
-		g.relayed = nil
+		p.relayed = nil
 	case !affordable:
-		g.relayed = append(g.relayed, b.Batch)
+		p.relayed = append(p.relayed, b.Batch)
 	}
 	return append(departures, departure{batch: b.Batch, isDirect: isUrgent || affordable})
 }

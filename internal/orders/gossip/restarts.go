@@ -12,16 +12,16 @@ import (
 
 // WaitsBehindRestarts reports whether whole incarnations from earlier runs may have to commit before this run's batches.
 // That is so from every start until a block has read this run's incarnation.
-func (g *Gossip) WaitsBehindRestarts() bool { return !g.runIsReached.Load() }
+func (p *Publisher) WaitsBehindRestarts() bool { return !p.runIsReached.Load() }
 
 // AwaitThisRun returns once WaitsBehindRestarts is false, or ctx has ended.
-func (g *Gossip) AwaitThisRun(ctx context.Context) {
-	_, _ = g.runIsReached.Await(ctx, func(isReached bool) bool { return isReached }) // the caller asks which it was
+func (p *Publisher) AwaitThisRun(ctx context.Context) {
+	_, _ = p.runIsReached.Await(ctx, func(isReached bool) bool { return isReached }) // the caller asks which it was
 }
 
-// reviewRestarts is given the ledger's tip in this validator's lane. It needs writerMu.
-func (g *Gossip) reviewRestarts(committed block.Tip) {
-	if committed.Incarnation == g.writer.Incarnation() {
-		g.runIsReached.Store(true)
+// reviewRestarts is given the ledger's tip in this validator's lane. It needs the lock.
+func (p *Publisher) reviewRestarts(committed block.Tip) {
+	if committed.Incarnation == p.writer.Incarnation() {
+		p.runIsReached.Store(true)
 	}
 }

@@ -18,8 +18,8 @@ func TestALaneWaitsBehindRestartsUntilTheLedgerReachesThisRun(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newNetwork(t, 1, func(*Config) {}).nodes[0]
-			g.writerMu.Lock()
-			defer g.writerMu.Unlock()
+			g.Publisher.mu.Lock()
+			defer g.Publisher.mu.Unlock()
 			g.reviewRestarts(block.Tip{Incarnation: c.committed(g.writer.Incarnation())})
 			if waits := g.WaitsBehindRestarts(); waits != c.waits {
 				t.Errorf("the lane waits: %v, want %v", waits, c.waits)

@@ -21,10 +21,7 @@ func (g *Gossip) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
 // of a new order for urgent, and would carry every copy of an envelope that it was holding for another lane.
 func (g *Gossip) overhear(b *lane.Batch) {
 	if envelopes, ok := b.Unverified(); ok {
-		g.write(func(now unit.Time) {
-			g.queue.Heard(b.Origin, b.Stamp, envelopes, now)
-			g.queue.Carried(b.Work())
-		})
+		g.overheard(b, envelopes)
 	}
 }
 

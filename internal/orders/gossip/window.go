@@ -3,7 +3,6 @@ package gossip
 // This file supplies what the window on uncommitted work needs; see budget.Window.
 
 import (
-	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -29,10 +28,11 @@ func (g *Gossip) totalBacklog() (total lane.Work) {
 	return total
 }
 
-// CutWork is the most that this validator would put in a cut under that budget.
-func (g *Gossip) CutWork(b budget.Budget) lane.Work {
-	g.writerMu.Lock()
-	defer g.writerMu.Unlock()
-	work := max(g.window.CutWork(b, g.terms.CoresAreFull), budget.LeastCutWork(b, g.terms.TotalBacklog))
-	return min(work, lane.MaxBlockWork)
+// tickQueue tells admission that time has passed, how much is uncommitted, and whether the other validators are there.
+func (g *Gossip) tickQueue() {
+	heard := g.quorumHeard()
+	g.mu.Lock()
+	backlog := g.totalBacklog()
+	g.mu.Unlock()
+	g.tick(backlog, heard)
 }

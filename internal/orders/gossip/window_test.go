@@ -27,8 +27,8 @@ func TestWorkBeyondALanesCreditTakesNoRoomInTheWindow(t *testing.T) {
 	meshtest.Eventually(t, "all are verified", func() bool { return victim.Stats().Kept == batches })
 	victim.tickQueue()
 
-	victim.writerMu.Lock()
-	defer victim.writerMu.Unlock()
+	victim.Publisher.mu.Lock()
+	defer victim.Publisher.mu.Unlock()
 	if counted := victim.terms.TotalBacklog; counted != credit {
 		t.Errorf("%d of the liar's work counted, and its credit is %d", counted, credit)
 	}
@@ -53,8 +53,8 @@ func TestCommittedBatchesTakeNoRoomInTheWindow(t *testing.T) {
 	meshtest.Eventually(t, "all are verified", func() bool { return returned.Stats().Kept == 3 })
 	returned.tickQueue()
 
-	returned.writerMu.Lock()
-	defer returned.writerMu.Unlock()
+	returned.Publisher.mu.Lock()
+	defer returned.Publisher.mu.Unlock()
 	if counted, want := returned.terms.TotalBacklog, batches[3].Work(); counted != want {
 		t.Errorf("%d of work counted, and %d has not committed", counted, want)
 	}

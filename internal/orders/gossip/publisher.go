@@ -1,0 +1,209 @@
+package gossip
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Publisher is the writing end of this validator's own lane. It takes traders' envelopes, has package admission
+// judge them by what blocks and other lanes have done, and seals them into batches. Any goroutine may call its methods.
+//
+// It knows nothing of peers, and has a lock of its own, so that traders never wait for those.
+type Publisher struct {
+	cfg *Config
+
+	charters     atomic.Pointer[knownCharters] // see followCharter
+	runIsReached *watch.Value[bool]            // see restarts.go
+
+	sealWake signal
+	dueWake  signal        // admission has signatures to be checked
+	bookNews chan func()   // for followBook to carry out, in order
+	stopped  chan struct{} // closed when followBook has ended
+
+	shortLog     *rate.Limiter // of the lines that say that the lane is short of room
+	directUpload *rate.Limiter // in bytes
+
+	mu      sync.Mutex
+	writer  *lane.Writer
+	queue   *admission.Queue
+	terms   admission.Terms
+	load    block.Load
+	budget  budget.Budget
+	window  budget.Window
+	relayed []*lane.Batch // those that may not have committed, and have gone only through relays
+}
+
+func newPublisher(cfg *Config, now time.Time) *Publisher {
+	p := &Publisher{
+		cfg:          cfg,
+		runIsReached: watch.New(false),
+		sealWake:     newSignal(),
+		dueWake:      newSignal(),
+		bookNews:     make(chan func(), maxBookNews),
+		stopped:      make(chan struct{}),
+		shortLog:     rate.NewLimiter(1, 1),
+		directUpload: rate.NewLimiter(rate.Limit(cfg.DirectRate), int(float64(cfg.DirectRate)*directBurst.Seconds())),
+		writer:       lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
+		queue:        admission.New(cfg.Self, cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
+	}
+	p.writer.Sealer = cfg.Seal
+	p.charters.Store(&knownCharters{History: charter.Founding(cfg.Genesis)})
+	return p
+}
+
+// Publish offers a verified envelope to this validator's lane. Package admission says what may become of it.
+func (p *Publisher) Publish(e *envelope.Envelope) (err error) {
+	p.write(func(now unit.Time) { err = p.queue.Offer(e, now) })
+	return err
+}
+
+// Admits returns the refusal that Publish would now give e, or nil if it would take some of e.
+func (p *Publisher) Admits(e *envelope.Envelope) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.Check(e, unit.TimeOf(time.Now()))
+}
+
+// Appraise says what the cancels of e, which is older than the nonce window, would end.
+func (p *Publisher) Appraise(e *envelope.Envelope) admission.Effect {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.Appraise(e)
+}
+
+// Report signs index prices, by market, into the next batch, together with this validator's load.
+func (p *Publisher) Report(prices []unit.Ticks) {
+	isUnready := p.cfg.Unready != nil && p.cfg.Unready()
+	p.write(func(now unit.Time) {
+		p.load = p.queue.Load(now)
+		p.load.Capacity = p.cfg.Capacity
+		p.load.SetUnready(isUnready)
+		p.writer.Report(prices, p.load, now)
+		isShort := p.load.Demand > p.queue.Rate() || p.load.BackedUp || p.terms.CancelOnly
+		if isShort && p.shortLog.Allow() {
+			p.cfg.Logger.Info("this lane is short of room",
+				"rate", p.queue.Rate(), "demand", p.load.Demand, "cancel_demand", p.load.CancelDemand,
+				"backed_up", p.load.BackedUp, "cancel_only", p.terms.CancelOnly, "backlog", p.writer.Backlog(),
+				"total_backlog", p.terms.TotalBacklog, "window", p.terms.Window,
+				"budget", p.terms.Total, "share", p.terms.Rate, "cores_full", p.terms.CoresAreFull)
+		}
+	})
+}
+
+// write makes a change, and then moves into the next batch all that the queue will let go.
+// It wakes the sealer only when that begins a batch or fills one.
+func (p *Publisher) write(change func(now unit.Time)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := unit.TimeOf(time.Now())
+	begun, _ := p.writer.Waiting()
+	change(now)
+	for e := p.queue.Next(p.writer.Room(), now); e != nil; e = p.queue.Next(p.writer.Room(), now) {
+		p.writer.Add(e)
+	}
+	if some, full := p.writer.Waiting(); full || some != begun {
+		p.sealWake.raise()
+	}
+	if p.queue.HasDue() {
+		p.dueWake.raise()
+	}
+}
+
+// updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
+func (p *Publisher) updateTerms() {
+	p.terms.Window = p.window.Size(p.budget, p.terms.CoresAreFull, p.cfg.Genesis.Rules.HaltGap)
+	p.terms.Backlog = p.writer.Backlog()
+	p.terms.Room = p.writer.Room()
+	p.terms.Pending = p.writer.Pending()
+	p.queue.SetTerms(p.terms)
+}
+
+// CutWork is the most that this validator would put in a cut under that budget.
+func (p *Publisher) CutWork(b budget.Budget) lane.Work {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	work := max(p.window.CutWork(b, p.terms.CoresAreFull), budget.LeastCutWork(b, p.terms.TotalBacklog))
+	return min(work, lane.MaxBlockWork)
+}
+
+// committed follows each block, after which all lanes together have that backlog.
+func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Usage, fills int, backlog lane.Work) {
+	tip, share := state.Cut()[p.cfg.Self], state.Budget().Lanes[p.cfg.Self]
+	var work lane.Work
+	for _, used := range usage {
+		work += used.Work
+	}
+	p.write(func(unit.Time) {
+		p.followCharter(state.Charters(), height+1)
+		p.writer.Committed(tip, share.Credit)
+		p.reviewRestarts(tip)
+		p.budget = state.Budget()
+		p.window.Committed(state.Time(), work, fills, state.CancelOnly())
+		p.terms.Rate, p.terms.Total = share.Rate, state.Budget().Total
+		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
+		p.terms.TotalBacklog = backlog
+		p.updateTerms()
+	})
+}
+
+// tick gives the backlog of all lanes, and the time since which a quorum has been heard from.
+func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
+	p.write(func(now unit.Time) {
+		p.terms.TotalBacklog = backlog
+		p.updateTerms()
+		p.queue.HeardQuorum(quorumHeard, now)
+		p.queue.Tick(now)
+	})
+}
+
+// heard tells admission of other lanes' sound batches, and of how much work counts as the network's load.
+func (p *Publisher) heard(batches []*lane.Checked, carried lane.Work) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue.Carried(carried)
+	now := unit.TimeOf(time.Now())
+	for _, b := range batches {
+		p.queue.Heard(b.Origin, b.Stamp, b.Contents.Envelopes, now)
+	}
+}
+
+// overheard is heard for a batch that has not been verified.
+func (p *Publisher) overheard(b *lane.Batch, envelopes []*envelope.Envelope) {
+	p.write(func(now unit.Time) {
+		p.queue.Heard(b.Origin, b.Stamp, envelopes, now)
+		p.queue.Carried(b.Work())
+	})
+}
+
+// sealWaiting seals every full batch that is waiting, and with flush the remainder too. It also says what to send.
+func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures []departure) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for some, full := p.writer.Waiting(); full || (some && flush); some, full = p.writer.Waiting() {
+		batch := p.writer.Seal(unit.TimeOf(time.Now()))
+		p.queue.Sealed(batch)
+		batches = append(batches, batch)
+		departures = append(departures, p.dispatch(batch)...)
+	}
+	p.updateTerms()
+	return batches, departures
+}
+
+// loadAndBacklog is the load as last reported, and the work that this lane has uncommitted.
+func (p *Publisher) loadAndBacklog() (block.Load, lane.Work) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.load, p.writer.Backlog()
+}
