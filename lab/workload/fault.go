@@ -40,6 +40,8 @@ type Fault struct {
 	From, To   int
 	Delay      time.Duration // of GossipDelay, and of a Lie that is slow or hides cancels
 	Behaviours []Behaviour   // of a Lie
+	// AtBoundary holds the fault back from its time until a pending charter is about to begin. Its end stays. It extends the format.
+	AtBoundary bool
 }
 
 // End is the instant at which the fault is lifted. It may be after the run.
@@ -104,6 +106,8 @@ func (w *Workload) readFault(t *table) Fault {
 			"old_disk", "damaged_disk", "lost_book")),
 		At:       w.readStart(t),
 		Duration: t.duration("duration_s", 0, length),
+
+		AtBoundary: get(t, "at_boundary", false, "true or false"),
 	}
 	if t.has("of_observers") {
 		f.From, f.To = w.readObserverSlice(t, f.Kind)

@@ -92,6 +92,10 @@ func readFile(t *table, o Overrides) *Workload {
 	for _, event := range t.subs("event") {
 		w.Events = append(w.Events, w.readEvent(event))
 	}
+	w.DecreeNotice = t.integer("decree_notice_blocks", 0, between(16, 1<<20))
+	for _, decree := range t.subs("decree") {
+		w.Decrees = append(w.Decrees, w.readDecree(decree))
+	}
 	for _, fault := range t.subs("fault") {
 		w.Faults = append(w.Faults, w.readFault(fault))
 	}

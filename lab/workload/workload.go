@@ -50,6 +50,9 @@ type Workload struct {
 	Variety  Variety
 	Events   []Event
 	Faults   []Fault
+	Decrees  []Decree
+	// DecreeNotice, unless it is 0, is how many blocks a decree is pending for. It extends the format.
+	DecreeNotice int
 
 	// Population has every account; see Account for their order.
 	Population []Account

@@ -1,8 +1,10 @@
+import type { Genesis } from "@halyard-exchange/client";
 import { useEffect, useMemo, useState } from "react";
 import { Activity } from "./Activity";
 import { activity } from "./data/activity";
 import { Live } from "./data/live";
 import { usePhone } from "./data/phone";
+import { SLOW, usePoll } from "./data/poll";
 import { useRoute } from "./data/route";
 import {
   connect,
@@ -25,22 +27,24 @@ import { TradePage } from "./trade/TradePage";
 
 export function App({ site }: { site: Site }) {
   const [{ login, client }, setUser] = useState(() => userOf(site, savedLogin(site.genesis)));
+  const [genesis, setTerms] = useState(site.genesis);
   const session = useMemo((): Session => {
     const logIn = (login: Login | undefined) => {
-      const next = userOf(site, login);
+      const next = userOf({ ...site, genesis }, login);
       setUser(next);
       saveLogin(site.genesis, login);
       if (next.client.account !== client.account) activity.set([]);
       client.close();
     };
-    return { ...site, client, login, logIn };
-  }, [site, client, login]);
+    return { ...site, genesis, client, login, logIn };
+  }, [site, genesis, client, login]);
   useEffect(() => followOtherTabs(site.genesis), [site]);
   const route = useRoute();
   const page = route[0] || "trade";
   const listsActivity = !usePhone() && isTradePage(page);
   return (
     <SessionContext value={session}>
+      <FollowTerms onChange={setTerms} />
       <Live>
         <Header page={page} />
         <Guard key={isTradePage(page) ? "trade" : page}>
@@ -52,6 +56,13 @@ export function App({ site }: { site: Site }) {
       </Live>
     </SessionContext>
   );
+}
+
+/** Keeps the session's markets up to date with the decrees that blocks prove. */
+function FollowTerms({ onChange }: { onChange: (terms: Genesis) => void }) {
+  const terms = usePoll(SLOW, (client, options) => client.updateTerms(options), []).data;
+  useEffect(() => terms && onChange(terms), [terms]);
+  return null;
 }
 
 const userOf = (site: Site, login: Login | undefined) => ({ login, client: connect(site, login) });

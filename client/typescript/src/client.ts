@@ -3,8 +3,9 @@ import type { Transport } from "@connectrpc/connect";
 import type { Action } from "./action.js";
 import type { Block, Cursor, Fill, IndexPrice, Withdrawal } from "./block.js";
 import { type Book, readBook } from "./book.js";
+import { type Charters, termsUnder } from "./charter.js";
 import { Conn, fetchTransport } from "./conn.js";
-import { badProof, HalyardError } from "./errors.js";
+import { badProof, Behind, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import { FillList } from "./pastfills.js";
@@ -95,6 +96,8 @@ export class Client {
   readonly query: Queries;
   readonly #pool: Pool;
   readonly #sender?: Sender;
+  #terms: Genesis;
+  #chartersHeight = 0;
 
   constructor(config: Config) {
     const {
@@ -113,7 +116,8 @@ export class Client {
     if (endpoints.length === 0) throw new HalyardError("bad_request", "a client needs at least one endpoint");
     const verifier = new Verifier(genesis);
     const conns = endpoints.map((endpoint) => new Conn(endpoint, transport(endpoint), verifier));
-    this.genesis = genesis;
+    this.genesis = genesis.founding ?? genesis;
+    this.#terms = genesis;
     this.#pool = new Pool(conns, { patienceMs, clock, onFailover });
     this.query = queriesOf(this.#pool);
     if (key) {
@@ -139,9 +143,36 @@ export class Client {
     return this.#pool.preferred.endpoint;
   }
 
-  /** Finds a market, or throws `unknown_market`. */
+  /** The genesis as decrees had amended it at the last `updateTerms`. */
+  get terms(): Genesis {
+    return this.#terms;
+  }
+
+  /** Finds a market among the `terms`, or throws `unknown_market`. */
   market(name: string): Market {
-    return marketNamed(this.genesis, name);
+    return marketNamed(this.#terms, name);
+  }
+
+  /** Fetches and checks every charter, with any that is pending. They are never older than the last that it gave. */
+  charters({ signal }: Abortable = {}): Promise<Charters> {
+    const known = this.#chartersHeight;
+    return this.#pool.askAboutNow(async (conn, signal, proved) => {
+      const { height, ...charters } = await conn.charters(signal);
+      if (height < proved) throw new Behind(height, proved);
+      if (charters.asOf.height < known) throw new Behind(charters.asOf.height, known);
+      this.#chartersHeight = Math.max(this.#chartersHeight, charters.asOf.height);
+      return charters;
+    }, signal);
+  }
+
+  /**
+   * Learns by proof the markets that decrees have listed, changed or settled, and gives the new `terms`. A listing is
+   * known about a minute before it begins, so a program that calls this twice a minute meets no market that it lacks.
+   */
+  async updateTerms(options: Abortable = {}): Promise<Genesis> {
+    const charters = await this.charters(options);
+    if (charters.asOf.height === this.#chartersHeight) this.#terms = termsUnder(this.#terms, charters);
+    return this.#terms;
   }
 
   /**

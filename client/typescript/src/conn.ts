@@ -2,6 +2,7 @@ import { type Client, ConnectError, createClient, type Transport } from "@connec
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { type Block, type Cursor, type Fill, type IndexPrice } from "./block.js";
 import { boundedFetch } from "./decode.js";
+import { type Charters, provedCharters } from "./charter.js";
 import { badProof, HalyardError, Refusal } from "./errors.js";
 import {
   type Block as ClaimedBlock,
@@ -106,6 +107,13 @@ export class Conn {
     const { block, index } = await this.api.getIndex({ height: BigInt(height) }, { signal });
     const verified = await this.verify(block, height);
     return verified.header ? provedIndex(verified, index) : [];
+  }
+
+  /** Fetches and checks the charters. The height is the validator's word on its ledger's. */
+  async charters(signal: AbortSignal): Promise<Charters & { height: number }> {
+    const { block, proof, height } = await this.api.getCharters({}, { signal });
+    const asOf = await this.verify(block, 0);
+    return { all: provedCharters(asOf, proof), asOf, height: Number(height) };
   }
 
   /** Gives, for each envelope, its refusal, or undefined if the validator says that it has received it. */

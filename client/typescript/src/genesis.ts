@@ -17,6 +17,8 @@ export interface Genesis {
   rules: Rules;
   /** The names under which an Ethereum wallet may sign account actions. Any but `Halyard:` and the chain id is Hyperliquid's too. */
   walletChains: string[];
+  /** Set if these are terms that decrees have amended: see `Client.updateTerms`. */
+  founding?: Genesis;
 }
 
 export interface Validator {
@@ -49,6 +51,10 @@ export interface Tier {
   maintenanceMargin: bigint;
 }
 
+export type Margins = Pick<Market, "initialMargin" | "maintenanceMargin" | "minMargin" | "tiers">;
+
+export type MarketTerms = Margins & Pick<Market, "name" | "tick" | "lot" | "band" | "makerFee" | "takerFee" | "openInterestCap">;
+
 /** One perpetual contract, and the exact conversions between its decimals and what is signed. */
 export class Market {
   readonly name: string;
@@ -68,6 +74,9 @@ export class Market {
   readonly minMargin: Micros;
   /** No trade may raise the value of all long positions, at the index, above it. */
   readonly openInterestCap: Micros;
+  /** A pending market's listing has yet to begin. In one that is settling, positions can only be reduced. */
+  readonly status: "pending" | "open" | "settling" | "settled" = "open";
+  readonly settlementPrice?: Ticks;
 
   constructor(
     /** What orders and fills call it. */
@@ -89,6 +98,16 @@ export class Market {
     }));
     this.minMargin = parseMicros(file.min_margin);
     this.openInterestCap = parseMicros(file.open_interest_cap);
+  }
+
+  /** A market that a decree has listed. */
+  static listed(index: number, terms: MarketTerms): Market {
+    return Object.assign(Object.create(Market.prototype) as Market, { index, status: "open" }, terms);
+  }
+
+  /** A copy with some terms changed. */
+  with(changes: Partial<Market>): Market {
+    return Object.assign(Object.create(Market.prototype) as Market, this, changes);
   }
 
   /** Reads dollars. It throws `off_tick` rather than round. */
@@ -191,6 +210,7 @@ function hashOf(json: string): string {
 /** Finds a market, or throws `unknown_market`. */
 export function marketNamed(genesis: Genesis, name: string): Market {
   const market = genesis.markets.find((m) => m.name === name);
-  if (!market) throw new HalyardError("unknown_market", `no market is named "${name}"`);
+  if (!market)
+    throw new HalyardError("unknown_market", `no market is named "${name}"; if a decree has listed it, call updateTerms first`);
   return market;
 }

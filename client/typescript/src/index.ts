@@ -4,14 +4,24 @@ export { type Action, type Attestation, marketOrder, type Order, type Schedule, 
 export type { Block, Cursor, Fill, Header, IndexPrice, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
+export type { Changes, Charter, Charters } from "./charter.js";
 export { type Abortable, Client, type Config, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";
 export { bracket, type Exit, marketExit, positionExits, WHOLE_POSITION } from "./exits.js";
 export * as api from "./gen/halyard/v1/exchange_pb.js";
-export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Tier, type Validator } from "./genesis.js";
+export {
+  type Genesis,
+  type Margins,
+  Market,
+  marketNamed,
+  parseGenesis,
+  type Rules,
+  type Tier,
+  type Validator,
+} from "./genesis.js";
 export { pages } from "./history.js";
-export { parsePayee } from "./payee.js";
+export { INSURANCE_ADDRESS, parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";
 export type { Queries } from "./query.js";
 export { MAX_SEND } from "./sender.js";

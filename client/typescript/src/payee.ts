@@ -17,3 +17,6 @@ export function parsePayee(text: string): Address {
     throw malformed("the address has a mistake in it: its capital letters do not fit its checksum");
   return address;
 }
+
+/** What is transferred or deposited to this address goes to the insurance fund. It is "halyard/insurance" in ASCII. */
+export const INSURANCE_ADDRESS: Address = "0x68616c796172642f696e737572616e6365000000";

@@ -122,6 +122,13 @@ export class Reader {
     return addressOf(this.raw(20));
   }
 
+  /** The bytes that read goes over. */
+  span(read: (r: Reader) => unknown): Uint8Array {
+    const start = this.#at;
+    read(this);
+    return this.#bytes.subarray(start, this.#at);
+  }
+
   /** Memory grows with the items present, not with the count that the input claims. */
   list<T>(read: (r: Reader) => T): T[] {
     const items = [];

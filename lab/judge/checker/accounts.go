@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -22,6 +23,8 @@ type accounts struct {
 	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
 	planned                      []*handover              // the fills of a settlement that are still to come
 	planningLeft                 int                      // blocks, up to the one that makes the first of those
+
+	paid charter.Number // the last whose payouts have been made
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
 	crowded uint32                  // and how many have left a due pool off the list
@@ -120,6 +123,11 @@ func (l *accounts) apply(b *contents, resting *book) {
 func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool) {
 	trades := l.closeBankrupt(b)
 	settling := wasHeld || l.held
+	if !settling {
+		trades = l.closeSettled(b, trades)
+		l.payOut(b.height)
+	}
+	l.takeDecree(b)
 	custody := l.custody
 	l.act(b)
 	l.checkRationing(b)
@@ -176,7 +184,7 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 	case envelope.Deposit:
 		l.expect(Conserved, !l.deposits[action.Number], h, "deposit %d was credited twice", action.Number)
 		l.deposits[action.Number] = true
-		l.pay(l.account(action.Address), action.Amount)
+		l.payTo(action.Address, action.Amount)
 		l.topUpAllowance(action)
 		l.custody += action.Amount
 		l.outflow -= action.Amount
@@ -186,7 +194,7 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 		l.expect(Margin, l.mayPay(a, action.Amount), h,
 			"%v transferred %v with %+v", a.address, action.Amount, l.standing(a))
 		a.balance -= action.Amount
-		l.pay(l.account(action.Address), action.Amount)
+		l.payTo(action.Address, action.Amount)
 	case envelope.GrantKey, envelope.RevokeKey:
 		l.changeKeys(h, a, x)
 	case envelope.SetLeverage:
@@ -212,7 +220,7 @@ func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal
 }
 
 func (l *accounts) hourlyLimit() unit.Micros {
-	rules := &l.Genesis.Rules
+	rules := l.rules
 	return max(rules.WithdrawalFloor, scaled(l.custody+l.outflow, rules.WithdrawalShare, unit.Million))
 }
 
@@ -232,7 +240,7 @@ func (l *accounts) renewLimits(elapsed unit.Time) {
 
 // known reports whether f is in a market that exists.
 func (l *accounts) known(h unit.Height, f *block.Fill) bool {
-	if int(f.Market) >= len(l.markets) {
+	if int(f.Market) >= l.listed {
 		l.broke(WithinOrder, h, "a fill is in market %d", f.Market)
 		return false
 	}
@@ -245,6 +253,9 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 	}
 	m := &l.markets[f.Market]
 	openInterest := m.openInterest
+	if m.trades++; m.IsSettled() {
+		l.broke(NoDeadFill, h, "fill %d is a trade in %s, which is settled", sequence, m.Name)
+	}
 	if abs(f.Price-m.index) > m.reach(m.Band) {
 		l.broke(Margin, h, "fill %d, at %d, is outside the band around %d", sequence, f.Price, m.index)
 	}
@@ -258,7 +269,7 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 
 func (l *accounts) shareFees(m *market, fees unit.Micros) {
 	m.paidIn += fees
-	insured := shareOf(fees, l.Genesis.Rules.InsuranceShare)
+	insured := shareOf(fees, l.rules.InsuranceShare)
 	l.insurance += insured
 	l.treasury += fees - insured
 }

@@ -81,7 +81,7 @@ func (l *accounts) compareMarkets(h unit.Height, served *halyardv1.GetMarketsRes
 		equity+l.insurance+l.treasury == l.custody, h,
 		"insurance %s, treasury %s and custody %s are served, but the history gives %v, %v and %v, and equity of %v",
 		served.InsuranceFund, served.Treasury, served.Custody, l.insurance, l.treasury, l.custody, equity)
-	if !l.expect(Conserved, len(served.Markets) == len(l.markets), h, "%d markets are served", len(served.Markets)) {
+	if !l.expect(Conserved, len(served.Markets) == l.listed, h, "%d markets are served", len(served.Markets)) {
 		return
 	}
 	for i, s := range served.Markets {

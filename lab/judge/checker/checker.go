@@ -9,7 +9,7 @@
 //
 // The models cover what workloads send, natively or as EIP-712 requests, in amounts that fit
 // 64 bits: orders with triggers, exits and replacements, TWAPs, cancels by ID, deposits, withdrawals,
-// transfers, leverage, isolated margin and keys. A record in which clients sent anything else
+// transfers, leverage, isolated margin, keys and decrees. A record in which clients sent anything else
 // is an error, never a pass.
 package checker
 
@@ -19,7 +19,11 @@ import (
 
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/decrees"
+	"github.com/halyard-exchange/halyard/lab/workload/keyring"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -27,6 +31,10 @@ import (
 type checker struct {
 	*record.Run
 	*Verdict
+	// allMarkets is the genesis with the markets that the workload lists.
+	allMarkets *genesis.Genesis
+	clerk      unit.Address // who sends its decrees
+
 	network *record.Network
 	samples []record.Sample
 	// sampledAccounts are the honest validators' answers while the load ran.
@@ -83,6 +91,7 @@ func open(dir string) (*checker, error) {
 	}
 	c := &checker{
 		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
+		allMarkets: decrees.AllMarkets(run.Workload, run.Genesis), clerk: signature.KeyOf(keyring.Clerk(run.Workload.Seed)).Address(),
 		liar:     make([]bool, run.Workload.Network.Nodes()),
 		traders:  map[unit.Address]*trader{},
 		numbered: map[uint32]*trader{},

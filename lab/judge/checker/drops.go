@@ -16,6 +16,8 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 	for _, f := range b.fills {
 		traded[f.Maker.Account], traded[f.Taker.Account] = true, true
 	}
+	dropped := 0 // from settled markets
+	defer func() { l.checkSettledBooks(b.height, book, dropped) }()
 	var own []report // the outcomes of the account at hand, which lie together
 	for i, r := range reported {
 		if i == 0 || r.account != reported[i-1].account {
@@ -30,6 +32,12 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 		}
 		var fair bool
 		switch m := &l.markets[r.market]; {
+		case r.Reason == refusal.UnknownMarket:
+			fair = m.IsSettled() || int(r.market) >= l.listed
+			if r.wasOpen() {
+				dropped++
+				m.droppedOrders++
+			}
 		case r.Reason == refusal.OutsideBand:
 			fair = abs(r.price-m.index) > m.reach(m.Band) || r.rested == 0 // a taker is blamed for its maker's price
 		case r.Reason == refusal.OpenInterestCap:

@@ -175,7 +175,7 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	m.paidIn += f.Taker.Fee
 	c.expect(OnlyDue, grounds && reduced, c.height, "fill %d, %+v, has no grounds: index %d, %+v, overdue by %d blocks",
 		sequence, *f, m.index, before, c.overdue[a.address])
-	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)
+	charge := min(unit.Micros(f.Size)*m.perLot(c.rules.LiquidationFee), after.equity+f.Taker.Fee)
 	c.expect(Fees, f.Taker.Fee == charge && charge >= 0, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
 	c.closed[a], c.took[maker] = true, true
 	c.waits.closed[a] = true
@@ -226,7 +226,7 @@ func (c *closing) setLimitsFrom(market unit.Market, a *account) {
 func (c *closing) checkSize(sequence int, f *block.Fill, a *account, s standing) {
 	m := &c.markets[f.Market]
 	loss := m.value(f.Price-m.index) * unit.Micros(f.TakerSide.Signed(1))
-	most := m.lotsToRestore(abs(a.position(f.Market).size), s, m.perLot(c.Genesis.Rules.LiquidationFee)+loss)
+	most := m.lotsToRestore(abs(a.position(f.Market).size), s, m.perLot(c.rules.LiquidationFee)+loss)
 	if f.Kind == block.Deleverage {
 		if c.turn == a && c.turnMarket == f.Market {
 			most = c.turnLots

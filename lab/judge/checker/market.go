@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -23,6 +24,9 @@ type market struct {
 	// The lowest and highest index of each period of WithdrawalPause, by its number, and of the last two together.
 	ranges map[unit.Time]priceRange
 	recent priceRange
+
+	awaitsSettlement                    bool // a decree has fixed a price that is not yet the index
+	trades, closingFills, droppedOrders int  // see checkDecreesTookEffect
 
 	openInterest unit.Lots
 	move         unit.Micros // what a long lot gained when prices last changed
@@ -149,7 +153,10 @@ func (m *market) payFunding(rules *genesis.Rules) {
 // prices is the model of all markets.
 type prices struct {
 	*checker
-	markets     []market
+	charters    charter.History
+	rules       *genesis.Rules // of the block at hand
+	markets     []market       // with those that are yet to be listed
+	listed      int
 	reports     []block.Report // each validator's latest
 	time        unit.Time      // of the last cut
 	held        bool           // the last block could not close all bankrupt pools, so prices stand
@@ -160,8 +167,9 @@ type prices struct {
 const heaviestSample = 60
 
 func newPrices(c *checker) prices {
-	g := c.Genesis
+	g := c.allMarkets
 	p := prices{
+		charters: charter.Founding(c.Genesis), rules: &c.Genesis.Rules, listed: len(c.Genesis.Markets),
 		checker: c, time: unit.TimeOf(g.Time),
 		markets: make([]market, len(g.Markets)), reports: make([]block.Report, len(g.Validators)),
 	}
@@ -186,26 +194,30 @@ func (p *prices) open(b *contents) {
 	for _, impact := range b.Body.Impacts {
 		impacts[impact.Market] = impact
 	}
-	for i := range unit.Market(len(p.markets)) {
+	leaps := make([]unit.Ticks, len(p.markets)) // by the bands from before this block's charter
+	for i := range p.markets {
+		leaps[i] = 2 * p.markets[i].reach(p.markets[i].Band)
+	}
+	p.followCharters(b.height)
+	for i := range unit.Market(p.listed) {
 		m := &p.markets[i]
-		if !m.stale {
-			m.sample(impacts[i], rules.MaxPremium, weight)
+		if !m.stale && !m.IsSettled() {
+			m.sample(impacts[i], p.rules.MaxPremium, weight)
 		}
 		if !p.held {
-			p.move(b.height, i, pay)
+			p.move(b.height, i, pay, leaps[i])
 		}
 	}
 }
 
 // move sets a market's index, and pays its funding if that is due.
-func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool) {
+func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool, leap unit.Ticks) {
 	m, rules := &p.markets[number], &p.Genesis.Rules
 	lot, funding, index, opened := m.lot, m.funding, m.index, m.opened
-	leap := 2 * m.reach(m.Band)
 	p.setIndex(h, number)
 	if !m.stale {
 		m.opened = true
-		if fundingDue {
+		if fundingDue && !m.IsSettled() {
 			m.payFunding(rules)
 		}
 	}
@@ -222,7 +234,8 @@ func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool) {
 
 func (p *prices) takeReport(h unit.Height, r *block.Report) {
 	g := p.Genesis
-	good := int(r.Validator) < len(g.Validators) && len(r.Prices) == len(g.Markets) && r.Time > p.reports[r.Validator].Time &&
+	hasItsPrices := len(g.Markets) <= len(r.Prices) && len(r.Prices) <= len(p.charters.Newest().Markets)
+	good := int(r.Validator) < len(g.Validators) && hasItsPrices && r.Time > p.reports[r.Validator].Time &&
 		p.time-g.Rules.ReportLife <= r.Time && r.Time <= p.time+g.Rules.NonceAhead &&
 		signature.Verify(g.Validators[r.Validator].Node(), r.Message(g.ChainID), r.Signature)
 	if p.expect(Index, good, h, "validator %d's price report of time %d is forged, malformed or out of date", r.Validator, r.Time) {
@@ -233,18 +246,23 @@ func (p *prices) takeReport(h unit.Height, r *block.Report) {
 // setIndex takes the median of the reports that count, and checks it against the honest ones.
 func (p *prices) setIndex(h unit.Height, number unit.Market) {
 	m, validators := &p.markets[number], p.Genesis.Validators
+	if m.IsSettled() {
+		m.stale = false
+		m.moveTo(m.Settlement)
+		return
+	}
 	var counted []*block.Report
 	var honest []unit.Ticks
 	var power, below int64
 	for v := range p.reports {
-		if r := &p.reports[v]; r.Prices != nil && p.time-r.Time <= p.Genesis.Rules.ReportLife && r.Prices[number] > 0 {
+		if r := &p.reports[v]; int(number) < len(r.Prices) && p.time-r.Time <= p.Genesis.Rules.ReportLife && r.Prices[number] > 0 {
 			counted, power = append(counted, r), power+validators[v].Power
 			if !p.liar[v] {
 				honest = append(honest, r.Prices[number])
 			}
 		}
 	}
-	if m.stale = 3*power <= 2*validators.Power(); m.stale {
+	if m.stale = 3*power <= 2*validators.Power() || m.awaitsSettlement; m.stale {
 		return
 	}
 	slices.SortFunc(counted, func(a, b *block.Report) int { return cmp.Compare(a.Prices[number], b.Prices[number]) })

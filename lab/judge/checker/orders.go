@@ -132,7 +132,7 @@ func (s *reading) readStatement(t *trader, statement *block.Statement) {
 			if outcome.Reason == refusal.OrderClosed {
 				s.commitCancel(t.order(c[0].target))
 			}
-		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID)) {
+		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID) || t.address == s.block.clerk) {
 			s.broke(Outcomes, s.block.height, "%v never sent the action of outcome %+v, or it ended long ago", t.address, outcome)
 		}
 	}
@@ -333,7 +333,7 @@ func (s *orders) checkBook(count uint64) {
 			}
 		}
 	})
-	for m := range unit.Market(len(s.Genesis.Markets)) {
+	for m := range unit.Market(len(s.allMarkets.Markets)) {
 		if bid, ask := s.book.best(m, unit.Buy), s.book.best(m, unit.Sell); bid != nil && ask != nil {
 			s.expect(Priority, bid.price < ask.price, s.height, "the book is crossed: %v and %v", bid, ask)
 		}

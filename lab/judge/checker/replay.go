@@ -70,6 +70,7 @@ func (c *checker) replay(ctx context.Context) error {
 		c.broke(SameChain, r.height+1, "no validator served this block, so it and the %d after it are unchecked", c.chain.last()-r.height-1)
 	} else {
 		money.finish()
+		money.checkDecreesTookEffect(r.height)
 	}
 	r.lots.check(c.Verdict, r.height)
 	return nil

@@ -207,7 +207,7 @@ func (c *checker) load(proved *committed) (*contents, error) {
 		b.statementPrints[i] = fingerprint(item.Bytes)
 	}
 	if slices.Sort(b.statementPrints); b.Block != nil {
-		b.verify(c.Genesis)
+		b.verify(c.allMarkets)
 	}
 	return b, nil
 }

@@ -1,17 +1,21 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/run/link"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -151,6 +155,11 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 		if watch.Sleep(ctx, time.Until(zero.Add(t))) != nil {
 			return context.Cause(ctx)
 		}
+		if i := slices.IndexFunc(w.Faults, func(f workload.Fault) bool { return f.AtBoundary && f.At == t }); i >= 0 {
+			if err := n.awaitBoundary(ctx, zero.Add(w.Faults[i].End()), order); err != nil {
+				return fmt.Errorf("fault %d: %w", i+1, err)
+			}
+		}
 		before := unit.TimeOf(time.Now())
 		if err := n.impose(conditionAt(w, order, t)); err != nil {
 			return err
@@ -169,6 +178,26 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 		}
 	}
 	return nil
+}
+
+// awaitBoundary returns as soon as a validator has the last block before a pending charter. It asks the last
+// in the fault order, which is the least likely to be a liar.
+func (n *Network) awaitBoundary(ctx context.Context, deadline time.Time, order []int) error {
+	const pause = 5 * time.Millisecond
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	asked, begins := n.validators[order[len(order)-1]], uint64(0)
+	for watch.Sleep(ctx, pause) == nil {
+		status, err := asked.api.GetStatus(ctx, connect.NewRequest(&halyardv1.GetStatusRequest{}))
+		if err != nil {
+			continue
+		}
+		if begins = cmp.Or(begins, status.Msg.PendingHeight); begins != 0 && status.Msg.Height+1 >= begins {
+			n.Say("the chain is at height %d, and a charter begins at %d", status.Msg.Height, begins)
+			return nil
+		}
+	}
+	return errors.New("no charter began while it was due")
 }
 
 func struckBy(w *workload.Workload, f workload.Fault) string {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/decrees"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -25,6 +26,9 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 	}
 	if g.EIP712 = genesis.StockDomains(g.ChainID); w.Book.MaxLife > 0 {
 		g.Rules.MaxLifetime = unit.Height(w.Book.MaxLife / g.Rules.BlockInterval.Duration())
+	}
+	if len(w.Decrees) > 0 {
+		g.Rules.DecreeNotice, g.Rules.MarginNotice = unit.Height(w.DecreeNotice), decrees.MarginNotice
 	}
 	for i, region := range w.Network.RegionOf[:w.Network.Validators] {
 		g.Validators = append(g.Validators, genesis.Validator{

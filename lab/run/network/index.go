@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/decrees"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -33,7 +34,7 @@ func ServeIndex(w *workload.Workload, g *genesis.Genesis) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{URL: "ws://" + listener.Addr().String(), workload: w, feed: feed.NewServer(g)}
+	x := &Index{URL: "ws://" + listener.Addr().String(), workload: w, feed: feed.NewServer(decrees.AllMarkets(w, g))}
 	x.move(w.Index[0])
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &http.Server{Handler: x.feed, BaseContext: func(net.Listener) context.Context { return ctx }}
@@ -70,6 +71,9 @@ func (x *Index) move(step workload.IndexStep) {
 	all := step.Prices
 	if x.workload.Variety.Teams > 0 {
 		all = append(slices.Clip(all), workload.WildPrice(step.At), workload.StartPrice)
+	}
+	for _, like := range x.workload.Listings() {
+		all = append(slices.Clip(all), all[like-1])
 	}
 	prices, tick := make([]unit.Ticks, len(all)), x.workload.Markets.Tick
 	for i, price := range all {

@@ -2,9 +2,11 @@ package play
 
 import (
 	"crypto/ed25519"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/decrees"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -29,7 +31,8 @@ type draft struct {
 // order, since it gives out the IDs by which later cancels name their orders.
 type composer struct {
 	seed      int64
-	genesis   *genesis.Genesis
+	genesis   *genesis.Genesis // with the markets that decrees will list
+	movedTo   []atomic.Uint32  // by market: the listed one that has taken over its flow, or 0
 	custodian ed25519.PrivateKey
 	nextID    []unit.ID // by account number, less 1
 	orderIDs  idTable
@@ -38,8 +41,17 @@ type composer struct {
 }
 
 func newComposer(w *workload.Workload, g *genesis.Genesis) composer {
-	return composer{seed: w.Seed, genesis: g, custodian: keyring.Custodian(w.Seed),
+	return composer{seed: w.Seed, genesis: decrees.AllMarkets(w, g), movedTo: make([]atomic.Uint32, len(g.Markets)), custodian: keyring.Custodian(w.Seed),
 		nextID: make([]unit.ID, len(w.Population))}
+}
+
+// follow moves flows to the markets that the terms in force have listed. Any goroutine may call it.
+func (c *composer) follow(w *workload.Workload, terms *genesis.Genesis) {
+	for _, like := range w.Listings() {
+		if m, listed := terms.MarketNamed(workload.ListedName(like)); listed {
+			c.movedTo[like-1].Store(uint32(m))
+		}
+	}
 }
 
 // compose drafts r for a to send. Only a deposit may have another owner. It is as of the given clock and committed height. Its orders live longer
@@ -64,6 +76,9 @@ func (c *composer) compose(r workload.Request, a, owner *account, clock unit.Tim
 			c.orderIDs.add(d.nonce + unit.ID(i))
 		}
 		d.actions[i] = placement(m, height+c.blocks(m.Expires-r.At+extraLife))
+		if listed := c.movedTo[m.Market-1].Load(); listed != 0 {
+			d.actions[i].Order.Market = unit.Market(listed)
+		}
 		if m.Kind == workload.IOC && m.Crossing {
 			d.crossing = append(d.crossing, byte(i))
 		}

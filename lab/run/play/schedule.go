@@ -73,6 +73,10 @@ func (p *Player) Preload(ctx context.Context) error {
 // Run plays the phases with their time 0 at zero, and then waits a little for the last
 // outcomes. It fails only if ctx ends or the record cannot be written.
 func (p *Player) Run(ctx context.Context, zero time.Time) error {
+	clerksTime, cancel := context.WithDeadline(ctx, zero.Add(p.Workload.Duration()))
+	defer cancel()
+	clerk := make(chan error, 1)
+	go func() { clerk <- p.runClerk(clerksTime, zero) }()
 	if err := p.Record.SetZero(unit.TimeOf(zero)); err != nil {
 		return err
 	}
@@ -96,7 +100,7 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 
 	_ = watch.Sleep(ctx, time.Until(zero.Add(p.Workload.Duration())))
 	p.drain(ctx, now())
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), <-clerk)
 }
 
 func (p *Player) drain(ctx context.Context, end unit.Time) {

@@ -48,6 +48,6 @@ function claimOf(genesis: Genesis, fill: Fill, account: Address): Claim | undefi
 export async function isFinal(client: Client, account: Address, claim: Claim, options: Abortable): Promise<boolean> {
   const proof = turn.then(() => client.fill({ height: Number(claim.height), sequence: claim.sequence }, options));
   turn = proof.catch(() => {});
-  const truth = claimOf(client.genesis, await proof, account);
+  const truth = claimOf(client.terms, await proof, account);
   return truth !== undefined && textOf(truth) === textOf(claim);
 }

@@ -83,7 +83,7 @@ export async function follow(client: Client, names: string[], stage: string, sen
 
 function track(client: Client, ticket: Ticket, show: (progress: Progress) => void): Promise<void> {
   const { action } = ticket;
-  const market = action.kind === "place" ? client.genesis.markets[action.market] : undefined;
+  const market = action.kind === "place" ? client.terms.markets[action.market] : undefined;
   let word: string | undefined; // of the validators that turned it away
   let wasPlaced = false;
   const unknown = (why: string, tone: Progress["tone"]) =>

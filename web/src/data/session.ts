@@ -9,10 +9,12 @@ const LIFETIME_SHARE = 0.99;
 /** A clock that is out by less than this is left alone: the measurement is no better. */
 const CLOCK_TOLERANCE_MS = 2000;
 const CLOCK_CHECK_MS = 1000;
+const FIRST_TERMS_MS = 2000;
 const PIN = "halyard.genesis";
 
 /** What the validator that served the page says of its network. */
 export interface Site {
+  /** As decrees have amended it. */
   genesis: Genesis;
   endpoints: string[];
   faucet: boolean;
@@ -25,7 +27,17 @@ export async function loadSite(): Promise<Site> {
   const { validators = "", faucet, bridge } = document.querySelector<HTMLElement>("meta[name=site]")!.dataset;
   const endpoints = [...new Set([location.origin, ...validators.split(" ").filter(Boolean)])];
   const genesis = await fetchGenesis(location.origin);
-  return { genesis, endpoints, faucet: faucet === "true", bridge: readBridge(bridge), clock: await correctedClock(genesis) };
+  const [terms, clock] = await Promise.all([firstTerms(genesis, endpoints), correctedClock(genesis)]);
+  return { genesis: terms, endpoints, faucet: faucet === "true", bridge: readBridge(bridge), clock };
+}
+
+/** If no validator proves the charters soon, the page starts with the founding markets and goes on asking. */
+async function firstTerms(genesis: Genesis, endpoints: string[]): Promise<Genesis> {
+  const client = new Client({ genesis, endpoints });
+  return client
+    .updateTerms({ signal: AbortSignal.timeout(FIRST_TERMS_MS) })
+    .catch(() => genesis)
+    .finally(() => client.close());
 }
 
 function readBridge(text = ""): BridgeSite | undefined {

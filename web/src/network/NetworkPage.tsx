@@ -5,6 +5,7 @@ import { useSession } from "../data/session";
 import { Fact, Facts } from "../parts/Facts";
 import { clock, fixed, words } from "../parts/format";
 import { Pending, Table } from "../parts/Table";
+import { Decrees } from "./Decrees";
 
 const LISTED_BLOCKS = 10;
 const LEAST_SCALE_MS = 1000;
@@ -25,6 +26,7 @@ export function NetworkPage() {
       ) : (
         <Pending answer={network} what="the network" />
       )}
+      <Decrees />
       <section className="card prose">
         <h2>What this browser trusts</h2>
         <p>

@@ -18,6 +18,8 @@ export interface Quote {
   day?: api.Candle;
 }
 
+export const takesOrders = ({ status }: Market) => status === "open" || status === "settling";
+
 /** By market. */
 export function useQuotes(): Answer<Quote[]> {
   const days = usePoll(SLOW, (client, options) => client.query.getDay({}, options), []);
@@ -30,8 +32,10 @@ export function useQuotes(): Answer<Quote[]> {
       index: market.parsePrice(state.indexPrice),
       day: lacksBlocks(days.data?.coverage) ? undefined : days.data?.markets[market.index],
     });
-    return narrow(exchange, ({ markets }) => genesis.markets.map((market) => quoteOf(market, markets[market.index]!)));
-  }, [exchange, days]);
+    return narrow(exchange, ({ markets }) =>
+      genesis.markets.slice(0, markets.length).map((market) => quoteOf(market, markets[market.index]!)),
+    );
+  }, [exchange, days, genesis]);
 }
 
 /** From the first trade of the last 24 hours to the index now. */
@@ -46,7 +50,7 @@ export const MarketList = memo(function MarketList({ quotes, current }: { quotes
   const field = useRef<HTMLInputElement>(null);
   useShortcut("m", () => field.current?.focus());
   const wanted = filter.trim().toUpperCase();
-  const shown = quotes.data?.filter(({ market }) => market.name.toUpperCase().includes(wanted));
+  const shown = quotes.data?.filter(({ market }) => market.status !== "settled" && market.name.toUpperCase().includes(wanted));
   const choose = (event: KeyboardEvent) => {
     const best = shown?.find(({ market }) => market.name.toUpperCase() === wanted) ?? shown?.[0];
     if (event.key !== "Enter" || !best) return;
@@ -94,11 +98,13 @@ export function Ticker({ market, quote, linkTo }: { market: Market; quote?: Quot
         onChange={(event) => (location.hash = linkTo(event.target.value))}
         ref={picker}
       >
-        {genesis.markets.map(({ name }) => (
-          <option key={name} value={name}>
-            {name}-USD
-          </option>
-        ))}
+        {genesis.markets
+          .filter((other) => other === market || takesOrders(other))
+          .map(({ name }) => (
+            <option key={name} value={name}>
+              {name}-USD
+            </option>
+          ))}
       </select>
       <Facts layout="strip">
         <Fact

@@ -11,7 +11,7 @@ import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { MoneyButtons } from "../wallet/Money";
 import { Book, levelsFor, useDepth } from "./Book";
-import { MarketList, type Quote, Ticker, useQuotes } from "./Markets";
+import { MarketList, type Quote, takesOrders, Ticker, useQuotes } from "./Markets";
 import { chosenSide, OrderForm, type OrderFormHandle } from "./OrderForm";
 import { stakeOf } from "./plan";
 
@@ -21,7 +21,9 @@ const LAST_MARKET = "halyard.market";
 export function TradePage({ name, chartFirst }: { name: string; chartFirst: boolean }) {
   const { client, genesis } = useSession();
   const named = (name: string | null) => genesis.markets.find((market) => encodeURI(market.name) === name);
-  const market = name ? named(name) : (named(localStorage.getItem(LAST_MARKET)) ?? genesis.markets[0]);
+  const market = name
+    ? named(name)
+    : [named(localStorage.getItem(LAST_MARKET)), ...genesis.markets].find((m) => m && takesOrders(m));
   const phone = usePhone();
   const quotes = useQuotes();
   const account = useOwnAccount();
@@ -34,6 +36,16 @@ export function TradePage({ name, chartFirst }: { name: string; chartFirst: bool
     return (
       <main className="notice">
         No market is named “{name}”. <a href={link.trade()}>See those that are.</a>
+      </main>
+    );
+  }
+  if (!takesOrders(market)) {
+    return (
+      <main className="notice">
+        {market.settlementPrice
+          ? `${market.name} was settled at ${market.formatPrice(market.settlementPrice)}, and its positions were closed at that price.`
+          : `${market.name} is about to be listed.`}{" "}
+        <a href={link.trade()}>See the other markets.</a>
       </main>
     );
   }
@@ -94,11 +106,16 @@ function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
   const stake = useMemo(() => {
     const staleMarkets = (quotes ?? []).filter(({ state }) => state.stale).map(({ market }) => market);
     return index && known ? stakeOf(market, account.data ?? undefined, index, staleMarkets) : undefined;
-  }, [index, account, quotes]);
+  }, [market, index, account, quotes]);
   return (
     <>
       <Book market={market} depth={depth} step={step} onStep={setStep} onPick={(price) => form.current?.setPrice(price)} />
       <section className="panel side" aria-label="Your orders and account">
+        {market.settlementPrice && (
+          <p className="notice">
+            {market.name} is about to be settled at {market.formatPrice(market.settlementPrice)}. Positions can only be reduced.
+          </p>
+        )}
         <OrderForm
           market={market}
           setting={
