@@ -35,7 +35,7 @@ in the matcher. The replica would then have told admission that a void batch's c
 A node that lags with an old binary could find an honest batch of the next charter void, and keep it as proof of a lie. So a void batch of a charter that has not begun
 is no evidence. **The cost:** a liar can send void batches without leaving proof, by naming a charter to come. They still carry nothing and use its credit.
 
-All charters from 1 on have the same operators and custodians, so `Verify` needs no table of them. A decree that changes those must give it one, and hold back a batch whose charter is not known yet.
+All charters from 1 on have the same operators and custodians, so `Verify` needs no table of them. Decrees can now change those: see [changing markets](changing-markets.md).
 
 ## Charters in the ledger
 

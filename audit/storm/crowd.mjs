@@ -594,6 +594,7 @@ export class Crowd {
     const [method, query] = pick([
       () => ["GetStatus", {}],
       () => ["GetMarkets", {}],
+      () => ["GetCharters", {}],
       () => ["GetBlock", { headerOnly: true }],
       () => ["GetDay", {}],
       () => ["GetAccount", { account: at(trader) }],

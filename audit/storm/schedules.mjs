@@ -1,17 +1,19 @@
 // The storm's schedules. Each is one bout of faults: a function of `n`, the network's Faults, and `r`, the seeded source of all its choices.
 import { sleep } from "./network.mjs";
+import { DECREES } from "./schedules/decrees.mjs";
 import { DISKS } from "./schedules/disks.mjs";
 import { LIES } from "./schedules/lies.mjs";
 import { LINKS } from "./schedules/links.mjs";
 import { PROCESSES } from "./schedules/processes.mjs";
 
-export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES };
+export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES };
 
 // needs says what the network must have for a run's schedules.
 export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
     volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio"),
+    decrees: hasAny("decrees"),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),
   };

@@ -7,6 +7,7 @@ import { moveKeyToSigner } from "./faults/signer.mjs";
 import { Volume } from "./faults/volume.mjs";
 import { makeNetwork } from "./network.mjs";
 import { needs } from "./schedules.mjs";
+import { NOTICE_BLOCKS } from "./schedules/decrees.mjs";
 
 // coldStore makes a folder that all validators share, beyond the reach of their disks' faults, and gives the settings that name it.
 function coldStore(folder, localBlocks) {
@@ -22,7 +23,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
   const keepBlocks = Number(flags["keep-blocks"]);
   const localBlocks = Number(flags["local-blocks"]);
   const port = Number(process.env.STORM_PORT ?? 14100);
-  const { liars, signers, volumes } = needs(flags);
+  const { decrees, liars, signers, volumes } = needs(flags);
   const network = await makeNetwork({
     binary: path.resolve(process.env.HALYARD ?? "bin/halyard"),
     folder,
@@ -39,6 +40,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
       genesis.markets.length = 3;
       genesis.rules.funding_interval_us = flags.funding ? 10e6 : 86_400e6;
       genesis.rules.funding_period_us = flags.funding ? 80e6 : 86_400e6;
+      if (decrees) genesis.rules.decree_notice_blocks = NOTICE_BLOCKS;
       if (flags.funding) genesis.rules.impact_value = "500";
       const labBinary = path.resolve(process.env.HALYARD_LAB ?? "bin/halyard-lab");
       if (liars) enlist(random.draw(validators, Math.floor((count - 1) / 3)), labBinary, genesis);

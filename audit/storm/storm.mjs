@@ -69,6 +69,7 @@ function newRecord(flags, genesis, nodes, accounts) {
     feeds: [],
     roams: [],
     commands: [],
+    decrees: [],
     // Faults and lies.
     spells: [],
     stops: [],

@@ -339,6 +339,20 @@ export function provenIndex(text, header) {
   return Array.from({ length: r.uint() }, () => [r.int(), r.uint()][0]);
 }
 
+// provenCharters gives each charter's first height and decree, if the header's ledger root covers them.
+export function provenCharters(text, header) {
+  const raw = base64(text),
+    r = new Reader(raw);
+  const charters = Array.from({ length: r.uint() }, () => {
+    const charter = { height: r.uint(), decree: r.hex(32) };
+    for (let terms = r.uint(); terms > 0; terms--) [r.uint(), r.take(r.uint())];
+    return charter;
+  });
+  const held = H(Buffer.from("halyard/charters"), raw.subarray(-64, -32), H(raw.subarray(0, r.at)));
+  const rest = H(Buffer.from("halyard/notes"), held, raw.subarray(-32));
+  return H(Buffer.from("halyard/index"), raw.subarray(r.at, -64), rest).toString("hex") === header.ledger ? charters : null;
+}
+
 // micros reads a decimal string as millionths.
 export function micros(decimal) {
   const [whole, part = ""] = decimal.replace("-", "").split(".");

@@ -31,9 +31,15 @@ type guide struct {
 	lifeline *os.File // every validator's standard input, which ends with the test
 }
 
-func newGuide(t *testing.T, validators int) *guide {
+func newGuide(t *testing.T, validators int, paths ...string) *guide {
 	g := &guide{user: newUser(t, validators*portsEach), steps: map[string]string{}}
-	text := read(t, guidePath) + read(t, custodyGuidePath)
+	if paths == nil {
+		paths = []string{guidePath, custodyGuidePath}
+	}
+	var text string
+	for _, path := range paths {
+		text += read(t, path)
+	}
 	for _, m := range regexp.MustCompile("(?s)<!-- step: ([a-z ]+) -->\n```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
 		g.steps[m[1]] = m[2]
 	}
@@ -161,9 +167,13 @@ func TestTheOperatingGuide(t *testing.T) {
 	operators[0].failsToBackUpAndKeepsTheLastBackup()
 	bank.do(fmt.Sprintf("cp -r '%s' .", organiser.path("halyard-net")))
 	followTheCustodyGuide(bank)
+	g.checkEveryStepRan()
+}
+
+func (g *guide) checkEveryStepRan() {
 	for step := range g.steps {
 		if _, ran := g.ran.Load(step); !ran {
-			t.Errorf("the step %q was not run", step)
+			g.t.Errorf("the step %q was not run", step)
 		}
 	}
 }

@@ -28,8 +28,17 @@ export const devnet = await start();
 
 async function start() {
   const funds = funded.flatMap(({ address }) => ["--fund", `${address}=100000`]);
-  const flags = ["--no-bots", "--funding-interval", "2s", "--observers", process.env.OBSERVERS ?? "0", ...funds];
-  const { home, genesis, endpoints, pinIndex, stop } = await startDevnet(join(repository, "bin/halyard"), flags);
+  const flags = [
+    "--no-bots",
+    "--funding-interval",
+    "2s",
+    "--decree-notice",
+    "16",
+    "--observers",
+    process.env.OBSERVERS ?? "0",
+    ...funds,
+  ];
+  const { home, genesis, endpoints, pinIndex, decree, stop } = await startDevnet(join(repository, "bin/halyard"), flags);
   const native = new Client({ genesis: parseGenesis(genesis), endpoints });
-  return { home, endpoints, native, pinIndex, stop: () => (native.close(), stop()) };
+  return { home, endpoints, native, pinIndex, decree, stop: () => (native.close(), stop()) };
 }

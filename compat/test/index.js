@@ -8,6 +8,7 @@ import examples from "./examples.js";
 import { bracketsInCcxt, bracketsInNktkas, theStopOfAClosedPosition } from "./exits.js";
 import funding from "./funding.js";
 import hummingbot from "./hummingbot.js";
+import listing from "./listing.js";
 import nktkas from "./nktkas.js";
 import npmHyperliquid from "./npm-hyperliquid.js";
 import replay from "./replay.js";
@@ -16,8 +17,13 @@ import triggers from "./triggers.js";
 import twap from "./twap.js";
 import types from "./types.js";
 
-describe("Hyperliquid's clients on four validators", { concurrency: true }, () => {
+describe("Hyperliquid's clients on four validators", { concurrency: 1 }, () => {
   after(devnet.stop);
+  describe("in the founding markets", { concurrency: true }, inFoundingMarkets);
+  describe(listing.name, listing); // It comes last, since the others count the markets.
+});
+
+function inFoundingMarkets() {
   for (const suite of [
     ccxtRest,
     ccxtPro,
@@ -38,4 +44,4 @@ describe("Hyperliquid's clients on four validators", { concurrency: true }, () =
   describe("two suites that both trade ETH", { concurrency: 1 }, () => {
     for (const suite of [theStopOfAClosedPosition, examples]) describe(suite.name, suite);
   });
-});
+}

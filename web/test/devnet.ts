@@ -27,6 +27,8 @@ export class Devnet {
 
   pinIndex = (market: string, price: string) => this.running.pinIndex(market, price);
 
+  decree = (changes: string) => this.running.decree(changes);
+
   /** Runs a trader's command against this devnet, and gives what it printed. */
   halyard = (command: string) =>
     execFileSync(BINARY, command.split(" "), { encoding: "utf8", env: { ...process.env, HALYARD_HOME: this.running.home } });
@@ -46,7 +48,7 @@ export class Devnet {
 export const test = base.extend<{ bots: boolean; devnet: Devnet; complaints: string[] }>({
   bots: [true, { option: true }],
   devnet: async ({ bots }, use) => {
-    const devnet = await Devnet.start(bots ? [] : ["--no-bots"]);
+    const devnet = await Devnet.start(["--decree-notice", "16", ...(bots ? [] : ["--no-bots"])]);
     await use(devnet);
     await devnet.stop();
   },

@@ -10,6 +10,8 @@ export interface Devnet {
   pid: number;
   /** Holds a market's simulated index at a price in dollars, or with none lets it go. Blocks follow within seconds. */
   pinIndex(market: string, price?: string): Promise<void>;
+  /** Has the operators enact what those flags of `halyard decree draft` order. Its charter is then pending. */
+  decree(changes: string): Promise<void>;
   stop(): Promise<void>;
 }
 

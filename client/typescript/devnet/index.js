@@ -1,10 +1,11 @@
 // See index.d.ts. This is apart from src/, which must also run in a browser.
 
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { promisify } from "node:util";
 
 const running = new Set();
 process.once("exit", () => running.forEach((child) => child.kill()));
@@ -37,6 +38,13 @@ export async function startDevnet(binary, flags = []) {
       const { faucet } = JSON.parse(read("network.json"));
       const response = await fetch(`${faucet}/index`, { method: "POST", body: JSON.stringify({ market, price }) });
       if (!response.ok) throw new Error(await response.text());
+    },
+    async decree(changes) {
+      const [file, keys] = [join(mkdtempSync(join(home, "decree-")), "decree.json"), join(home, "devnet", "operator-keys")];
+      const run = (...words) => promisify(execFile)(binary, ["decree", ...words], { env });
+      await run("draft", file, ...changes.split(" "));
+      for (const key of readdirSync(keys)) await run("sign", file, "--key", join(keys, key));
+      await run("send", file);
     },
     async stop() {
       child.kill();

@@ -27,7 +27,7 @@ func transferCommand() *cobra.Command {
 		if err := checkPayee(args[1]); err != nil {
 			return err
 		}
-		to, err := s.namedAccount(args[1])
+		to, err := s.payee(args[1])
 		if err != nil {
 			return err
 		}

@@ -238,7 +238,7 @@ func (s *session) parseDeposit(args []string) (d envelope.AccountAction, err err
 	if d.Number, err = parseNumber[uint64](args[0], "a deposit's number"); err != nil {
 		return d, err
 	}
-	if d.Address, err = s.namedAccount(args[1]); err != nil {
+	if d.Address, err = s.payee(args[1]); err != nil {
 		return d, err
 	}
 	d.Amount, err = parseUSD(args[2])

@@ -240,9 +240,6 @@ func (s *session) namedAccount(text string) (unit.Address, error) {
 	if text == "" {
 		return unit.Address{}, fmt.Errorf("%w: an account or key was given as empty text", usage.Err)
 	}
-	if text == insuranceName {
-		return genesis.InsuranceAddress, nil
-	}
 	return s.account(text)
 }
 

@@ -14,6 +14,14 @@ import (
 // insuranceName stands for genesis.InsuranceAddress wherever a payee is named.
 const insuranceName = "insurance"
 
+// payee is namedAccount, or the insurance fund. A key of that name keeps its meaning.
+func (s *session) payee(text string) (unit.Address, error) {
+	if text == insuranceName && !exists(keyPath(text)) {
+		return genesis.InsuranceAddress, nil
+	}
+	return s.namedAccount(text)
+}
+
 // learnTerms replaces the session's genesis by the newest terms that a validator can prove.
 func (s *session) learnTerms() error {
 	if s.client == nil {

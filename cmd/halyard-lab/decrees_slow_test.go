@@ -1,0 +1,13 @@
+package main
+
+import (
+	"os"
+	"testing"
+)
+
+// The checker fails the run unless the listed market trades, the margins rise and the settled market is emptied.
+func TestANetworkChangesItsMarketsThroughFaults(t *testing.T) {
+	if err := lab(t, "run", "testdata/changing-network.toml", "--out", t.TempDir(), "--halyard", must(os.Executable())); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,24 @@
+import { expect } from "@playwright/test";
+import { draft, fund, rows, showTable, test } from "./devnet";
+
+test.use({ bots: false });
+
+test("an open page trades a market that is listed, and sees it settled", async ({ page, devnet, complaints }) => {
+  await fund(page, devnet.url());
+  await devnet.decree("--list KITE --tick 0.001 --lot 1 --price 2 --open-interest-cap 1000000");
+  await page.getByRole("navigation", { name: "Markets" }).getByRole("link", { name: "KITE" }).click();
+  devnet.halyard("keys new bob");
+  devnet.halyard("faucet 10000 bob");
+  await expect(() => expect(devnet.halyard("markets KITE")).not.toContain("stale")).toPass();
+  devnet.halyard("order sell 100 KITE --price 2 --key bob");
+  await draft(page, "Buy", "100", "2");
+  await page.getByRole("button", { name: "Buy KITE" }).click();
+  await showTable(page, "Positions");
+  await expect(rows(page, "positions")).toContainText("KITE");
+
+  await devnet.decree("--settle KITE=2.01");
+  await expect(page.getByText("KITE was settled at 2.01")).toBeVisible();
+  await page.getByRole("link", { name: "Network" }).click();
+  await expect(rows(page, "decrees")).toContainText(["KITE is settled at $2.01.", "KITE is listed, with margins of 5% initial"]);
+  expect(complaints.filter((complaint) => complaint.startsWith("uncaught"))).toEqual([]);
+});
