@@ -53,13 +53,16 @@ func (c *MarginChange) Raises(terms *genesis.Genesis, now unit.Time) bool {
 	return c.margins().Exceed(m.Margins()) || slices.ContainsFunc(m.Scheduled, c.margins().Exceed)
 }
 
+// timeLayout is RFC 3339.
+const timeLayout = "2006-01-02T15:04:05Z07:00"
+
 // checkNotice is for a decree that commits now.
 func (cs MarginChanges) checkNotice(before *genesis.Genesis, now unit.Time) error {
 	notice := before.Rules.NoticeOfMargins()
 	for _, c := range cs {
 		if earliest := now + notice; c.margins().From < earliest && c.Raises(before, now) {
 			const text = "%s's margins rise, which needs %v of notice: they cannot begin before %s"
-			return fmt.Errorf(text, c.Name, notice.Duration(), earliest.Clock().Format(time.RFC3339))
+			return fmt.Errorf(text, c.Name, notice.Duration(), earliest.Clock().Format(timeLayout))
 		}
 	}
 	return nil
@@ -90,7 +93,7 @@ func (cs *MarginChanges) describe(before *genesis.Genesis) (sentences []string) 
 	for _, c := range *cs {
 		sentence := fmt.Sprintf("%s's margins become %s", c.Name, showMargins(c.margins()))
 		if !c.From.IsZero() {
-			sentence += ", from " + c.From.Format(time.RFC3339)
+			sentence += ", from " + c.From.Format(timeLayout)
 		}
 		if m, known := marketBefore(before, c.Name); known {
 			m = m.AsOf(unit.MaxID.Time())

@@ -139,7 +139,7 @@ func listCharters(ctx context.Context, s *session, _ []string) error {
 	if err != nil {
 		return err
 	}
-	inForce := charters.At(asOf.Height + 1)
+	inForce := charters.At(asOf.Height) // until its first block commits, no validator answers by a charter
 	var views []charterView
 	t := newTable("CHARTER", "FROM HEIGHT", "PROTOCOL", "STATE", "CHANGES")
 	for i, c := range charters {
