@@ -72,4 +72,15 @@ Settings already reloaded. But a stream subscribes once, so a listing has to rec
 
 ## Measured
 
-MEASURED
+`workloads/changing-network.toml` ran with 10 validators, 3 of them liars, at scale 0.02 (2,400 messages a second, 60,000 resting orders), on 14 cores of a machine whose load was over 100.
+Every promise that it exercised was kept over 779 heights, with 19,763 sums and balances exact to the micro.
+
+| Charter | From height | Fault as it began | Seen |
+|---|---|---|---|
+| A listing, new fees and higher margins | 114, 338, 458 | Lies; three paused across 338; all ten killed at 457 | The new market had 1,529 trades |
+| The busiest market is settled | 588 | Lies | 355 fills closed its positions, and its 17,710 orders were dropped |
+
+Two validators then came back on old disks. The lab calls the load "not sustained" from the kill on: its traders go on sending to the settled market, and those orders never fill.
+A first run, with 13 validators and 256 blocks of notice, was void. Liars slowed the blocks so much that no charter began while its fault was due, so the workload now has 48.
+
+Nothing was run at 60 validators, and the cost to a network with no decrees was not measured. The storm settles only a market that its crowd does not trade, and the thief's games list none.

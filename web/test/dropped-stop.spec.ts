@@ -14,7 +14,7 @@ async function loadActivity() {
 /** What the screen says of a stop that a block drops for that reason. */
 async function shownFor(reason: string, replaces?: number) {
   const { follow } = await loadActivity();
-  const client = { genesis: { markets: [], rules: { minDeposit: 1n, equityPerOrder: 1n } } } as unknown as Client;
+  const client = { terms: { markets: [], rules: { minDeposit: 1n, equityPerOrder: 1n } } } as unknown as Client;
   const outcome = Promise.resolve({ status: "dropped", reason, filled: 0n, height: 9, inferred: false });
   const action = { kind: "place", market: 0, trigger: "stop", replaces };
   const ticket = { id: 2, action, receipt: Promise.resolve(), first: outcome, final: outcome } as unknown as Ticket;

@@ -20,8 +20,9 @@ async function enact(n, changes) {
   await decree("draft", file, ...changes.split(" "));
   const keys = path.join(folder, "operator-keys");
   for (const key of fs.readdirSync(keys)) await decree("sign", file, "--key", path.join(keys, key));
-  const { hash, beginsAt } = JSON.parse((await decree("send", file)).stdout);
+  const { hash, beginsAt, sender } = JSON.parse((await decree("send", file)).stdout);
   n.record.decrees.push({ hash, changes, height: Number(beginsAt) });
+  n.record.typists.push(sender.slice(2)); // The command signs for it.
   n.say(`decree: ${changes}, from height ${beginsAt}`);
   return Number(beginsAt);
 }

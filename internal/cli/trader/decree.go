@@ -181,11 +181,15 @@ if validators with five sixths of the power are voting and have it.`,
 		if ready := view.Readiness; ready != nil && ready.Power < ready.Safe && !withoutMargin {
 			return fmt.Errorf("%w: %v Those would stop, and few more faults would halt the chain. Wait for them, or use --without-margin", errNotReady, ready)
 		}
-		height, err := s.enact(ctx, d)
+		_, key, err := ed25519.GenerateKey(nil) // The sender's key proves nothing.
 		if err != nil {
 			return err
 		}
-		view.Begins = height + view.noticeBlocks
+		height, err := s.enact(ctx, d, key)
+		if err != nil {
+			return err
+		}
+		view.Begins, view.Sender = height+view.noticeBlocks, signature.KeyOf(key).Address()
 		return doneInPart(s.report(view, "%v\nEnacted at height %d.", view, height))
 	})
 	// This lets an upgrade go ahead while over a sixth of the validators are away or lying; there is no gain to measure. It is
@@ -195,8 +199,7 @@ if validators with five sixths of the power are voting and have it.`,
 }
 
 // enact sends a decree through the nodes that have its protocol, and returns the height of the block that commits it.
-// The sender's key proves nothing, so it is a new one.
-func (s *session) enact(ctx context.Context, d *charter.Decree) (unit.Height, error) {
+func (s *session) enact(ctx context.Context, d *charter.Decree, key ed25519.PrivateKey) (_ unit.Height, err error) {
 	var able []string
 	for _, view := range s.statusOfAll(ctx) {
 		if genesis.Protocol(view.status.GetNewestProtocol()) >= protocolOf(d) {
@@ -205,10 +208,6 @@ func (s *session) enact(ctx context.Context, d *charter.Decree) (unit.Height, er
 	}
 	if len(able) == 0 {
 		return 0, fmt.Errorf("%w: only a node that has protocol %d takes the decree: name one with --via", errNotReady, protocolOf(d))
-	}
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return 0, err
 	}
 	sender := *s
 	if sender.client, err = client.New(client.Config{Genesis: s.genesis, Endpoints: able, Key: key}); err != nil {

@@ -28,9 +28,10 @@ type decreeView struct {
 	QuorumPower int64    `json:"quorumPower"`
 
 	// Only a command that has asked the network sets the rest.
-	Begins    unit.Height `json:"beginsAt,string,omitempty"` // if it has been enacted
-	Readiness *readiness  `json:"readiness,omitempty"`
-	Obstacle  string      `json:"obstacle,omitempty"` // the text of refusal
+	Begins    unit.Height  `json:"beginsAt,string,omitempty"` // if it has been enacted
+	Sender    unit.Address `json:"sender,omitzero"`           // if this command has sent it
+	Readiness *readiness   `json:"readiness,omitempty"`
+	Obstacle  string       `json:"obstacle,omitempty"` // the text of refusal
 
 	reviewed     bool  // against the network
 	refusal      error // why it cannot be sent now

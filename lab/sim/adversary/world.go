@@ -19,6 +19,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/simnet"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/lab/sim/seeds"
@@ -60,6 +61,9 @@ func newWorld(validators int, hasHalts bool) *world {
 	w.genesis = drawGenesis(validators)
 	if hasHalts {
 		w.genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
+	}
+	if *extra == "decrees" {
+		testkit.WithOperators(w.genesis).Rules.DecreeNotice = 16
 	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
@@ -132,7 +136,8 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"crawl": (*world).runCrawl, "framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse,
+	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees,
+	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse,
 }
 
 func scenarioOf(seed uint64) scenario {

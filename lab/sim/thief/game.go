@@ -46,6 +46,7 @@ type game struct {
 	weather *weather
 	honest  *honest
 	gang    *gang
+	decrees *decrees // or nil
 	referee *referee
 	report  Report
 }
@@ -88,6 +89,9 @@ func newGame(seed uint64) (*game, error) {
 	g.honest = newHonest(g)
 	g.gang = newGang(g, seed)
 	g.referee = newReferee(g)
+	if seed >= firstSeedWithDecrees {
+		g.decrees = newDecrees(g)
+	}
 	if err := g.genesis.Validate(); err != nil {
 		return nil, err
 	}
@@ -114,6 +118,9 @@ func (g *game) playBlock() error {
 	g.weather.advanceBacklog()
 	ofGang := g.gang.play()
 	ofHonest := g.honest.play()
+	if g.decrees != nil {
+		ofHonest = append(ofHonest, g.decrees.play()...)
+	}
 
 	// The referee's trial blocks come first, because each match undoes the one before.
 	evidence := g.referee.prepare(prices, ofGang, ofHonest)
@@ -125,7 +132,11 @@ func (g *game) playBlock() error {
 		return err
 	}
 	g.matcher.Commit()
+	g.genesis = result.State.Terms()
 	g.referee.judge(evidence, result)
+	if g.decrees != nil {
+		g.decrees.judge(result)
+	}
 	g.state = result.State
 	return nil
 }

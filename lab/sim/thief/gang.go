@@ -41,6 +41,8 @@ const (
 	firstSeedWithWalls = 80_000_000
 	// Of these, the odd ones have a member that tries to steer funding.
 	firstSeedWithSteering = 100_000_000
+	// In these the operators change fees and settle markets, and the gang forges decrees.
+	firstSeedWithDecrees = 120_000_000
 )
 
 func newGang(g *game, seed uint64) *gang {

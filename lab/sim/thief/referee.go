@@ -31,6 +31,7 @@ const (
 	QuotesAreSafe         Promise = "a cancel-only block takes no quote"
 	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
 	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
+	OnlyOperatorsDecree   Promise = "no decree is enacted that a quorum of operators has not signed, nor any twice"
 	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
 )
 

@@ -123,10 +123,19 @@ func TestGamesInWhichTheGangSteersFunding(t *testing.T) {
 	}
 }
 
+func TestGamesWithDecrees(t *testing.T) {
+	seen := playGames(t, firstSeedWithDecrees, 8)
+	for _, what := range []string{"decree", "forged decree", "fill of a settlement"} {
+		if seen[what] == 0 {
+			t.Errorf("no game had a %s", what)
+		}
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		if envelope.Kind(number) == envelope.Decree {
-			continue // No lane carries one that the operators have not signed. The tests of lane and ledger try forged and replayed ones.
+			continue // See decrees.go.
 		}
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
 		inProtocol := onlyInRequests(envelope.Kind(number)) || err == nil || !strings.Contains(err.Error(), "unknown action")

@@ -93,7 +93,8 @@ func (r *referee) checkTWAP(twap stop, result *match.Result) {
 	// Its owner can end it by losing the money that each open order needs.
 	outcome, _ := lastOutcome(result, twap.account, twap.ID)
 	endedEarly := outcome.Status == block.Dropped && due < unit.Lots(s.Slices)
-	if endedEarly && outcome.Reason != refusal.TooManyOrders {
+	endedWithItsMarket := outcome.Reason == refusal.UnknownMarket && result.State.Spec(o.Market).IsSettled()
+	if endedEarly && outcome.Reason != refusal.TooManyOrders && !endedWithItsMarket {
 		r.breach(TWAPsKeepToTheirTerms, "a TWAP of %v was dropped before its last slice (%v)", twap.account, outcome.Reason)
 	}
 	crowdedOut := outcome.Reason == refusal.BlockFull || outcome.Reason == refusal.MatchLimit

@@ -89,7 +89,7 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
   const unknown = (why: string, tone: Progress["tone"]) =>
     show({ stage: "Unknown", tone, detail: `${why} Action ${ticket.id} may have happened, or may yet, so do not repeat it.` });
   const settle = (result: Result) => {
-    const progress = describe(result, client.genesis.rules, market);
+    const progress = describe(result, client.terms.rules, market);
     wasPlaced ||= result.status !== "dropped";
     if (!wasPlaced && mayHaveCancelled(action, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
     const cancelledOrder = action.kind === "cancel" && result.status === "cancelled" ? action.order : undefined;

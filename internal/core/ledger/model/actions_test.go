@@ -171,7 +171,7 @@ func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.W
 		amount = x.standing(a.cross()).withdrawable()
 	}
 	for _, m := range x.markets {
-		anyLive = anyLive || !m.stale
+		anyLive = anyLive || !m.stale && !m.IsSettled()
 	}
 	switch v := x.maySpend(a, amount); {
 	case v != allowed:

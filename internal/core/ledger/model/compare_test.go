@@ -11,7 +11,7 @@ import (
 )
 
 func (w *world) compareMarkets() {
-	for id := range unit.Market(markets) {
+	for id := range unit.Market(len(w.x.markets)) {
 		m, real := w.x.markets[id], w.state.Market(id)
 		same(w, "index", real.Price, m.index)
 		same(w, "staleness", real.Stale, m.stale)
@@ -54,7 +54,7 @@ func (w *world) compareAccounts() {
 		same(w, "open orders", int64(real.MaxOpenOrders), earned(rules.EquityPerOrder).min(of(200_000)).shown())
 		same(w, "message rate", int64(real.MessageRate), earned(rules.EquityPerMessage).add(of(20)).min(of(20_000)).shown())
 
-		positions := make([]ledger.PositionView, markets)
+		positions := make([]ledger.PositionView, len(w.x.markets))
 		for _, p := range real.Positions {
 			positions[p.Market] = p
 		}
@@ -105,7 +105,7 @@ func (w *world) scratch() *ledger.Draft {
 // probeTrade bisects for the largest trade between two random orders, asking both
 // the ledger and the model at each step.
 func (w *world) probeTrade() {
-	t, id := w.traffic, unit.Market(w.traffic.IntN(markets))
+	t, id := w.traffic, unit.Market(w.traffic.IntN(len(w.x.markets)))
 	var sides [2]*envelope.Excerpt
 	for i := range sides {
 		a := pick(t.dice, w.x.byAddress()...)

@@ -3,7 +3,7 @@
 //
 // The model is docs/trading in exact rational arithmetic. It was written from
 // that document, without sight of the ledger's code, and shares none of it.
-// The rules on bankruptcy, tiers and withdrawals came later, and one author wrote
+// The rules on bankruptcy, tiers, withdrawals and decrees came later, and one author wrote
 // them in both. Since the document gives every rounding, the two must agree to the micro.
 //
 // Random traffic goes through the real matcher, the real ledger and a voter's

@@ -16,6 +16,9 @@ func (w *world) followActions(envelopes []*envelope.Envelope, made *match.Result
 	done := made.Body.Actions
 	for _, sent := range envelopes {
 		e := sent.Excerpt(0)
+		if e.Action.Kind == envelope.Decree {
+			continue
+		}
 		if !e.Action.Kind.IsAccount() {
 			for i := range sent.Actions {
 				w.signers[name{e.Account, sent.ID(i)}] = e.Signer
@@ -62,6 +65,8 @@ func (w *world) followBankruptcies(made *match.Result) *fills {
 	}
 	f := &fills{world: w, made: made}
 	w.x.closeBankrupt(f.expect)
+	w.x.closeSettled(f.expect)
+	w.x.payOut()
 	return f
 }
 

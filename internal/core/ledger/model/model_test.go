@@ -125,6 +125,8 @@ type world struct {
 	state   *ledger.State
 	matcher *match.Matcher
 	signers map[name]unit.Address // of every order sent
+
+	hasOperators bool // who send decrees
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -141,7 +143,7 @@ func newWorldAt(t *testing.T, seed uint64, d dice, g *genesis.Genesis) *world {
 	if seed%13 > 10 {
 		traffic.bot = walletKey
 	}
-	return &world{t, seed, x, traffic, ledger.New(g), match.New(g), map[name]unit.Address{}}
+	return &world{t, seed, x, traffic, ledger.New(g), match.New(g), map[name]unit.Address{}, false}
 }
 
 func (w *world) failf(format string, args ...any) {
@@ -163,6 +165,9 @@ func (w *world) step() {
 		w.traffic.now += 24 * 3600 * unit.Second
 	}
 	reports, envelopes := w.traffic.next()
+	if w.hasOperators && w.x.decreed == nil {
+		envelopes = append(envelopes, w.traffic.decree(w.state.Charters()))
+	}
 	in := match.Input{Height: w.x.height + 1, Time: w.traffic.now, Cut: w.state.Cut(), Reports: reports, Envelopes: envelopes}
 	guards := w.guards()
 	made := w.matcher.Run(w.state, in)
@@ -178,7 +183,9 @@ func (w *world) step() {
 	for _, x := range made.Body.Orders {
 		w.x.seen.count(x.Request != nil, "order: filled from a request")
 	}
+	w.followDecree(&made.Body)
 	w.x.end()
+	w.traffic.learnListings()
 	w.compareMarkets()
 	w.compareAccounts()
 	w.compareFunds()

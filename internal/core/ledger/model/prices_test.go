@@ -12,6 +12,11 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 	start, before := unit.TimeOf(x.g.Time), x.time
 	firstIn := func(span unit.Time) bool { return (now-start)/span != (before-start)/span }
 	x.height, x.time = height, now
+	bands := make([]num, len(x.markets)) // a leap is judged by the last block's
+	for id, m := range x.markets {
+		bands[id] = of(m.index).mul(rate(m.Band)).floor()
+	}
+	x.amend()
 	for _, a := range x.accounts {
 		isEmpty := a.flat() && a.balance.sign() == 0
 		a.emptied = x.seen.count(isEmpty && firstIn(24*3600*unit.Second), "account: empty as a day begins")
@@ -29,7 +34,7 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 	}
 	for _, r := range reports {
 		dated := now-x.g.Rules.ReportLife <= r.Time && r.Time <= now+x.g.Rules.NonceAhead
-		if dated && len(r.Prices) == len(x.markets) && r.Time > x.reports[r.Validator].Time {
+		if dated && len(r.Prices) >= markets && len(r.Prices) <= len(x.markets) && r.Time > x.reports[r.Validator].Time {
 			x.reports[r.Validator] = r
 		}
 	}
@@ -40,8 +45,7 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 			x.payFunding(m)
 		}
 		m.move = m.v.sub(was.v).sub(m.fundingTotal().sub(was.fundingTotal()))
-		band := of(was.index).mul(rate(m.Band)).floor()
-		if was.opened && band.mul(of(2)).less(of(m.index-was.index).abs()) {
+		if was.opened && bands[id].mul(of(2)).less(of(m.index-was.index).abs()) {
 			x.pausedUntil = now + x.g.Rules.WithdrawalPause
 		}
 		if pause := x.g.Rules.WithdrawalPause; was.opened && pause > 0 {
@@ -90,15 +94,20 @@ func (x *exchange) payFunding(m *market) {
 }
 
 func (x *exchange) reprice(m *market, id int) {
+	if m.IsSettled() {
+		m.opened, m.stale, m.samples = true, false, nil
+		x.setIndex(m, m.Settlement)
+		return
+	}
 	var prices []unit.Ticks // one for each unit of power
 	var total int
 	for v, validator := range x.g.Validators {
 		total += int(validator.Power)
-		if r, ok := x.reports[unit.Validator(v)]; ok && x.time-r.Time <= x.g.Rules.ReportLife && r.Prices[id] > 0 {
+		if r, ok := x.reports[unit.Validator(v)]; ok && x.time-r.Time <= x.g.Rules.ReportLife && id < len(r.Prices) && r.Prices[id] > 0 {
 			prices = append(prices, slices.Repeat(r.Prices[id:id+1], int(validator.Power))...)
 		}
 	}
-	m.stale = 3*len(prices) <= 2*total
+	m.stale = 3*len(prices) <= 2*total || x.awaitsSettlement(m)
 	if x.seen.count(m.stale, "price: stale") {
 		return
 	}

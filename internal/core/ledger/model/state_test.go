@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -34,6 +35,9 @@ type exchange struct {
 	acted    map[name]bool
 	credited map[uint64]bool
 
+	decreed *decreed
+	payouts charter.Payouts // of the charter that begins in this block
+
 	sizesInBook map[name]unit.Lots // on the matcher's word; see noteSizesInBook
 
 	fund, treasury, custody num
@@ -53,6 +57,7 @@ type market struct {
 	recent []pastIndex // those of this period and the last
 
 	genesis.Market
+	coming  []charter.MarginChange
 	index   unit.Ticks
 	stale   bool
 	opened  bool

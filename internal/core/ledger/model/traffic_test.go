@@ -152,11 +152,15 @@ type traffic struct {
 }
 
 func newTraffic(d dice, x *exchange) *traffic {
-	t := &traffic{dice: d, x: x, bot: tradingKey, now: x.time, outages: make([]int, markets), calm: pick(d, 10, 30, 200)}
-	for _, m := range x.markets {
-		t.prices = append(t.prices, m.index)
-	}
+	t := &traffic{dice: d, x: x, bot: tradingKey, now: x.time, calm: pick(d, 10, 30, 200)}
+	t.learnListings()
 	return t
+}
+
+func (t *traffic) learnListings() {
+	for _, m := range t.x.markets[len(t.prices):] {
+		t.prices, t.outages = append(t.prices, m.index), append(t.outages, 0)
+	}
 }
 
 // next moves time and prices on, and gives a block's input.
@@ -175,9 +179,9 @@ func (t *traffic) next() ([]block.Report, []*envelope.Envelope) {
 		envelopes = append(envelopes, t.accountAction())
 	}
 	for i := t.IntN(12); i > 0 && t.drought <= 0; i-- {
-		envelopes = append(envelopes, t.orders(unit.Market(t.IntN(markets)))...)
+		envelopes = append(envelopes, t.orders(unit.Market(t.IntN(len(t.prices))))...)
 	}
-	for id := range unit.Market(markets) {
+	for id := range unit.Market(len(t.prices)) {
 		if t.drought <= 0 && t.oneIn(2) {
 			envelopes = append(envelopes, t.quotes(id))
 		}
@@ -224,7 +228,7 @@ func (t *traffic) reports() (reports []block.Report) {
 		}
 	}
 	for v := range t.x.g.Validators {
-		prices := make([]unit.Ticks, markets)
+		prices := make([]unit.Ticks, len(t.prices))
 		for id, price := range t.prices {
 			if t.outages[id] <= 0 {
 				prices[id] = price
@@ -343,7 +347,7 @@ func (t *traffic) accountAction() *envelope.Envelope {
 	signer, address := t.sender()
 	kind := pick(t.dice, envelope.Deposit, envelope.Deposit, envelope.Withdraw, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
 		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.SetLeverage, envelope.MoveMargin)
-	id, args := unit.Market(t.IntN(markets)), new(envelope.AccountAction)
+	id, args := unit.Market(t.IntN(len(t.prices))), new(envelope.AccountAction)
 	action := envelope.Action{Kind: kind, Account: args}
 	switch kind {
 	case envelope.Deposit:
