@@ -92,6 +92,7 @@ test-sim:
 test-adversary:
 	+@$(MAKE) --no-print-directory adversary SEEDS=14 JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 	@bin/halyard-adversary -extra=halts -seeds 3 -jobs $$(($(JOBS) < 3 ? $(JOBS) : 3))
+	@bin/halyard-adversary -extra=decrees -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	@$(TIDILY) $(call NPM_RUN,test)

@@ -77,7 +77,9 @@ Every promise that it exercised was kept over 779 heights, with 19,763 sums and 
 
 | Charter | From height | Fault as it began | Seen |
 |---|---|---|---|
-| A listing, new fees and higher margins | 114, 338, 458 | Lies; three paused across 338; all ten killed at 457 | The new market had 1,529 trades |
+| A listing, and a margin that triples | 114 | Lies | The new market had 1,529 trades |
+| New fees | 338 | Three validators paused | Every fee was the charter's |
+| A payout | 458 | All ten killed at 457 | |
 | The busiest market is settled | 588 | Lies | 355 fills closed its positions, and its 17,710 orders were dropped |
 
 Two validators then came back on old disks. The lab calls the load "not sustained" from the kill on: its traders go on sending to the settled market, and those orders never fill.
