@@ -70,7 +70,7 @@ func (l *accounts) closeSettled(b *contents, count int) int {
 			long, short := longs[0], shorts[0]
 			want := block.Fill{
 				Kind: block.Deleverage, Market: number, TakerSide: unit.Sell, Price: m.Settlement,
-				Size:  min(long.positions[number].size, -short.positions[number].size),
+				Size:  min(long.position(number).size, -short.position(number).size),
 				Taker: block.Party{Account: long.address}, Maker: block.Party{Account: short.address},
 			}
 			if !l.expect(AllDue, count < len(b.fills) && b.fills[count] == want, b.height, "fill %d should settle a position: %+v", count, want) {
@@ -79,10 +79,10 @@ func (l *accounts) closeSettled(b *contents, count int) int {
 			l.settle(b.height, count, &want, want.Taker, unit.Sell)
 			l.settle(b.height, count, &want, want.Maker, unit.Buy)
 			m.closingFills++
-			if long.positions[number].size == 0 {
+			if long.position(number).size == 0 {
 				longs = longs[1:]
 			}
-			if short.positions[number].size == 0 {
+			if short.position(number).size == 0 {
 				shorts = shorts[1:]
 			}
 		}
@@ -92,7 +92,7 @@ func (l *accounts) closeSettled(b *contents, count int) int {
 
 // holders lists the pools whose positions in a market are on one side, by address.
 func (l *accounts) holders(market unit.Market, side unit.Side) []*account {
-	pools := l.accountsThat(func(a *account) bool { return side.Signed(a.positions[market].size) > 0 })
+	pools := l.accountsThat(func(a *account) bool { return side.Signed(a.position(market).size) > 0 })
 	slices.SortFunc(pools, func(x, y *account) int { return bytes.Compare(x.address[:], y.address[:]) })
 	return pools
 }
