@@ -13,14 +13,18 @@ import (
 // They are laid over the source as it is built, so the real binary has no trace of them.
 var nextRelease = []struct{ file, from, to string }{
 	{"protocol/genesis/newest.go", "const Newest = Protocol2", "const Newest = Protocol2 + 1"},
-	{"internal/core/ledger/draft.go", "d.body.Cut = d.cut\n", `d.body.Cut = d.cut
-		for i := 0; d.Protocol() > genesis.Protocol2 && i < len(d.markets); i++ {
-			spec := d.genesis.Markets[i]
-			spec.TakerFee *= 2
-			d.markets[i].spec = &spec
-		}
-	`},
+	{"internal/core/ledger/draft.go", "d.body.Cut = d.cut\n", "d.body.Cut = d.cut\n" + doubleFees},
+	// A charter's first block gives the markets their terms afresh.
+	{"internal/core/ledger/terms.go", "d.rules = &d.genesis.Rules\n", "d.rules = &d.genesis.Rules\n" + doubleFees},
 }
+
+const doubleFees = `
+	for i := 0; d.Protocol() > genesis.Protocol2 && i < len(d.markets); i++ {
+		spec := d.genesis.Markets[i]
+		spec.TakerFee *= 2
+		d.markets[i].spec = &spec
+	}
+`
 
 // overlayNextRelease returns a file for the -overlay flag of go build.
 func overlayNextRelease(t *testing.T) string {

@@ -101,7 +101,7 @@ export function Candles({ market, ...overlay }: { market: Market } & Overlay) {
     plot.onHover(setHovered);
     setPlot(plot);
     return () => plot.remove();
-  }, [market, interval]);
+  }, [market.name, interval]); // A decree makes a new object of each market, with the same tick.
   const marks = marksOf(market, overlay);
   useEffect(() => plot?.draw(candles.data ?? []), [plot, candles.data]);
   useEffect(() => plot?.showFills(fills ?? []), [plot, fills, candles.data]);
