@@ -1,6 +1,6 @@
 # Bug 129: some blocks still go through every account, and millions of them would take over 10 s
 
-**Status: fixed**, by what [a million accounts](million-accounts.md) describes. Both expected failures now pass. The rest of this entry is the first, partial fix.
+**Status: fixed.** [A million accounts](million-accounts.md) says how. Both expected failures now pass. The rest of this entry is the first, partial fix.
 
 ## How it showed
 
