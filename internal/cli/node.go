@@ -48,7 +48,9 @@ func nodeCommand() *cobra.Command {
 			logger := home.Config.Logger(cmd.ErrOrStderr())
 			cores.AddSpareThreads()
 			home.Genesis.Freeze()
-			logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", time.Since(began))
+			if took := time.Since(began); took > time.Second { // Else a start that is refused says only why.
+				logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", took)
+			}
 			go collector.Pace(ctx, collector.Given(uint64(home.Config.MemoryMiB)<<20), logger)
 			return runNode(ctx, home, logger)
 		},
