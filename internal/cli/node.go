@@ -46,7 +46,11 @@ func nodeCommand() *cobra.Command {
 				}()
 			}
 			logger := home.Config.Logger(cmd.ErrOrStderr())
-			cores.AddSpareThreads()
+			// Spare threads halved the slowest blocks in one city. Across the globe a vote's wait for a core is lost in
+			// its travel, and the match that it interrupts is not. See journal/fill-latency.md.
+			if home.Genesis.Rules.Pace() > 1 {
+				cores.AddSpareThreads()
+			}
 			home.Genesis.Freeze()
 			if took := time.Since(began); took > time.Second { // Else a start that is refused says only why.
 				logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", took)
