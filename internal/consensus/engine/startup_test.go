@@ -56,6 +56,17 @@ func TestAValidatorStartsWithItsAppAheadOfItsStateStore(t *testing.T) {
 	w.reach(w.apps[0].height()+3, w.all()...)
 }
 
+func TestABlockHasOneCommitOnDiskWhichServesForBoth(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.start(w.all()...)
+	w.reach(4, 0)
+	s := w.engines[0].stores
+	walk(t, dbm.NewPrefixDB(s.DB(), []byte("b/C:")), func(height, _ []byte) { t.Errorf("block %s has a second commit", height) })
+	if _, err := w.engines[0].commits.checkCommit(s.Blocks.LoadBlockCommit(2).ToProto()); err != nil {
+		t.Errorf("the commit with which CometBFT would help a peer: %v", err)
+	}
+}
+
 func walk(t *testing.T, db dbm.DB, visit func(key, value []byte)) {
 	cursor, err := db.Iterator(nil, nil)
 	if err != nil {

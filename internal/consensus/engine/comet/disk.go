@@ -122,10 +122,13 @@ func RestartStoresAfter(blockDB dbm.DB, states sm.Store, commit *types.Commit, s
 	return store.NewBlockStore(blockDB), nil
 }
 
+// These and a height are the block store's keys for the commit that a validator saw, and for the one in the next block.
+const SeenCommitPrefix, CopiedCommitPrefix = "SC:", "C:"
+
 // DeleteBlock adds to two batches, of the block store's database and of the state store's, the deletion of all that
 // they hold of one height. CometBFT can delete only within the store's range, and its keys are private.
 func DeleteBlock(blocks *store.BlockStore, blockBatch, stateBatch dbm.Batch, height int64) error {
-	keys := [][]byte{fmt.Appendf(nil, "H:%d", height), fmt.Appendf(nil, "SC:%d", height), fmt.Appendf(nil, "C:%d", height-1)}
+	keys := [][]byte{fmt.Appendf(nil, "H:%d", height), fmt.Append(nil, SeenCommitPrefix, height), fmt.Append(nil, CopiedCommitPrefix, height-1)}
 	if meta := blocks.LoadBlockMeta(height); meta != nil {
 		keys = append(keys, fmt.Appendf(nil, "BH:%x", []byte(meta.BlockID.Hash)))
 		for part := range meta.BlockID.PartSetHeader.Total {

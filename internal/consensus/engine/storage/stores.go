@@ -43,7 +43,7 @@ func Open(dir string, logger *slog.Logger, onDamage func(error)) (*Stores, error
 	if err != nil {
 		return nil, err
 	}
-	s := &Stores{db: db, blockDB: dbm.NewPrefixDB(db, []byte("b/")), stateDB: dbm.NewPrefixDB(unsynced{db}, []byte("s/"))}
+	s := &Stores{db: db, blockDB: oneCommit{dbm.NewPrefixDB(db, []byte("b/"))}, stateDB: dbm.NewPrefixDB(unsynced{db}, []byte("s/"))}
 	s.State = sm.NewStore(s.stateDB, sm.StoreOptions{DiscardABCIResponses: true})
 	if err := comet.Catch(func() error { s.Blocks = store.NewBlockStore(s.blockDB); return nil }); err != nil {
 		return nil, errors.Join(err, db.Close())
