@@ -219,6 +219,26 @@ pass:
 	VPADDQ  Y11, Y11, Y11;           \
 	VPADDQ  Y11, up, up
 
+// FINISH_PRODUCT begins with the third small product in Y0 to Y4, and stores the whole product.
+// What the top limb passes up goes to the lowest, 1 + 2 + 16 times. It is below 2^56,
+// since no product in the top limb was multiplied by 19.
+#define FINISH_PRODUCT \
+	COMBINE(0, Y0, Y5); \
+	COMBINE(1, Y1, Y6); \
+	COMBINE(2, Y2, Y7); \
+	COMBINE(3, Y3, Y8); \
+	COMBINE(4, Y4, Y9); \
+	VPADDQ Y5, Y1, Y1; \
+	VPADDQ Y6, Y2, Y2; \
+	VPADDQ Y7, Y3, Y3; \
+	VPADDQ Y8, Y4, Y4; \
+	VPADDQ Y9, Y0, Y0; \
+	VPADDQ Y9, Y9, Y9; \
+	VPADDQ Y9, Y0, Y0; \
+	VPSLLQ $3, Y9, Y9; \
+	VPADDQ Y9, Y0, Y0; \
+	CARRY_AND_STORE
+
 // func multiplyAVX2(out, a, b *element)
 TEXT ·multiplyAVX2(SB), 0, $1312-24
 	MOVQ out+0(FP), DI
@@ -241,26 +261,62 @@ pass:
 	KEEP(HIGH)
 	SMALL_PRODUCT(SUM_A, SUM_B)
 
-	COMBINE(0, Y0, Y5)
-	COMBINE(1, Y1, Y6)
-	COMBINE(2, Y2, Y7)
-	COMBINE(3, Y3, Y8)
-	COMBINE(4, Y4, Y9)
-	VPADDQ Y5, Y1, Y1
-	VPADDQ Y6, Y2, Y2
-	VPADDQ Y7, Y3, Y3
-	VPADDQ Y8, Y4, Y4
-
-	// What the top limb passes up goes to the lowest, 1 + 2 + 16 times. It is below 2^56,
-	// since no product in the top limb was multiplied by 19.
-	VPADDQ Y9, Y0, Y0
-	VPADDQ Y9, Y9, Y9
-	VPADDQ Y9, Y0, Y0
-	VPSLLQ $3, Y9, Y9
-	VPADDQ Y9, Y0, Y0
-	CARRY_AND_STORE
+	FINISH_PRODUCT
 
 	ADVANCE
 	JNZ pass
+	VZEROUPPER
+	RET
+
+// SMALL_SQUARE gives what SMALL_PRODUCT(x, x) does. It takes each product of two different limbs once, with the first doubled.
+#define SMALL_SQUARE(x) \
+	VMOVDQA  (x+0)(SI), Y5;   \
+	VMOVDQA  (x+32)(SI), Y6;  \
+	VMOVDQA  (x+64)(SI), Y7;  \
+	VMOVDQA  (x+96)(SI), Y8;  \
+	VMOVDQA  (x+128)(SI), Y9; \
+	VPMULUDQ WRAP, Y8, Y10;   \
+	VPMULUDQ WRAP, Y9, Y11;   \
+	VPMULUDQ Y5, Y5, Y0;      \
+	VPMULUDQ Y8, Y10, Y1;     \
+	VPMULUDQ Y6, Y6, Y2;      \
+	VPMULUDQ Y9, Y11, Y3;     \
+	VPMULUDQ Y7, Y7, Y4;      \
+	VPADDQ   Y5, Y5, Y5;      \
+	ADD_PRODUCT(Y5, Y6, Y1);  \
+	ADD_PRODUCT(Y5, Y7, Y2);  \
+	ADD_PRODUCT(Y5, Y8, Y3);  \
+	ADD_PRODUCT(Y5, Y9, Y4);  \
+	VPADDQ   Y6, Y6, Y6;      \
+	ADD_PRODUCT(Y6, Y7, Y3);  \
+	ADD_PRODUCT(Y6, Y8, Y4);  \
+	ADD_PRODUCT(Y6, Y11, Y0); \
+	VPADDQ   Y7, Y7, Y7;      \
+	ADD_PRODUCT(Y7, Y10, Y0); \
+	ADD_PRODUCT(Y7, Y11, Y1); \
+	VPADDQ   Y8, Y8, Y8;      \
+	ADD_PRODUCT(Y8, Y11, Y2)
+
+// func squareAVX2(a *element)
+TEXT ·squareAVX2(SB), 0, $1312-8
+	MOVQ a+0(FP), DI
+	BEGIN
+	VPBROADCASTQ halfMask<>(SB), HALF_MASK
+	LEAQ         31(SP), SI
+	ANDQ         $-32, SI
+
+pass:
+	SPLIT(DI, LOW_A, HIGH_A, SUM_A)
+
+	SMALL_SQUARE(LOW_A)
+	KEEP(LOW)
+	SMALL_SQUARE(HIGH_A)
+	KEEP(HIGH)
+	SMALL_SQUARE(SUM_A)
+	FINISH_PRODUCT
+
+	ADDQ $32, DI
+	DECQ CX
+	JNZ  pass
 	VZEROUPPER
 	RET

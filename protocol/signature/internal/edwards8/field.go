@@ -173,7 +173,7 @@ func splitProduct(a, b uint64) (low, high uint64) {
 // squareBothPortable is the twin of squareBoth. It squares two different elements in place, once or more.
 func squareBothPortable(a, b *element, times int) {
 	for range times {
-		multiply(a, a, a)
-		multiply(b, b, b)
+		multiplyPortable(a, a, a)
+		multiplyPortable(b, b, b)
 	}
 }

@@ -33,10 +33,7 @@ func checkMoves(t *testing.T, random *rand.Rand, digits [Width]int8, squarings i
 	}
 
 	wantX, wantY := p.x, p.y
-	for range squarings {
-		multiplyPortable(&wantX, &wantX, &wantX)
-		multiplyPortable(&wantY, &wantY, &wantY)
-	}
+	squareBothPortable(&wantX, &wantY, squarings)
 	squareBoth(&p.x, &p.y, squarings)
 	for slot := range Width {
 		x, y := p.x.get(slot), p.y.get(slot)
