@@ -73,7 +73,6 @@ func (a *app) givesUpOnCuts(height unit.Height, round int32) bool {
 func (a *app) Check(height uint64, txs [][]byte) error {
 	claim := headerOf(txs)
 	milestone.Received.Passed(claim.Time)
-	a.witness.NoteProposal(unit.Height(height))
 	defer milestone.Checked.Passed(claim.Time)
 	if book := a.replica.Position.Load(); book.Expects(unit.Height(height), claim.Ledger) {
 		a.witness.Prepare(voter.Head{Height: unit.Height(height), State: book.Next}) // it is all but sure to pass

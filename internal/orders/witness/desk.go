@@ -150,7 +150,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 		d.refuse(ctx, head, q.Request, err)
 		return
 	}
-	d.timing.matched(q.Height, d.proposer, took)
+	d.timing.matched(took)
 	d.Lanes.Spread(head.State.Cut(), q.Cut)
 	d.Rehearse(d.proposer, head.State, matched.Result)
 	d.noteWitnessed(matched.Header.Hash())

@@ -32,38 +32,16 @@ func TestAProposerLeavesItsBlockToTheVoters(t *testing.T) {
 func TestTheNextCutIsTimedToBeMatchedAsItsParentCommits(t *testing.T) {
 	var clock timing
 	parentCut := time.Unix(1000, 0)
-	if got := clock.nextCut(9, parentCut); !got.Equal(parentCut) {
+	if got := clock.nextCut(parentCut); !got.Equal(parentCut) {
 		t.Errorf("with nothing to go by, the cut waits %v", got.Sub(parentCut))
 	}
 	for _, ms := range []time.Duration{290, 3000, 300} { // one of them stalled
-		clock.committed(1, parentCut, parentCut.Add(ms*time.Millisecond))
+		clock.committed(ms * time.Millisecond)
 	}
-	clock.matched(8, 0, 20*time.Millisecond)
+	clock.matched(20 * time.Millisecond)
 	clock.roundEnded(25 * time.Millisecond)
-	clock.matched(9, 0, 40*time.Millisecond)
-	if got := clock.nextCut(9, parentCut).Sub(parentCut); got != 255*time.Millisecond {
+	clock.matched(40 * time.Millisecond)
+	if got := clock.nextCut(parentCut).Sub(parentCut); got != 255*time.Millisecond {
 		t.Errorf("the cut comes %v after its parent's", got)
-	}
-}
-
-func TestTheNextCutIsTimedByItsParentsProposer(t *testing.T) {
-	const near, far, ms = 1, 2, time.Millisecond
-	var clock timing
-	now, height := time.Unix(1000, 0), unit.Height(0)
-	propose := func(by unit.Validator) (cutAfter time.Duration) {
-		height++
-		clock.matched(height, by, 40*ms)
-		clock.proposed(height, now)
-		return clock.nextCut(height, now.Add(-100*ms)).Sub(now)
-	}
-	for _, turn := range []struct {
-		by   unit.Validator
-		took time.Duration
-	}{{near, 260 * ms}, {far, 140 * ms}, {near, 3000 * ms}, {far, 140 * ms}, {near, 260 * ms}} {
-		propose(turn.by)
-		clock.committed(height, now, now.Add(turn.took))
-	}
-	if afterNear, afterFar := propose(near), propose(far); afterNear != 220*ms || afterFar != 100*ms {
-		t.Errorf("the cut comes %v after a near proposal, and %v after a far one", afterNear, afterFar)
 	}
 }
