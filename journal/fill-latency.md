@@ -55,6 +55,10 @@ The last two runs had a host whose own blocks took up to 304 ms to propose.
 Of the 347 ms, three crossings are about 255, the proposer's match 61, saving its outcomes 11, and reading the cut 5. Signing and syncing are 3 for both votes.
 What is left to gain is the match, and proposing while the outcomes are still being saved. The latter was not tried, since the proposer's own prevote would have to wait in their place.
 
+**Timing the cut by its parent's proposer is not kept.** A tenth of the blocks were ready 50 ms or more before their parents committed, since the guess goes by the median age of all cuts.
+Going by each proposer's own time from proposal to commit took 12 ms off the commit's p90, but lengthened the gap's from 297 to 336, and fills were no faster. One noisy run cannot settle that.
+It is the commit "Time the next cut by the distances of its parent's proposer".
+
 ## Syncs
 
 | Before | Now | Why that is enough |
@@ -84,3 +88,13 @@ The engine does now keep one commit for each block where it kept two, which is a
 
 A line paused for up to 20 ms after each submission of 250 envelopes, however many more were waiting. So a late lab could send 12,500 a second to a validator, and never caught up: one run
 was 18 s late. It now pauses only when its queue is empty. It also built a map of all 20,000 accounts twice a block, under the lock that every send needs.
+
+## The ways in
+
+`make ways` on a busy machine, with 80 orders for each account, gave these means over the bare API's 60 ms, for an empty account and for one with 5,000 resting orders. They are good to about 3 ms.
+
+| Go client | TypeScript client | Hyperliquid REST | Its socket | An observer | The command |
+|---|---|---|---|---|---|
+| +3, +5 | +1, +5 | -2, -1 | 0, -4 | +14, +13 | **+40, +41** |
+
+The command misses the aim of 20 ms. On that machine `halyard --version` alone took 33 ms, of which 17 went on initialising some 500 packages, most of them a validator's. A binary for traders alone would avoid that, and was not made.
