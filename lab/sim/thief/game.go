@@ -89,7 +89,7 @@ func newGame(seed uint64) (*game, error) {
 	g.honest = newHonest(g)
 	g.gang = newGang(g, seed)
 	g.referee = newReferee(g)
-	if seed >= firstSeedWithDecrees {
+	if seed >= firstSeedWithDecrees && seed != seedOfTheWaitingStop {
 		g.decrees = newDecrees(g)
 	}
 	if err := g.genesis.Validate(); err != nil {

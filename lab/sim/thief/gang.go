@@ -43,6 +43,8 @@ const (
 	firstSeedWithSteering = 100_000_000
 	// In these the operators change fees and settle markets, and the gang forges decrees.
 	firstSeedWithDecrees = 120_000_000
+	// A test replays this game, which was drawn from the clock and has no decrees. They would make it another game.
+	seedOfTheWaitingStop = 1799410000168
 )
 
 func newGang(g *game, seed uint64) *gang {
