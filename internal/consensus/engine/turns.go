@@ -143,8 +143,8 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 
 // isOverdue reports whether a quorum is done waiting.
 //
-// A validator whose gossip lags may prevote for a block only after the slowest witness has, and that very vote can
-// complete the quorum. So one that has a block for which over a third has prevoted allows it one more timeout.
+// A validator whose gossip lags gets the block last, and may prevote only after the slowest witness has. That very vote
+// can complete the quorum. So a block for which over a third has prevoted is allowed one more timeout.
 func (e *Engine) isOverdue(w *wait) bool {
 	if !e.quorumIsDone(w.at) {
 		return false
@@ -152,10 +152,19 @@ func (e *Engine) isOverdue(w *wait) bool {
 	if w.overdueSince.IsZero() {
 		w.overdueSince = time.Now()
 	}
-	offered := e.offered.Load()
-	mayStillWin := offered != nil && *offered == w.at &&
-		e.seen.powers.OverAThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
+	hasSupport := e.seen.powers.OverAThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
+	mayStillWin := hasSupport && e.expectsBlock(w.at)
 	return !mayStillWin || time.Since(w.overdueSince) >= e.timeout(w.at)
+}
+
+// expectsBlock reports whether the round's block is here, or is probably on its way. After a wasted turn only the first
+// counts, or each of a row of liars could gain time by showing its block to a few.
+func (e *Engine) expectsBlock(p position) bool {
+	if offered := e.offered.Load(); offered != nil && *offered == p {
+		return true
+	}
+	r := e.schedule.rotaOf(p.height)
+	return r != nil && r.Failed(p.round) == 0 && !r.MayBeUnderAttack(p.round)
 }
 
 // hasLostHope reports whether a peer has said that it is done waiting for the block at p, or has prevoted nil.

@@ -98,6 +98,40 @@ func TestAValidatorThatWaitsForTheWitnessesDoesNotFailTheRound(t *testing.T) {
 	w.requireFirstRounds(1, live)
 }
 
+// blockFilter holds blocks back until it is opened.
+type blockFilter struct {
+	p2p.Reactor
+	opened <-chan struct{}
+}
+
+func (f blockFilter) Receive(e p2p.Envelope) {
+	if _, isPart := e.Message.(*cmtcons.BlockPart); !isPart {
+		f.Reactor.Receive(e)
+		return
+	}
+	go func() {
+		<-f.opened
+		f.Reactor.Receive(e)
+	}()
+}
+
+// With f down, the validator that gets a large block last hears all the other prevotes first.
+func TestAValidatorThatGetsTheBlockLastDoesNotFailTheRound(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	live, opened := w.rotation()[:3], make(chan struct{})
+	for _, v := range live[:2] {
+		w.configs[v].Monitor = matching{}
+	}
+	w.configs[live[2]].Tap = func(r p2p.Reactor) p2p.Reactor { return blockFilter{r, opened} }
+	w.start(live...)
+	last, first := w.engines[live[2]], position{height: 1}
+	await(t, "a quorum to be done waiting", func() bool { return last.quorumIsDone(first) })
+	time.Sleep(2 * proposalPoll)
+	close(opened)
+	w.requireFirstRounds(1, live)
+}
+
 // requireFirstRounds requires that no round fails up to that height.
 func (w *network) requireFirstRounds(height int, live []int) {
 	w.t.Helper()
