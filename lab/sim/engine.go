@@ -133,7 +133,7 @@ func (e *engine) play(r *round) {
 	e.Monitor.Expect(e.turn(r.number))
 	proposer := c.proposer(r.height, r.number)
 	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
-		r.isDeclined = e.rota().Failed(int32(r.number)) < rota.LikelyLiars && e.Monitor.Declines()
+		r.isDeclined = e.rota().MayDecline(int32(r.number)) && e.Monitor.Declines()
 		if !r.isDeclined {
 			r.proposal = e.propose(r, e.timeoutLimit(r.number))
 		}

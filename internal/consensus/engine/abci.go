@@ -12,7 +12,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
-	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 )
 
 // abciApp presents an App to CometBFT.
@@ -60,11 +59,10 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
-// leavesTurn reports whether the app declines the turn at p, and may. After many failed turns nobody may be any
-// better placed, and the app must then offer at least an empty block.
+// leavesTurn reports whether the app declines the turn at p, and may.
 func (e *Engine) leavesTurn(p position) bool {
 	r := e.schedule.rotaOf(p.height)
-	return r != nil && r.Failed(p.round) < rota.LikelyLiars && e.cfg.Monitor.Declines()
+	return r != nil && r.MayDecline(p.round) && e.cfg.Monitor.Declines()
 }
 
 // tooLateToPropose spares the app a block that nobody will vote on, and so spares

@@ -300,6 +300,12 @@ func TestTheTimeoutDoublesOnlyOnceLiarsCannotExplainTheFailures(t *testing.T) {
 	}
 }
 
+func TestEveryLaggardMayDeclineButAnEmptyBlockComesAtLast(t *testing.T) {
+	if c := sixty(t); !c.MayDecline(19) || c.MayDecline(20) {
+		t.Error("the limit is not twenty turns")
+	}
+}
+
 func TestASlowHonestNetworkGetsItsTimeAndGivesItBack(t *testing.T) {
 	c := sixty(t)
 	c.run(60, func(int) play { return play{late: 2 * unit.Second} })

@@ -17,6 +17,13 @@ const (
 // Failed is how many turns have failed since the last block with a cut, once the open height has come to a round.
 func (r *Rota) Failed(round int32) int { return r.failed + int(round) }
 
+// MayDecline reports whether a proposer that cannot witness may leave a round to the next. A third of the validators
+// may have just begun to lag. After more failed turns than that nobody may be any better placed, and a proposer must
+// offer at least an empty block.
+func (r *Rota) MayDecline(round int32) bool {
+	return r.Failed(round) < max(LikelyLiars, len(r.order)/3)
+}
+
 // Timeout is how long a validator waits for the block of a round, before it says that it is done waiting.
 //
 // It is half of par. It doubles with each failed turn that liars cannot account for, since the fault is then the
