@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 )
 
 // metrics are the validator's, by name and labels.
@@ -48,6 +50,9 @@ type span struct {
 	profiles      map[string][]byte // by kind: cpu and heap
 }
 
+// longestProfile is in seconds. The admin port closes a connection that has waited for minutes.
+const longestProfile = 20
+
 // observe watches the validator for a second less than d, which leaves time to write the profiles.
 func (b *bench) observe(ctx context.Context, d time.Duration) (s span, err error) {
 	began := time.Now()
@@ -55,7 +60,11 @@ func (b *bench) observe(ctx context.Context, d time.Duration) (s span, err error
 		return s, err
 	}
 	s.profiles = map[string][]byte{}
-	if s.profiles["cpu"], err = b.get(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", max(int(d.Seconds())-1, 1))); err != nil {
+	seconds := min(max(int(d.Seconds())-1, 1), longestProfile)
+	if s.profiles["cpu"], err = b.get(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", seconds)); err != nil {
+		return s, err
+	}
+	if err := watch.Sleep(ctx, time.Until(began.Add(d-time.Second))); err != nil {
 		return s, err
 	}
 	s.seconds = time.Since(began).Seconds()
