@@ -290,7 +290,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 304 | [A busy account could not look up an order by its cloid](bug-304-busy-account-lookup.md) | fixed |
 | 305 | [A withdrawal that was signed on Hyperliquid's testnet moved real money](bug-305-testnet-signatures.md) | fixed |
 | 306 | [An unknown key in a signed action was ignored](bug-306-unknown-keys.md) | fixed |
-| 320 | [Under faults at the peak, rounds can fail one after another](bug-320-rounds-fail-in-a-row.md) | **open** |
+| 320 | [Under faults at the peak, rounds can fail one after another](bug-320-rounds-fail-in-a-row.md) | **partly fixed** |
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |

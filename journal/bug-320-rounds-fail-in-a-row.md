@@ -1,6 +1,6 @@
 # Bug 320: under faults at the peak, rounds can fail one after another
 
-**Status: open.**
+**Status: partly fixed.** Its causes in consensus are gone, but the runs that showed it could not be repeated on 60 machines.
 
 ## How it showed
 
@@ -14,7 +14,8 @@ book must match all their cuts. After 5 s without a cut, blocks are cancel-only 
 
 ## Fix
 
-None yet. Proposers should follow from committed state, so that there is one cut to a round, and a round should be given up only by a quorum.
+Proposers follow from committed state, so that there is one cut to a round, and a round is given up only by a quorum. On 21 validators at the peak, [the longest wait for a fill was then 4.9 s](the-rota.md#measured).
+Thirty had not shown this bug before either, so that is no proof.
 
 ## Tests
 

@@ -23,9 +23,9 @@ Thirty machines stalled for 6 s at most, so sixty were needed. All had 4 cores, 
 | 4 | An honest lane that had once come late was held back for two minutes. With many validators down or lagging it never counted as widely held, so it was left out | After the faults had ended, five cuts in 20 s were refused by all of about 40 witnesses, their own proposers included. Each cost 900 ms | It is read if most witnesses would insist on it |
 | 5 | A certificate had f+1 signatures, and a lagging validator needs the word of f+2 | All 20 laggards prevoted only after the slowest witness had, though all 21 witnesses had signed 500 ms before the proposal | The proposer gathers signatures until the parent commits |
 | 6 | All validators write a checkpoint at once for one that comes back | It took 3 to 15 s, and 9% of their processor time. The median match went from 250 to over 500 ms | The writing pauses during a match |
-| 7 | **With f not voting, every vote is needed.** Each step waits for the slowest host, and one validator that stops waiting fails the round | The median validator prevoted 100 ms after the proposal, and the last after 150 to 1,050 ms. One stall began with a block that 40 of 41 had checked | Open |
-| 8 | **Validators disagree about who proposes next,** as slow books begin and cease to trail. Each that thinks it is next sends a cut, and every book matches them all | Four cuts for one height were sent within 34 ms. Their matches ended after 2 s at the median, and 6 s on the slowest host | Open |
-| 9 | **After k skipped validators, one proposer has k+1 heights in a row,** with k, k-1, ... skipped rounds | Eleven heights took rounds 10 down to 0, at 1.3 s each. A skipped round cost the slowest host about 100 ms | Open |
+| 7 | **With f not voting, every vote is needed.** Each step waits for the slowest host, and one validator that stops waiting fails the round | The median validator prevoted 100 ms after the proposal, and the last after 150 to 1,050 ms. One stall began with a block that 40 of 41 had checked | [Replaced](the-rota.md) |
+| 8 | **Validators disagree about who proposes next,** as slow books begin and cease to trail. Each that thinks it is next sends a cut, and every book matches them all | Four cuts for one height were sent within 34 ms. Their matches ended after 2 s at the median, and 6 s on the slowest host | [Replaced](the-rota.md) |
+| 9 | **After k skipped validators, one proposer has k+1 heights in a row,** with k, k-1, ... skipped rounds | Eleven heights took rounds 10 down to 0, at 1.3 s each. A skipped round cost the slowest host about 100 ms | [Replaced](the-rota.md) |
 | 10 | **A gap of 5 s is a halt.** Cancels go on piling up at about 60,000 units a second, and blocks are cancel-only until those have drained | 20 s without a fill were 10 s of failed rounds and then 10 s of draining | Open |
 
 Causes 7 to 10 are [bug 320](bug-320-rounds-fail-in-a-row.md). Causes 1 and 4, and the honest proposers that are passed over after 7 and 8, are why it stayed slow.
