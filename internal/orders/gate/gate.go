@@ -73,7 +73,7 @@ type Gate struct {
 	mu     sync.Mutex
 	recent *recent
 	// charged has the keys of envelopes that were charged to their accounts, and are not in recent. Anyone who has
-	// seen an envelope can send it again, so it is charged only once.
+	// seen an envelope can send it again, so it is charged only once. It also has the deposits that have come alone.
 	charged *recent
 	limiter *limiter
 }
@@ -110,6 +110,7 @@ type candidate struct {
 	verdict     *error
 
 	cancelsPaid, othersPaid bool // by an earlier copy
+	isNewDeposit            bool // it has nothing but one deposit, which no earlier envelope has brought
 }
 
 func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
@@ -129,8 +130,11 @@ func (c candidate) key() fingerprint {
 
 // charges is what the envelope takes from its account's allowance of cancels, and from that of other actions.
 func (c candidate) charges() (cancels, others int) {
-	// Attestations are left to the lane's allowance. Any new key may send a deposit, and none could afford 50 of them.
-	cancels, others = c.cancels, c.Weight()-c.AttestedWeight()-c.cancels
+	cancels, others = c.cancels, c.Weight()-c.cancels
+	if c.isNewDeposit {
+		// Only custodians can make a new deposit, so those are no flood. Anyone can repeat one, under any number of keys.
+		others -= c.AttestedWeight()
+	}
 	if c.CancelsOnly {
 		cancels, others = max(c.cancels, 1), 0
 	}
@@ -147,7 +151,18 @@ func (c candidate) charges() (cancels, others int) {
 func (g *Gate) credit(c candidate) candidate {
 	c.othersPaid = g.charged.has(c.fingerprint)
 	c.cancelsPaid = c.othersPaid || g.charged.has(c.fingerprint.ofCancels())
+	deposit, isLone := c.loneDeposit()
+	c.isNewDeposit = isLone && !g.charged.has(deposit)
 	return c
+}
+
+// loneDeposit names the deposit that is c's only action, whoever sends it. The ledger admits no such envelope once that is credited.
+func (c candidate) loneDeposit() (_ fingerprint, isLone bool) {
+	if len(c.Actions) != 1 || c.Actions[0].Kind != envelope.Deposit {
+		return fingerprint{}, false
+	}
+	a := c.Actions[0].Account
+	return fingerprintOf(envelope.DepositMessage("", a.Number, a.Address, a.Amount)), true
 }
 
 func (c candidate) refused() bool { return *c.verdict != nil }
@@ -333,6 +348,9 @@ func (g *Gate) publish(c candidate, v view) error {
 	}
 	milestone.Admitted.Passed(c.Nonce.Time())
 	allowance.spend(c, now)
+	if deposit, isLone := c.loneDeposit(); isLone {
+		g.charged.add(deposit)
+	}
 	if g.forwarder == nil && !v.closed {
 		g.recent.add(c.fingerprint)
 	} else {

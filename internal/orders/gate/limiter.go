@@ -20,7 +20,7 @@ const (
 	cancelFactor = 2
 	// strangersRate is shared by all senders that have no account, and so can
 	// only be bringing deposits. Keys are free, so they get none each. A deposit
-	// weighs five actions or more.
+	// that is sent again weighs five actions or more.
 	strangersRate = 2500
 	// latecomersRate is shared by all envelopes from before the nonce window. A
 	// cancel is never too old, so anyone can replay one. Were it charged to its

@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -53,4 +54,27 @@ func TestAShelvedCancelIsChargedOnceAndNeverCalledAReplay(t *testing.T) {
 	equal(t, "its copy", admit(from, g, first), "unknown_outcome")
 	equal(t, "the last within the rate", admit(from, g, v.sign("poor", cancelAll).Raw), "unknown_outcome")
 	equal(t, "one more", admit(from, g, v.sign("poor", cancelAll).Raw), "rate_limited")
+}
+
+func TestOnlyADepositsFirstCopyBringsItsAttestationsForNothing(t *testing.T) {
+	v := newValidator(traders())
+	g := New(v)
+	deposit := func(number uint64) envelope.Action {
+		return testkit.Deposit(number, testkit.Address("ana"), 100*unit.USD)
+	}
+	send := func(name string, actions ...envelope.Action) string {
+		v.nonce += 2
+		return admit(trusted(t), g, testkit.Sign(testkit.Key(name), v.nonce, actions...).Raw)
+	}
+	const tooFewForAttestations = 4
+	g.limiter.strangers.others = rate.NewLimiter(0, tooFewForAttestations)
+	equal(t, "a deposit", send("courier", deposit(1)), "received")
+	equal(t, "the same from a new key", send("flooder", deposit(1)), "rate_limited")
+	equal(t, "the next deposit", send("courier", deposit(2)), "received")
+
+	v.commit()
+	equal(t, "a cancel", send("poor", cancelAll), "received")
+	allowance, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
+	allowance.others = rate.NewLimiter(0, tooFewForAttestations)
+	equal(t, "a credited deposit behind a cancel", send("poor", cancelAll, deposit(2)), refusal.PlacementsShed.String())
 }
