@@ -26,7 +26,9 @@ One validator under `strace`, for 90 s. The machine was busy and the lab deliver
 The price is about 400 bytes a block that stay for ever, and a second sync for a write with a large value. Outcomes under 16 KiB stay in the database, so that a witness under a light load syncs once.
 The followed book reuses the witnessed one's references, which also saves encoding it again.
 
-A volume's name in the store has its size. A copy of a running node can hold the first part of a volume under the same ID, and would otherwise overwrite the whole one.
+A volume's name in the store has its content's hash. A copy of a running node can hold the first part of a volume under the same ID, and would otherwise overwrite the whole one.
+The name first had only the size. A review showed that a copy whose end was zeroed passed for a volume that a crash had left, and replaced the true one (bug 505).
+It also found that a file which a killed `Put` had left in a folder counted as stored before its name was synced (bug 506).
 A volume that a crash left without a trailer is not scanned: it is taken to span every height so far, which only keeps it longer.
 
 ## Options for history

@@ -50,6 +50,9 @@ type Backend interface {
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 }
 
+// A syncer is a Backend that can give back a file which would not yet survive a loss of power.
+type syncer interface{ Sync(name string) error }
+
 // A Store is a Backend that is not trusted. It is safe for concurrent use.
 type Store struct {
 	backend Backend
@@ -88,13 +91,15 @@ func (s *Store) Save(ctx context.Context, name string, content *io.SectionReader
 	err := within(ctx, 3*allowed, s.saving, func(ctx context.Context) error {
 		// It may be there from before a crash, and a bucket may forbid writing a name twice.
 		err := s.readBack(ctx, name, content.Size(), hash)
-		if err == nil || ctx.Err() != nil {
-			return err
+		if err != nil && ctx.Err() == nil {
+			if err = s.backend.Put(ctx, name, content); err == nil {
+				err = s.readBack(ctx, name, content.Size(), hash)
+			}
 		}
-		if err := s.backend.Put(ctx, name, content); err != nil {
-			return err
+		if backend, ok := s.backend.(syncer); ok && err == nil {
+			return backend.Sync(name)
 		}
-		return s.readBack(ctx, name, content.Size(), hash)
+		return err
 	})
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -115,3 +115,21 @@ func TestAHungStoreCostsOneReadItsWaitAndTheNextNothing(t *testing.T) {
 		}
 	})
 }
+
+// An unsyncedFolder has files that can be read, and would not survive a loss of power.
+type unsyncedFolder struct{ coldstore.Folder }
+
+func (unsyncedFolder) Sync(string) error { return errors.New("the disk has failed") }
+
+func TestAFileThatIsThereAlreadyCountsOnlyOnceItIsSynced(t *testing.T) {
+	folder, content := coldstore.Folder(t.TempDir()), randomFile()
+	if err := os.WriteFile(filepath.Join(string(folder), "a"), content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(t.Context(), coldstore.New(unsyncedFolder{folder}, quiet), "a", content); err != coldstore.ErrUnavailable {
+		t.Errorf("a file that cannot be synced gives %v", err)
+	}
+	if err := save(t.Context(), coldstore.New(folder, quiet), "a", content); err != nil {
+		t.Error(err)
+	}
+}

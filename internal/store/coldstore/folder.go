@@ -38,6 +38,15 @@ func (f Folder) Put(_ context.Context, name string, content *io.SectionReader) e
 	return durable.Rename(draft.Name(), path)
 }
 
+// Sync makes a file and its names durable. A Put that was cut short, or an operator's copy, may have left them otherwise.
+func (f Folder) Sync(name string) error {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(f.path(name))), durable.SyncDir(string(f)))
+}
+
 // Get opens a range of a file.
 func (f Folder) Get(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	file, err := os.Open(f.path(name))

@@ -73,14 +73,14 @@ func readTrailer(b []byte) (span Span, crc uint32, ok bool) {
 
 // markerName is that of the empty file which stands for a volume that has moved to the store.
 func (v *volume) markerName() string {
-	return fmt.Sprintf("%v-%d-%d-%d%s", v.id, v.size, v.span.Low, v.span.High, storedSuffix)
+	return fmt.Sprintf("%v-%d-%d-%d-%016x%s", v.id, v.size, v.span.Low, v.span.High, v.hash, storedSuffix)
 }
 
 func parseMarker(name string) (v *volume, ok bool) {
 	v = &volume{isStored: true}
 	first, rest, _ := strings.Cut(name, "-")
 	v.id, ok = parseID(first)
-	_, err := fmt.Sscanf(rest, "%d-%d-%d", &v.size, &v.span.Low, &v.span.High)
+	_, err := fmt.Sscanf(rest, "%d-%d-%d-%x", &v.size, &v.span.Low, &v.span.High, &v.hash)
 	return v, ok && err == nil && name == v.markerName()
 }
 

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -56,9 +57,10 @@ func (s *Set) Delete(sealed Sealed) error {
 	return nil
 }
 
-// nameInStore has the size in it, since a copy of a running node's folder may hold the first part of a volume.
+// nameInStore has the content's hash in it. A copy of a node's folder may hold a volume cut short or damaged, and must
+// not put that in the place of the true one.
 func (s *Set) nameInStore(v volume) string {
-	return fmt.Sprintf("%s/%v-%d%s", s.Name, v.id, v.size, localSuffix)
+	return fmt.Sprintf("%s/%v-%016x%s", s.Name, v.id, v.hash, localSuffix)
 }
 
 // MoveBelow moves to the store every sealed volume whose values are all below a position.
@@ -95,7 +97,7 @@ func (s *Set) move(ctx context.Context, v volume) error {
 	if v.size <= headerBytes { // A crash came before its first value.
 		return s.Delete(Sealed{id: v.id})
 	}
-	if err := s.save(ctx, v); err != nil {
+	if err := s.save(ctx, &v); err != nil {
 		return err
 	}
 	marker, err := s.FS.Create(s.FS.PathJoin(s.dir, v.markerName()), vfs.WriteCategoryUnspecified)
@@ -106,12 +108,13 @@ func (s *Set) move(ctx context.Context, v volume) error {
 		return err
 	}
 	s.mu.Lock()
-	s.volumes[v.id].isStored = true
+	s.volumes[v.id].isStored, s.volumes[v.id].hash = true, v.hash
 	s.mu.Unlock()
 	return s.FS.Remove(s.path(v.id))
 }
 
-func (s *Set) save(ctx context.Context, v volume) error {
+// save sets the hash of v.
+func (s *Set) save(ctx context.Context, v *volume) error {
 	file, err := s.FS.Open(s.path(v.id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -123,7 +126,8 @@ func (s *Set) save(ctx context.Context, v volume) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.path(v.id), err)
 	}
-	return s.Store.Save(ctx, s.nameInStore(v), io.NewSectionReader(file, 0, v.size), hash)
+	v.hash = binary.BigEndian.Uint64(hash)
+	return s.Store.Save(ctx, s.nameInStore(*v), io.NewSectionReader(file, 0, v.size), hash)
 }
 
 // checkedHash is the SHA-256 of a volume, if that agrees with its trailer. Damage must show while peers can still mend it.

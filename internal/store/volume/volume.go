@@ -65,8 +65,9 @@ type volume struct {
 	id       id
 	size     int64
 	span     Span
-	isPinned bool // It must stay as it is: it is open, or was found damaged.
-	isStored bool // and no longer here
+	isPinned bool   // It must stay as it is: it is open, or was found damaged.
+	isStored bool   // and no longer here
+	hash     uint64 // the start of its SHA-256, if it is stored
 }
 
 // Open changes nothing on disk. The folder is made for the first value.

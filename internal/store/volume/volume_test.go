@@ -153,3 +153,21 @@ func TestAMissingVolumeIsDamageUnlessItHasMoved(t *testing.T) {
 		t.Errorf("a lost value gives %v", err)
 	}
 }
+
+func TestADamagedCopyCannotOverwriteTheVolumeInTheStore(t *testing.T) {
+	dir, copied, backend, stored := t.TempDir(), t.TempDir(), new(coldtest.Memory), refs{}
+	s := must(Open(dir, Options{Store: backend.Store()}))
+	if err := stored.add(s, 1, 3); err != nil {
+		t.Fatal(err)
+	}
+	path := must(filepath.Glob(filepath.Join(dir, "*")))[0]
+	torn := must(os.ReadFile(path))
+	clear(torn[len(torn)/2:]) // With its trailer gone, it looks as if a crash had left it.
+	if err := errors.Join(os.WriteFile(filepath.Join(copied, filepath.Base(path)), torn, 0o600), s.MoveBelow(t.Context(), 4)); err != nil {
+		t.Fatal(err)
+	}
+	if err := must(Open(copied, Options{Store: backend.Store(), Newest: 3})).MoveBelow(t.Context(), 4); err != nil {
+		t.Fatal(err)
+	}
+	stored.check(t, must(Open(dir, Options{Store: backend.Store()})))
+}
