@@ -308,3 +308,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 410 | [A validator waited 20 s for a checkpoint whose donors had all gone](bug-410-download-from-vanished-donors.md) | fixed |
 | 445 | [A gap that bankrupts tens of thousands stops trading for over 15 s on small hosts](bug-445-mass-bankruptcy-stops-trading.md) | **open** |
 | 485 | [A sweep could delete a volume of outcomes that was still in use](bug-485-sweep-misses-a-moving-reference.md) | fixed |
+| 500-503 | [Four ways to disarm, stall or flood the bridge](attempt-on-the-bridge.md#found-and-fixed) | fixed |
+| 504 | [Withdrawals cost a trader nothing, and custodians gas](bug-504-free-withdrawals.md) | **open** |
+| 505, 506 | [A damaged copy overwrote a volume in the store, and an unsynced file counted as stored](volumes.md#options-for-the-archive) | fixed |

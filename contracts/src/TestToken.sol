@@ -5,7 +5,12 @@ import {ERC20} from "@openzeppelin/contracts/token/ERC20/ERC20.sol";
 
 /// @title A worthless stablecoin for devnets and tests. Anyone can mint it, and block an address as an issuer can.
 contract TestToken is ERC20("Test dollar", "tUSD") {
-    mapping(address holder => bool) public blocked;
+    struct Quirks {
+        bool blocked;
+        bool greedy;
+    }
+
+    mapping(address holder => Quirks) private _quirks;
 
     error Blocked();
 
@@ -14,7 +19,12 @@ contract TestToken is ERC20("Test dollar", "tUSD") {
     }
 
     function setBlocked(address holder, bool isBlocked) external {
-        blocked[holder] = isBlocked;
+        _quirks[holder].blocked = isBlocked;
+    }
+
+    /// @notice A transfer to a greedy holder uses up all its gas, as a hook of the holder's own could.
+    function setGreedy(address holder) external {
+        _quirks[holder].greedy = true;
     }
 
     function decimals() public pure override returns (uint8) {
@@ -22,7 +32,13 @@ contract TestToken is ERC20("Test dollar", "tUSD") {
     }
 
     function _update(address from, address to, uint256 amount) internal override {
-        require(!blocked[from] && !blocked[to], Blocked());
+        require(!_quirks[from].blocked && !_quirks[to].blocked, Blocked());
+        if (_quirks[to].greedy) {
+            // solhint-disable-next-line no-inline-assembly
+            assembly {
+                invalid()
+            }
+        }
         super._update(from, to, amount);
     }
 }

@@ -11,15 +11,33 @@ import (
 // freshBlock is the age up to which the EVM node's latest block can be compared with the ledger's present.
 const freshBlock = time.Minute
 
-// watchBacking notes since when the contract has held less than is owed. A thief with the attestation keys can
-// credit himself money and withdraw it on real receipts, so this is the only sign of him.
+// A shortage adds up the time for which the contract has held less than is owed, less the time for which it has not.
+// A thief can make one reading fail, and money on its way can hide him from another, so neither starts it afresh.
+type shortage struct {
+	readAt   time.Time
+	wasShort bool
+	lasted   time.Duration
+}
+
+// note takes a reading, and reports whether the contract is short and has been for the limit.
+func (s *shortage) note(now time.Time, isShort bool, limit time.Duration) bool {
+	if elapsed := now.Sub(s.readAt); isShort && s.wasShort {
+		s.lasted = min(s.lasted+elapsed, limit)
+	} else if !isShort && !s.wasShort {
+		s.lasted -= min(elapsed, s.lasted)
+	}
+	s.readAt, s.wasShort = now, isShort
+	return isShort && s.lasted == limit
+}
+
+// watchBacking finds out whether the contract has long held less than is owed.
+// A thief with the attestation keys can credit himself money and withdraw it on real receipts, so this is the only sign of him.
 //
 // The ledger's total comes with no proof, so only the custodian's own validator is asked. Whatever moves
 // between the readings makes the debt look smaller, in the order that they are made here.
 func (p *program) watchBacking(ctx context.Context) error {
 	s := p.chain.Load()
 	if s == nil || time.Since(s.latest.Time()) > freshBlock {
-		p.shortSince.Store(nil)
 		return nil
 	}
 	shortfall := -dollars(s.latest.Balance) // in floats, which forged amounts cannot overflow
@@ -31,17 +49,12 @@ func (p *program) watchBacking(ctx context.Context) error {
 	}
 	accounts, err := p.ownedOnLedger(ctx)
 	if err != nil {
-		p.shortSince.Store(nil)
 		return err
 	}
 	const rounding = 1
 	shortfall += dollars(accounts) - dollars(p.Unbacked)
 	p.metrics.shortfall.Set(max(0, shortfall))
-	if shortfall < rounding {
-		p.shortSince.Store(nil)
-	} else {
-		p.shortSince.CompareAndSwap(nil, new(time.Now()))
-	}
+	p.isLongShort.Store(p.shortage.note(time.Now(), shortfall >= rounding, p.terms.DisputePeriod/2))
 	return nil
 }
 

@@ -51,12 +51,13 @@ type program struct {
 	receipts     receipts
 	chain        atomic.Pointer[chainState]      // nil until the contract has been read
 	inForce      atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
-	shortSince   atomic.Pointer[time.Time]       // nil while the contract covers what is owed
+	isLongShort  atomic.Bool                     // the contract has held less than is owed for half the dispute period
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool
 
 	// Each of these belongs to one loop.
 	settled  settledQueue
+	shortage shortage
 	suspects map[uint64]time.Time // since when each number in a batch has gone unproved
 }
 

@@ -67,7 +67,7 @@ func (p *program) guard(ctx context.Context) error {
 			}
 		}
 	}
-	if since := p.shortSince.Load(); since != nil && time.Since(*since) > p.terms.DisputePeriod/2 && len(s.unpaid) > 0 {
+	if p.isLongShort.Load() && len(s.unpaid) > 0 {
 		complaint = cmp.Or(complaint, "the contract has held less than is owed for half the dispute period")
 	}
 	if err != nil { // the review was cut short, and clears nobody

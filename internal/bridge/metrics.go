@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -88,11 +87,11 @@ func (p *program) measure(ctx context.Context, s *chainState) error {
 	m.unbatched.Set(float64(len(p.receipts.runFrom(v.LastWithdrawal, maxReceipts))))
 
 	const weiPerEther = 1e18
-	var wei evm.Quantity
-	if err := p.EVM.Node.Do(ctx, &wei, "eth_getBalance", p.HotKey.Address(), evm.Latest); err != nil {
+	wei, err := p.EVM.Node.Wei(ctx, p.HotKey.Address())
+	if err != nil {
 		return err
 	}
-	m.gas.Set(wei.Float() / weiPerEther)
+	m.gas.Set(wei / weiPerEther)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,10 @@ const (
 // idleBatches is how many times BatchEvery passes before a batch that pays nothing is worth its gas.
 // Such a batch only spares a program that restarts from proving old deposits again.
 const idleBatches = 60
+
+// lockReserve is the gas for which nothing but a lock may use the hot key's ether: that of a lock at fifty times the going fee.
+// Traders decide how much is relayed, and a thief among them must not be able to disarm the guard first.
+const lockReserve = 50 * 200_000
 
 // relay posts a batch and claims what is due, in this custodian's turn.
 func (p *program) relay(ctx context.Context) error {
@@ -90,19 +95,32 @@ func (p *program) claim(ctx context.Context, s *chainState) error {
 		return nil
 	}
 	v, err := p.EVM.View(ctx, evm.Latest)
-	if err != nil {
+	if err != nil || v.Locked {
 		return err
 	}
-	for chunk := range slices.Chunk(due, paymentsPerClaim) {
-		claimable, err := v.Claimable(ctx, chunk)
-		if err != nil {
-			return err
+	claimable, err := firstClaimable(ctx, v, due, paymentsPerClaim)
+	if len(claimable) == 0 {
+		return err
+	}
+	return p.transact(ctx, "claim", p.EVM.Claim(claimable))
+}
+
+// firstClaimable tries the payments in groups of a size, and returns what can be claimed of the first that has any.
+// A token that calls its recipients lets one of them make a whole claim revert, so such a group is tried in halves.
+func firstClaimable(ctx context.Context, v *contract.View, numbers []uint64, size int) (_ []uint64, failure error) {
+	for group := range slices.Chunk(numbers, size) {
+		claimable, err := v.Claimable(ctx, group)
+		if _, isRefused := errors.AsType[*evm.Error](err); err != nil && !isRefused {
+			return nil, err
+		} else if isRefused && len(group) > 1 {
+			claimable, err = firstClaimable(ctx, v, group, (len(group)+1)/2)
 		}
 		if len(claimable) > 0 {
-			return p.transact(ctx, "claim", p.EVM.Claim(claimable))
+			return claimable, nil
 		}
+		failure = cmp.Or(failure, err)
 	}
-	return nil
+	return nil, failure
 }
 
 func (p *program) mayClaim(ctx context.Context, payment contract.Payment) bool {
@@ -125,8 +143,11 @@ func (p *program) mayClaim(ctx context.Context, payment contract.Payment) bool {
 
 // transact sends a call, and waits a while for it. The next call replaces one that is still waiting.
 func (p *program) transact(ctx context.Context, kind string, call evm.Call) error {
-	if p.alarmed.Load() && kind != "lock" {
-		return errors.New("nothing is relayed while the contract holds a payment that the ledger does not bear out")
+	if kind != "lock" {
+		if p.alarmed.Load() {
+			return errors.New("nothing is relayed while the contract holds a payment that the ledger does not bear out")
+		}
+		call.SpareGas = lockReserve
 	}
 	hash, err := p.sender.Submit(ctx, call)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -133,7 +134,23 @@ func TestOneHonestProgramLocksOutAForgedBatch(t *testing.T) {
 }
 
 func TestMoneyMadeWithStolenAttestationKeysCannotLeave(t *testing.T) {
+	newSmallRig(t).lockOutMadeMoney()
+}
+
+func TestAThiefCannotPutOffTheLockByDisturbingTheValidators(t *testing.T) {
 	r := newSmallRig(t)
+	r.every(r.dispute/10, func() {
+		v, err := r.contract.View(t.Context(), evm.Latest)
+		r.validators[0].cut(err == nil && v.LastWithdrawal > 0)
+		time.Sleep(2 * r.turn)
+		r.validators[0].cut(false)
+	})
+	r.lockOutMadeMoney()
+}
+
+// lockOutMadeMoney withdraws $500 that no tokens back, and requires a lock.
+func (r *rig) lockOutMadeMoney() {
+	t := r.T
 	r.setBlockClock(time.Hour)
 	r.await("the chain's clock to be ahead", func() bool { return time.Until(r.view().Time()) > time.Hour })
 	r.setBlockClock(0) // the dispute cannot end, and the block stays fresh, however slow this machine is
@@ -154,6 +171,40 @@ func TestMoneyMadeWithStolenAttestationKeysCannotLeave(t *testing.T) {
 	if got := r.view().Balance; got != 1000*unit.USD {
 		t.Errorf("the contract holds %v", got)
 	}
+}
+
+func TestWithdrawalsCannotSpendTheGasForALock(t *testing.T) {
+	r := newSmallRig(t)
+	r.setBlockClock(0)
+	const littleEther = "0x71afd498d0000" // 0.002, which would pay for a few small batches
+	for seat := range r.custodians {
+		must(t, r.chain.Node.Do(t.Context(), nil, "anvil_setBalance", testkit.Wallet(hotName("founder", seat)).Address(), littleEther))
+	}
+	r.halyard(0, "Withdrawal number 1", "withdraw 0.000001 %v", testkit.Address("payee"))
+	r.await("a program to decline the batch", func() bool {
+		if r.view().LastWithdrawal > 0 {
+			t.Fatal("a program spent its last ether on a batch")
+		}
+		log, _ := os.ReadFile(r.programs[0].dir + ".log")
+		return strings.Contains(string(log), evm.ErrLowOnEther.Error())
+	})
+	thief := testkit.Address("thief")
+	must(t, r.forge("founder", []contract.Withdrawal{{Account: thief, To: thief, Amount: 100 * unit.USD}}, nil))
+	r.await("the lock", func() bool { return r.view().Locked })
+}
+
+func TestARecipientThatBurnsAllGasHoldsUpNobody(t *testing.T) {
+	r := newSmallRig(t)
+	greedy, payee := testkit.Address("greedy"), testkit.Address("payee")
+	r.send(r.wallet, evm.Call{To: &r.token, Data: evm.Calldata("setGreedy(address)", evm.Address(greedy))})
+	r.setBlockClock(0)
+	for _, to := range []unit.Address{greedy, greedy, greedy, payee} {
+		r.halyard(0, "Withdrawal number", "withdraw 10 %v", to)
+	}
+	r.await("the batches", func() bool { return r.view().LastWithdrawal == 4 })
+	r.setBlockClock(r.blockClock)
+	r.await("the payment", func() bool { return r.tokens(payee) == 10*unit.USD })
+	r.await("the returns", func() bool { return r.view().LastDeposit == contract.DefaultDepositBase+4 })
 }
 
 func TestTheProgramsFollowTheContractOnceEveryFounderIsReplaced(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 // page is how many records one call reads, well within the gas that nodes allow a call.
 const page = 1000
 
+// claimGas is what the trial of a claim may use. With a sender's margin it is within Ethereum's limit of 2^24.
+const claimGas = 13_900_000
+
 // A Contract is a deployed bridge, and a node of its chain.
 type Contract struct {
 	Node    evm.Node     `json:"rpc,omitempty" toml:"rpc"`
@@ -156,7 +159,9 @@ func (v *View) Unpaid(ctx context.Context, known []uint64, from uint64) ([]Payme
 
 // Claimable lists those of the payments that a claim would pay or return now.
 func (v *View) Claimable(ctx context.Context, numbers []uint64) (claimable []uint64, err error) {
-	closed, err := readList(ctx, v, v.contract.Claim(numbers), len(numbers), (*evm.Reader).Bool)
+	trial := v.contract.Claim(numbers)
+	trial.Gas = fmt.Sprintf("%#x", claimGas)
+	closed, err := readList(ctx, v, trial, len(numbers), (*evm.Reader).Bool)
 	for i := range closed {
 		if closed[i] {
 			claimable = append(claimable, numbers[i])

@@ -106,6 +106,13 @@ func (n Node) Number(ctx context.Context, method string, params ...any) (uint64,
 	return q.Uint64(), err
 }
 
+// Wei is the ether that an address holds, roughly, in its smallest unit.
+func (n Node) Wei(ctx context.Context, holder unit.Address) (float64, error) {
+	var q Quantity
+	err := n.Do(ctx, &q, "eth_getBalance", holder, Latest)
+	return q.Float(), err
+}
+
 // A Tag names a block by its standing.
 type Tag string
 
@@ -136,6 +143,9 @@ type Call struct {
 	From *unit.Address `json:"from,omitempty"`
 	To   *unit.Address `json:"to,omitempty"`
 	Data Data          `json:"data"`
+	Gas  string        `json:"gas,omitempty"` // in hex; the most that a Read may use
+	// SpareGas is how much more gas the sender must still be able to afford, at the same fee.
+	SpareGas uint64 `json:"-"`
 }
 
 // Read runs a call on the state after a block, and changes nothing. The block is named by its hash, so

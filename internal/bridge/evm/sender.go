@@ -19,8 +19,12 @@ const (
 	maxMarkup = 8
 )
 
-// ErrReverted means that a transaction was mined, and did nothing.
-var ErrReverted = errors.New("reverted")
+var (
+	// ErrReverted means that a transaction was mined, and did nothing.
+	ErrReverted = errors.New("reverted")
+	// ErrLowOnEther means that a call was not sent, since the key could not afford its SpareGas afterwards.
+	ErrLowOnEther = errors.New("the key is down to the ether that it keeps in reserve; send it more")
+)
 
 // A Sender signs one key's transactions.
 type Sender struct {
@@ -55,6 +59,15 @@ func (s *Sender) Submit(ctx context.Context, call Call) (Data, error) {
 	}
 	if err := s.price(ctx, &tx); err != nil {
 		return nil, err
+	}
+	if call.SpareGas > 0 {
+		wei, err := s.Node.Wei(ctx, *call.From)
+		if err != nil {
+			return nil, err
+		}
+		if wei < float64(tx.gas+call.SpareGas)*float64(tx.maxFee) {
+			return nil, ErrLowOnEther
+		}
 	}
 	s.last = tx
 	raw := tx.signed(s.Key)
