@@ -124,12 +124,20 @@ func TestLiarsWithTurnsInARowDoNotStopTradingForLong(t *testing.T) {
 }
 
 // A cutKeeper is the two liars at the ends of a row. The first has a cut witnessed and does not propose it. The last does.
+// The later rounds go by lots, so their proposers all stand in for the row: they offer nothing until keptFor has passed.
 type cutKeeper struct {
 	armed atomic.Bool
 	taker func()
-	kept  chan [][]byte
-	held  chan struct{} // closed once the cut is kept
+	kept  atomic.Pointer[keptCut] // nil once it has been offered
+	held  chan struct{}           // closed once the cut is kept
 }
+
+type keptCut struct {
+	txs   [][]byte
+	since time.Time
+}
+
+const keptFor = 6 * time.Second
 
 type cutKeeperLanes struct {
 	witness.Lanes
@@ -150,18 +158,18 @@ type cutKeeperApp struct {
 }
 
 func (a cutKeeperApp) Propose(ctx context.Context, height uint64, round int32) [][]byte {
-	if !a.first {
-		select {
-		case txs := <-a.kept:
-			return txs
-		default:
+	if kept := a.kept.Load(); kept != nil {
+		if time.Since(kept.since) >= keptFor && a.kept.CompareAndSwap(kept, nil) {
+			return kept.txs
 		}
+		<-ctx.Done()
+		return nil
 	}
 	txs := a.App.Propose(ctx, height, round)
 	if !a.first || headerOf(txs).Fills.Count == 0 || !a.armed.CompareAndSwap(true, false) {
 		return txs
 	}
-	a.kept <- txs
+	a.kept.Store(&keptCut{txs, time.Now()})
 	close(a.held)
 	<-ctx.Done()
 	return nil
@@ -174,11 +182,11 @@ func TestLiarsCannotCommitACutLongAfterItWasWitnessed(t *testing.T) {
 	const n, liars = 25, 8
 	w := newRowOfTurns(t, n)
 	row := w.turns[n-liars:]
-	first, last, idlers := row[0], row[liars-1], row[1:liars-1]
+	first, idlers := row[0], row[1:liars-1]
 	sign := func(trader string, action envelope.Action) *envelope.Envelope {
 		return testkit.Sign(testkit.Key(trader), unit.ID(unit.TimeOf(time.Now())), action)
 	}
-	k := &cutKeeper{kept: make(chan [][]byte, 1), held: make(chan struct{})}
+	k := &cutKeeper{held: make(chan struct{})}
 	k.taker = func() {
 		taker := testkit.Place(envelope.Order{Side: unit.Buy, TimeInForce: envelope.IOC, Price: 100_000, Size: 100, Expiry: 10_000})
 		if err := w.parts[first].Load().Gossip.Publish(sign("thief", taker)); err != nil {
@@ -187,7 +195,7 @@ func TestLiarsCannotCommitACutLongAfterItWasWitnessed(t *testing.T) {
 		time.Sleep(120 * time.Millisecond)
 	}
 	w.configs[first].Taps.Lanes = func(lanes witness.Lanes) witness.Lanes { return cutKeeperLanes{lanes, k} }
-	for _, v := range []int{first, last} {
+	for v := range w.configs {
 		w.configs[v].Taps.App = func(app engine.App, _ Parts) engine.App { return cutKeeperApp{app, k, v == first} }
 	}
 	w.run(idlers)
@@ -218,5 +226,8 @@ func TestLiarsCannotCommitACutLongAfterItWasWitnessed(t *testing.T) {
 			t.Fatalf("block %d filled the quote, and committed %v after all %d honest validators had taken its cancel",
 				b.Height, waited.Round(time.Second), n-liars)
 		}
+	}
+	if k.kept.Load() != nil {
+		t.Error("the test could not be set up: the kept cut was never offered")
 	}
 }

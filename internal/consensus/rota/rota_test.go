@@ -288,6 +288,64 @@ func TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds(t *testing.T) {
 	}
 }
 
+// Liars that seem unready bring the doubling of the timeout forward for the others, and so does an honest turn that they spoil.
+func TestLiarsCannotLengthenARowByPlayingDeadOrSpoilingATurn(t *testing.T) {
+	for name, waste := range map[string]play{"no block": {fails: true}, "an empty block": {isEmpty: true}, "a stale cut": {readsNothing: true}} {
+		for dead := range 19 {
+			for spoiled := range 2 {
+				c := sixty(t)
+				c.lagging = c.network.Draw[60-dead:]
+				c.run(1+Lookahead, allPrompt)
+				began, turns := c.now, 0
+				for isOver := false; !isOver; {
+					c.commit(func(int) play {
+						p := waste
+						if turns++; turns <= spoiled {
+							return play{fails: true}
+						} else if isOver = turns > spoiled+19-dead; isOver {
+							return play{}
+						}
+						round := int32(0)
+						if !waste.fails && turns == spoiled+1 {
+							round = int32(spoiled)
+						}
+						p.late = unit.Time(c.Timeout(round).Microseconds()) + 3*crossing - usualTurn
+						return p
+					})
+				}
+				if stall := (c.now - began).Duration(); stall >= 15*time.Second {
+					t.Errorf("with %s, %d playing dead and %d spoiled, nothing trades for %v", name, dead, spoiled, stall)
+				}
+			}
+		}
+	}
+}
+
+// The short timeout that bounds a row of liars must give way when nobody is lying.
+func TestASlowHonestNetworkOfAnySizeSoonGetsTwentySeconds(t *testing.T) {
+	for _, size := range []int{4, 5, 7, 10, 28, 60} {
+		f := (size - 1) / 3
+		for lagging := range size - f {
+			for _, commitsEmpty := range []bool{false, true} {
+				c := newChain(t, slices.Repeat([]int64{1}, size)...)
+				c.lagging = c.network.Draw[size-lagging:]
+				c.run(1+Lookahead, allPrompt)
+				turns := 1
+				for round := int32(0); c.Timeout(round) < 20*time.Second && turns < 10*size; turns++ {
+					if commitsEmpty {
+						c.commit(func(int) play { return play{isEmpty: true} })
+					} else {
+						round++
+					}
+				}
+				if turns > f+7 {
+					t.Errorf("%d validators, of which %d lag, need %d turns (empty blocks: %v)", size, lagging, turns, commitsEmpty)
+				}
+			}
+		}
+	}
+}
+
 func TestTheTimeoutDoublesOnlyOnceLiarsCannotExplainTheFailures(t *testing.T) {
 	for _, test := range []struct{ unready, liars int }{{0, 19}, {10, 9}, {19, LikelyLiars}, {39, LikelyLiars}} {
 		c := sixty(t)

@@ -37,6 +37,7 @@ type leg struct {
 	change  unit.Lots    // negative for the seller
 	held    unit.Lots    // before the fill
 	fee     unit.Micros
+	rebate  unit.Micros // as much of a maker's negative fee as its taker has paid for
 	// bargain is what the fill's price gained this side against the index.
 	bargain unit.Micros
 }
@@ -153,6 +154,9 @@ func (g *game) legsOf(before map[unit.Address]ledger.AccountView, result *match.
 			fee:     party.Fee,
 			bargain: g.value(fill.Market, result.State.Price(fill.Market)-fill.Price, change),
 		})
+		if side != fill.TakerSide {
+			legs[len(legs)-1].rebate = max(min(-party.Fee, other.Fee), 0)
+		}
 		held[place] += change
 	}
 	for _, fill := range result.Fills {

@@ -167,7 +167,7 @@ func (r *referee) checkGangsGain(b *blockAccounts) {
 	}
 	for _, l := range b.legs {
 		if r.inGang(l.pool.account) && !r.inGang(l.other) && l.Kind != block.Deleverage {
-			taken -= l.bargain + max(-l.fee, 0) // A rebate comes out of the other's fee.
+			taken -= l.bargain + l.rebate
 		}
 	}
 	if bound := deficit(b.opening, r.inGang); taken > bound {
