@@ -47,7 +47,7 @@ The machine for these had IFMA and was overloaded, so each is one run of CPU tim
 | Slabs for traders and makers, varints of eight bytes, room for the outcomes' encoding (8e33a921, 4ac4c807) | Garbage from 159 to 136 MB/s at the peak, and from 386 to 322 in a fall. The move to volumes is in that too |
 | Open orders filed by market only for a wide cancel (4ac4c807) | The summary from 0.63 to 0.40 µs a message |
 | A ticket for each order that is likely to trade (99c34590) | Not timed alone. The three lookups that it replaces were about a sixth of the loop of trades |
-| A squaring of its own for AVX2 | Not timed. It has 51 multiplications in place of 87 |
+| A squaring of its own for AVX2 | With AVX-512 turned off, three runs in turn: a signature from 9.3, 8.3 and 9.0 µs to 6.8, 6.8 and 7.1. It came after the tables above |
 
 After 3ba5a2fa the rig carried 503,000 outcomes and 33,000 fills a second for 16 s, on 4.7 of 8 cores and 5.6 GiB, with 294 ms from cut to commit.
 
