@@ -3,7 +3,7 @@
 Every other check of Halyard shares its formats, and was written beside it. This client and its checker were written from the requirements, the README,
 `docs/` and `proto/` by people who had not read the validator or its clients (they did read `lab/`). [audit/README.md](../audit/README.md) says how to repeat it.
 
-The rules have changed since the run that this page describes. [audit/results.md](../audit/results.md) has the later checks, on one machine.
+The rules have changed since the run that this page describes. [Another entry](earlier-checks-of-promises.md) has the later checks, on one machine.
 
 **On 5c9ce8b, all 38 rows that it checks were kept, and the lab's own checker found no violation in 801,068 fills.** That is one run.
 In it [fills were slow and cancels were refused](#poor-but-within-the-promises) after a halt, liars hid cancels for longer than the guarantees then said,

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In [the check of the promises](../audit/results.md), many cancels that were sent to observers in a halt were never received. To trace that, 4 validators and 2 observers ran at a scale of 0.003, with three validators crashed for 14 s.
+In [the check of the promises](earlier-checks-of-promises.md), many cancels that were sent to observers in a halt were never received. To trace that, 4 validators and 2 observers ran at a scale of 0.003, with three validators crashed for 14 s.
 262 cancels got no answer and never took effect, and 11% of the fills were stale.
 
 ## Cause

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The check of the promises](../audit/results.md) ran the storm with `--keep-blocks 64` and no fault. `GetStatus` said that outcomes are kept for 3,600 s.
+[The check of the promises](earlier-checks-of-promises.md) ran the storm with `--keep-blocks 64` and no fault. `GetStatus` said that outcomes are kept for 3,600 s.
 At the end of a minute, no node served those of 183 blocks. That breaks P71 and P28.
 
 Outside a devnet it took an observer that kept under an hour of blocks, or a validator whose `keep_outcomes` had been raised above its blocks.

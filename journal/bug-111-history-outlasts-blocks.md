@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The check of the promises](../audit/results.md) ran the storm's `rolling` with `--keep-blocks 64` (seed 460654). Each validator lost its disk in turn, after the last had recovered.
+[The check of the promises](earlier-checks-of-promises.md) ran the storm's `rolling` with `--keep-blocks 64` (seed 460654). Each validator lost its disk in turn, after the last had recovered.
 At the end 490 of 1,034 payments were in no node's history, although `history.keep` was 30 days. That breaks P38. The pages named the gap, and every withdrawal's receipt was still served.
 
 The guide recommended a day of blocks beside 30 days of history. So 29 days of it could have gone in the same way.

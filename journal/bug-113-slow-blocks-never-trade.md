@@ -6,7 +6,7 @@ Slow blocks that also leave a backlog in the lanes are still cancel-only until i
 
 ## How it showed
 
-In [the check of the promises](../audit/results.md), other work left some networks about a third of the processor time that they needed.
+In [the check of the promises](earlier-checks-of-promises.md), other work left some networks about a third of the processor time that they needed.
 In `audit/one-machine` (13 validators, seed 936003) blocks came 3.6 s apart at the median and often over 5 s. For 87 s none could trade, although at most f were faulty.
 That breaks P53 and P40. Liquidations and stops waited too. No answer was wrong, and trading resumed when the hosts were faster. The check before had met it once, in `overload`.
 

@@ -6,7 +6,7 @@ The first fix below has since been replaced by [the window](stated-capacity.md),
 
 ## How it showed
 
-In [the check of the promises](../audit/results.md), blocks took up to 25 s on starved hosts, although the validators shed most placements. That breaks P39 and P49.
+In [the check of the promises](earlier-checks-of-promises.md), blocks took up to 25 s on starved hosts, although the validators shed most placements. That breaks P39 and P49.
 
 It comes back with `overload` (seed 159471) if the four validators share one core with eight busy loops. Each then gets a tenth of a core, which the calm load nearly fills,
 and is offered fifteen times that load. In two runs the longest waits for a block were 21.6 and 13.1 s, and nothing could fill from 25 s to the end at 70 s.
@@ -53,4 +53,4 @@ A validator that gets under a quarter of its cores sheds sooner. A fallback can 
 It was only read, and its tests run under the race detector. No flaw was found: the wait counts only if the validator's own use and the machine's idle time together come to under a quarter of its cores, and while blocks are prompt the budget then still stays a quarter above the work carried. A liar's lane adds no more than its credit and its quota to a fallback.
 No run has tried it on a healthy network of 60, or with liars that force large fallbacks.
 
-A later [check of the promises](../audit/results.md#the-failures) met what is left with a fifth of a core for each validator, in `floods` (seed 281613). No block came for 13.7 s, and nothing could fill for 52 s.
+A later [check of the promises](earlier-checks-of-promises.md#the-failures) met what is left with a fifth of a core for each validator, in `floods` (seed 281613). No block came for 13.7 s, and nothing could fill for 52 s.

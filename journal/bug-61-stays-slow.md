@@ -79,7 +79,7 @@ The lab's clients resend only their last 2 s, and by then those went to validato
 
 ## Slow after lies, once
 
-A tester of [the promises](../audit/results.md) saw it in `lying-and-lagging` on 13 validators, with seed 304379 on f2e2ebf. From 10 s after the last lie, 1.8 blocks a second could trade, against 3.8 before. That breaks P47.
+A tester of [the promises](earlier-checks-of-promises.md) saw it in `lying-and-lagging` on 13 validators, with seed 304379 on f2e2ebf. From 10 s after the last lie, 1.8 blocks a second could trade, against 3.8 before. That breaks P47.
 Eleven more runs, one of them with that seed, gave 3.3 to 3.8. Eight proposers were being passed over, four of them honest, and the run shared its disk with eleven storms. Neither is proved to be the cause.
 It is listed here for its symptom, and may be another bug. No test shows it, and no fix was tried.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The check of the promises](../audit/results.md) ran the case `lost-outcomes` with one more fault: at each kill of all four validators, `data/book` was removed from each.
+[The check of the promises](earlier-checks-of-promises.md) ran the case `lost-outcomes` with one more fault: at each kill of all four validators, `data/book` was removed from each.
 In the second round two transfers of one block had moved money, and all four said `not_kept` for their outcomes. That breaks P28, which holds "after any faults".
 
 The transfers were still listed by `ListTransfers`, and nothing false was said. With the books left alone, twenty rounds lost nothing.

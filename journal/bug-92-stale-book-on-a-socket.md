@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In [the check of the promises](../audit/results.md), the storm's schedule `observers` with seed 285785 cut two observers and their upstream off from the quorum for 4.7 s.
+In [the check of the promises](earlier-checks-of-promises.md), the storm's schedule `observers` with seed 285785 cut two observers and their upstream off from the quorum for 4.7 s.
 As they caught up, three of Hyperliquid's sockets were sent an `l2Book` that the chain had left 5.0 s before. P90 allows 4 s.
 The message had its own true time, and on the socket that was traced a newer book followed 49 ms later.
 

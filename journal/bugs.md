@@ -101,7 +101,7 @@ Each bug found by a test, a fault run or a review, with its regression test.
   where each is listed with its test.
 - **A height could stay undecided for ever** behind a lock that CometBFT failed to release, **one message could take 7 GiB to decode**, and liars had
   three ways round the forwarding of locks. Found by [a second review](second-protocol-review.md), where each is listed with its test.
-- **A stop that the index had passed stayed armed for a block, if a trigger had filled its entry.** Found by [the audit](../audit/results.md#what-the-earlier-runs-found).
+- **A stop that the index had passed stayed armed for a block, if a trigger had filled its entry.** Found by [the audit](earlier-checks-of-promises.md#what-the-earlier-runs-found).
   The script `exits-armed-by-a-trigger` guards it.
 - **A vote was never made up if the remote signer reconnected just after it failed.** A chain that needed that vote then waited for ever. Found when
   `TestVotesMissedWithoutASignerAreMadeUp` timed out once. Under stress 7 networks of 384 stalled before the fix, and none after. `TestAVoteIsMadeUpEvenIfTheSignerIsBackAtOnce` guards it.

@@ -42,6 +42,7 @@ function validate(flags) {
     if (!Object.hasOwn(SCHEDULES, name))
       throw new Error(`no schedule is named "${name}"; there are ${Object.keys(SCHEDULES).join(", ")}`);
     if (name === "observers" && flags.observers < 1) throw new Error("the schedule observers needs --observers");
+    if (name === "store" && flags["local-blocks"] < 1) throw new Error("the schedule store needs --local-blocks");
   }
   return flags;
 }

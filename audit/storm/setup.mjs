@@ -10,8 +10,7 @@ import { needs } from "./schedules.mjs";
 import { NOTICE_BLOCKS } from "./schedules/decrees.mjs";
 
 // coldStore makes a folder that all validators share, beyond the reach of their disks' faults, and gives the settings that name it.
-function coldStore(folder, localBlocks) {
-  const location = `${folder}-store`;
+function coldStore(location, localBlocks) {
   fs.mkdirSync(location);
   return { location: `'${location}'`, local_blocks: localBlocks };
 }
@@ -22,6 +21,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
   const everyone = [...Array(count).keys()];
   const keepBlocks = Number(flags["keep-blocks"]);
   const localBlocks = Number(flags["local-blocks"]);
+  const store = `${folder}-store`;
   const port = Number(process.env.STORM_PORT ?? 14100);
   const { decrees, liars, signers, volumes } = needs(flags);
   const network = await makeNetwork({
@@ -34,7 +34,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
     custodian: accounts.custodian.key.toString("hex"),
     funds: accounts.all.map((a) => [a.address, a.dollars]),
     relayed: true,
-    settings: { state_sync_after: flags["sync-after"], keep_blocks: keepBlocks, ...(localBlocks && coldStore(folder, localBlocks)) },
+    settings: { state_sync_after: flags["sync-after"], keep_blocks: keepBlocks, ...(localBlocks && coldStore(store, localBlocks)) },
     upstreams: Array.from({ length: Number(flags.observers) }, (_, k) => random.draw(everyone, 1 + (k % 3))),
     editGenesis(genesis, validators) {
       genesis.markets.length = 3;
@@ -58,5 +58,5 @@ export async function setUp(flags, folder, accounts, random, processes) {
     v.memory = `${v.home}-memory`; // which no fault of the volume may touch
     await v.disk.create();
   }
-  return network;
+  return { ...network, store };
 }

@@ -1,7 +1,7 @@
 // Every fault that a schedule can cause. Each is recorded as a spell for each node that it strikes; checks/spells.mjs reads those.
 import fs from "node:fs";
 import { sleep } from "../network.mjs";
-import { damage } from "./folder.mjs";
+import { damage, filesUnder } from "./folder.mjs";
 import { Plot } from "./liars.mjs";
 
 const LONGEST_STOP_MS = 20_000;
@@ -12,8 +12,8 @@ const forEach = (nodes, act) => Promise.all(nodes.map(act));
 export class NotReady extends Error {}
 
 export class Faults {
-  constructor({ validators, observers, links }, record, chain, random, say) {
-    Object.assign(this, { validators, observers, links, record, chain, random, say });
+  constructor({ validators, observers, links, store }, record, chain, random, say) {
+    Object.assign(this, { validators, observers, links, store, record, chain, random, say });
     this.nodes = [...validators, ...observers];
     this.liars = validators.filter((v) => v.liar);
     this.plot = new Plot(this.liars);
@@ -145,6 +145,23 @@ export class Faults {
       await this.kill(some);
       await forEach(some, (v) => v.disk.remount());
     });
+  }
+
+  // withBadStore takes the cold store away, or has every file in it give other bytes. That makes no node faulty.
+  async withBadStore(how, act) {
+    this.say(`the store is ${how}`);
+    const away = `${this.store}-away`;
+    const volumes = how === "wrong" ? filesUnder(this.store).filter(({ file }) => file.endsWith(".vol")) : [];
+    const garble = () => {
+      for (const { file } of volumes) {
+        const garbled = fs.readFileSync(file).map((byte, at) => (at % 97 ? byte : ~byte));
+        fs.writeFileSync(file, garbled, { flag: "r+" });
+      }
+    };
+    how === "wrong" ? garble() : fs.renameSync(this.store, away);
+    await act();
+    how === "wrong" ? garble() : fs.renameSync(away, this.store);
+    this.say("the store is back");
   }
 
   // mayExit is a fault of the disk during which a node may exit or panic. Afterwards it may not.

@@ -106,6 +106,18 @@ export const DISKS = {
     await recover(n, r);
   },
 
+  // The cold store is gone or gives other bytes. Meanwhile f validators may restart, and lose their disks too.
+  async store(n, r) {
+    await n.withBadStore(r.pick(["gone", "wrong"]), async () => {
+      await r.rest(2, 6);
+      const some = r.draw(n.validators, r.pick([0, n.f, n.f]));
+      await n.kill(some, r.pick(["", "wipe"]));
+      n.start(some);
+      await r.rest(8, 16);
+    });
+    await recover(n, r);
+  },
+
   // f validators come back with one file spoiled.
   async damage(n, r) {
     await n.kill(r.draw(n.validators, n.f), "damage");

@@ -1,0 +1,329 @@
+# The earlier checks of the promises
+
+This is the report of the check of 60404ae7 as it was written, with what the checks before it had found. [audit/results.md](../audit/results.md) has the latest.
+Its verdicts are of that commit. The [list of bugs](README.md#the-numbered-bugs) says which have been fixed since.
+
+**Of the 105 [promises](../audit/promises.md), 83 were kept, 21 are broken, and one was not exercised.** Runs showed seven of those broken, and open bugs break the other 14.
+No run forked the chain, lost a fill or a payment, or had a book drift. Every [failure](#the-failures) fits a known issue, a flaw in a checker, or a lie that was never told.
+
+This is the project's own check, and not a third party's. It was run by someone who wrote none of Halyard's code.
+All 60 runs are of **60404ae7**, and eight of them failed. Every node was its own process, and about 15 runs at a time shared 28 busy cores and one disk. Each seed was drawn at random and run once. Runs that traced a failure are told with it, and are not counted elsewhere.
+The records are not in the repository. **Nor are three of the checkers:** the stricter storm, the tangled orders, and the cases of open bugs. Their runs cannot be repeated from it.
+[The storm](../audit/storm/faults.md) has since gained the stricter one's faults and limits, though the same seeds now draw other faults. The audit, a second checker in Go, has been [retired](test-rigs.md).
+
+## The runs
+
+### The storm
+
+These are [the storm's](../audit/storm/README.md) schedules and flags. There were four validators, unless the flags say otherwise.
+
+| Schedule and flags | Seed | Fills | Result |
+|---|---|---|---|
+| `blackout,bookless --observers 1 --seconds 110 --delay 20` | 405039 | 2,012 | Passed |
+| `books,hasty,within --observers 1 --seconds 110 --delay 20` | 756553 | 3,064 | Passed |
+| `frenzy,beyond --observers 2 --seconds 120 --delay 30 --sync-after 32` | 448897 | 1,982 | Passed |
+| `halts,splits --observers 2 --seconds 110 --delay 20` | 821689 | 1,282 | Passed |
+| `long --observers 1 --seconds 60 --sync-after 32` | 647035 | 2,607 | Passed |
+| `observers --observers 3 --seconds 120 --delay 20 --funding` | 714719 | 2,816 | Passed |
+| `rolling,links --seconds 120 --delay 20 --sync-after 32 --keep-blocks 64` | 144974 | 3,023 | Passed |
+| `rolling --observers 2 --seconds 130` | 750691 | 3,577 | Passed |
+
+### The stricter storm
+
+This is a copy of the present storm with an earlier tester's additions, which are not in the repository.
+
+- **Faults.** Power cuts (`power`), disks that are full, hung, failing or damaged (`full`, `hang`, `eio`, `damage`), lost records of signatures (`records`, `survivor`), SIGTERM, crash loops, remote signers, long outages, single ports cut, and slow or flapping links.
+- **Checks.** It allows 10 s for P39, 1.25 s for P51 and 22 s for P53, where the storm's limits are looser.
+- **Excuses.** It allows exits and panics on a full or failing disk, and stacks that are logged for damage. It counts a node with a hung disk, no signer, slow links or a cut port as faulty. None was added for this check.
+
+| Schedule and flags | Seed | Fills | Result |
+|---|---|---|---|
+| `crashloop --observers 1 --seconds 130 --delay 10 --sync-after 32` | 988228 | 3,229 | Passed |
+| `damage --observers 1 --seconds 150 --funding` | 878232 | 4,706 | Passed |
+| `damage --seconds 130 --delay 10 --sync-after 32` | 664515 | 4,161 | Passed |
+| `frenzy,power,hang,survivor --validators 5 --seconds 130 --delay 20 --sync-after 32` | 403126 | 2,968 | Passed |
+| `frenzy,hasty --observers 2 --seconds 130` | 501235 | 3,132 | Passed |
+| `full,term --seconds 110 --delay 10` | 500445 | 1,874 | Passed |
+| `hang,hang,eio --seconds 130 --delay 10` | 975910 | 3,354 | Passed |
+| `ports,flap,stutter,lag,links --seconds 130 --delay 20` | 249794 | 4,406 | [An alarm of P41](#the-failures), from its schedule |
+| `observers,halts,splits --observers 3 --seconds 130 --delay 30` | 851001 | 2,237 | Passed |
+| `outage --observers 1 --seconds 100 --delay 10` | 173241 | 1,623 | Passed |
+| `ports,flap,stutter,lag --seconds 130 --delay 20` | 621424 | 4,090 | Passed |
+| `power,eio,term --seconds 130 --delay 5 --sync-after 32 --keep-blocks 64` | 619638 | 2,363 | Passed |
+| `power,power,term --observers 1 --seconds 120 --delay 20 --funding` | 492447 | 2,409 | Passed |
+| `records --observers 1 --seconds 120 --delay 20 --sync-after 32` | 200985 | 2,846 | Passed |
+| `rolling --observers 1 --seconds 130` | 665173 | 4,264 | Passed |
+| `within,hasty,beyond --validators 7 --seconds 100 --delay 10` | 649432 | 2,850 | Passed |
+| `signers,signers,beyond,blackout --seconds 120 --delay 10` | 908565 | 3,371 | Passed |
+| `survivor --seconds 140 --delay 10 --sync-after 32` | 107681 | 3,234 | Passed |
+
+### Tangled orders
+
+Poor accounts send brackets, replacements, reused IDs and isolated orders, and are liquidated, while four validators restart and lose books and disks. The checker is not in the repository, and checks no proofs.
+
+| Faults for | Seed | Result |
+|---|---|---|
+| 90 s | 241161 | [An alarm of P70](#the-failures), from its checker |
+| 120 s | 316817 | [An alarm of P70](#the-failures), from its checker |
+| 120 s | 180813 | [An alarm of P70](#the-failures), from its checker |
+| 75 s, with an account that floods the book | 375804 | Passed |
+
+### The probes, and the cases behind the known bugs
+
+| [Probe](../audit/storm/README.md#the-probes) | Seed | Result |
+|---|---|---|
+| `exit-status` | 558092 | Kept P99, for 838 commands |
+| `dead-orders` | 737175 | Kept P100, for 490,000 orders and 224 answers |
+| `crumbs` | 169865 | Kept P101. It exits 0, but a placement dropped 25,994 of 45,301 bids and a stop 31,773, which **breaks P10** |
+| `mainnet` | 931466 | Kept P102 |
+| `late-cancels` | 887368 | Kept P50, for 4,000 cancels |
+
+All ten cases of [reproduce.mjs](../audit/storm/reproduce.mjs) kept their promises, in three runs that take no seed.
+They are `old-disks`, `empty-disks`, `too-few-books`, `dead-book`, `lost-outcomes` (20 rounds), `rolling-wipe`, `dead-man`, `history-from-zero`, `old-disk-answers` and `closed-range`.
+
+Two more runs were of cases that are not in the repository. One had the first three below, with seed 490957, each after a control that passed. The other takes no seed.
+
+| Case | Result |
+|---|---|
+| [Bug 198](bug-198-early-cancel-is-not-kept.md): a cancel 8 s ahead of its order | **Broke P51.** The cancel was received, and the order filled |
+| [Bug 119](bug-119-stop-waits-in-a-stale-pool.md): a due stop beside a stale market | **Broke P54.** It was still armed after 10 s |
+| [Bug 184](bug-184-expiry-in-an-empty-block.md): expiries through a restart of all | [An alarm of P100](#the-failures), from its checker |
+| The fixed part of [bug 252](bug-252-crash-loop-delays-cancels.md): 40 restarts in a halt | Kept P51 in four tries. Each cancel was called received, so the new `unknown_outcome` was not met |
+
+### The audit and the lab
+
+All have the delays of five regions. A scale of 0.05 is 6,000 messages a second and 150,000 resting orders. `variety` mixes in every type of order.
+
+| [Workload](../workloads) | Validators | Scale | Also | Seed | Fills | Result |
+|---|---|---|---|---|---|---|
+| `audit/observers` | 10 | 0.01 | variety 2, with the audit | 913785 | 10,226 | Passed |
+| `audit/one-machine` | 13 | 0.005 | variety 2, with the audit | 179957 | 8,276 | Passed |
+| `audit/all-crash` | 7 | 0.005 |  | 708489 | 1,522 | Passed |
+| `lies/always-on` | 10 | 0.005 |  | 718220 | 1,727 | Passed |
+| `audit/restarts-beside-one-down` | 7 | 0.005 |  | 678092 | 869 | Passed |
+| `audit/crash-after-reset` | 4 | 0.01 |  | 544103 | 1,487 | Passed |
+| `crash-day` | 4 | 0.02 | variety 4 | 335382 | 34,408 | Passed |
+| `audit/disks-and-liars` | 13 | 0.005 |  | 358075 | 1,370 | No violation, but a lie was never told |
+| `lies/false-blocks` | 13 | 0.005 |  | 789912 | 587 | Passed |
+| `lies/false-fills` | 13 | 0.005 |  | 979900 | 522 | Passed |
+| `lies/false-order` | 13 | 0.005 |  | 929501 | 471 | Passed |
+| `floods` | 4 | 0.025 | all on one core | 281613 | 979 | [**Broke P39, P40 and P49**](#the-failures) |
+| `audit/lying-and-lagging` | 13 | 0.005 |  | 679678 | 370 | [Trading stalled](#the-failures), and two lies were never told |
+| `faults-in-brief` | 25 | 0.003 |  | 912618 | 739 | Passed |
+| `audit/one-book-left` | 4 | 0.01 |  | 966511 | 2,609 | Passed |
+| `overload` | 4 | 0.025 | all on one core | 187183 | 1,672 | Passed |
+| `price-jump` | 4 | 0.04 | variety 4 | 135992 | 42,483 | Passed |
+| `lies/requests-forged` | 13 | 0.005 |  | 634679 | 547 | Passed |
+| `disasters/restored-quorum` | 4 | 0.01 |  | 621792 | 486 | Passed |
+| `lies/wasted-turns` | 7 | 0.01 |  | 949362 | 3,812 | Passed |
+
+## The failures
+
+- **P39, P40 and P49, in `floods`.** Four validators shared one core with each other and with other runs, and each got about a fifth of it. No block came for 13.7 s, and no order could fill for 52 s. Every row of safety was kept.
+  To trace it, that seed was run once more on this commit and once on 4b0581d1, side by side. Both failed too, with about 0.14 of a core each: their longest waits for a block were 14.2 and 17.9 s.
+  So it is not new since then, and it fits [bug 127](bug-127-starved-hosts.md), though these hosts had more than the tenth of a core at which that was seen.
+- **P46, [bug 118](bug-118-laggards-are-waited-for.md).** In `lying-and-lagging`, four of 13 lied while five others got their gossip late or not at all. Clients saw no fill for 30 s, and once no block had a cut for 15 s. The checker demands no pace with so many faults. Trading resumed by itself.
+- **P10, P51 and P54** were broken by the probe and the two cases above, as bugs 116, 198 and 119 say.
+- **Two checkers are older than the fix of the stream of depth** in [bug 184](bug-184-expiry-in-an-empty-block.md), and raised false alarms.
+  That bug's case saw 31 changes for 30 orders. Thirty came at their expiry heights, and one level was listed again in the next block, as the fix intends.
+  The checker of tangled orders keeps an order until its outcome. With seeds 241161 and 316817, orders expired in empty blocks and rightly left the depth there.
+  Those alarms went once the same records were judged with orders gone at their expiry, as the storm's judge has it. Nobody else has checked that change. The late outcome is the part of that bug which is still open.
+  It also ignores `incomplete`. With seeds 316817 and 180813, a validator that had lost its disk left out the changes of empty blocks, and the records do not show whether it said so.
+  Ten more runs recorded the field. Four short ones left nothing out. Six that wiped a disk at height 270 did, and every page that lacked a change said `incomplete`.
+- **An alarm of P41** with seed 249794 came from the stricter storm's `flap`. It records two validators as paused while only their links to the other two come and go. All four were running, and blocks committed between the cuts.
+- **A lie that was never told** fails a run, since it then shows nothing about that lie. It breaks no promise.
+
+Some runs missed [the lab's targets](../docs/lab.md#targets), which are not promises. In `one-machine` and `audit/observers`, 347 and 710 useful cancels were answered `unknown_outcome` and never called received.
+In one phase of `overload`, 12% of the fills were stale, though its checker found no violation. In `all-crash` and `crash-after-reset`, 471 and 696 useful cancels were refused, and seven runs missed the target that their last phase be normal. None of this was traced further.
+
+## The promises
+
+A promise that an open or partly fixed bug breaks is **broken**, whatever the runs showed. Unless its verdict names a run, it is broken by reading the known issues, and no run here showed it.
+Six such bugs are not in the table. No promise of the list speaks of the funding premium ([bug 145](bug-145-premium-held-at-the-cap.md)), or of the order of an account's envelopes ([bug 242](bug-242-resent-out-of-order.md), [bug 253](bug-253-held-envelope-is-overtaken.md) and [bug 257](bug-257-order-overtakes-after-a-quick-restart.md)).
+[Bug 233](bug-233-flood-looks-like-starvation.md) takes away a defence of P40, which is broken already. [Bug 83](bug-83-weak-checks.md) is in a check.
+
+The fourth column is summed over both storms, the tangled orders, the probes and the cases of open bugs. The last gives the nearest rows of the audit and [the lab's checker](../docs/lab.md#the-promises-and-how-each-is-checked),
+summed over their runs. Such a row may count more than that one promise.
+
+| | In short | Verdict | Cases | Other rows, and their cases |
+|---|---|---|---|---|
+| P1 | A fill has a commit | Kept | 225,489 | `committed` 69,648 |
+| P2 | One block and one list of fills at a height | Kept | 136,669 | `same_fills` 17,261 |
+| P3 | What was served is served again | Kept | 157 | `same_chain` 311,877 |
+| P4 | No fork | Kept | 14,506 | `no_fork` 35,691 |
+| P5 | No second signature | Kept | 131 | `no_double_sign` 47,454 |
+| P6 | Fills are of signed orders | Kept | 154,960 | `signed` 224,937 |
+| P7 | Within size and limit | Kept | 189,595 | `within_order` 223,143 |
+| P8 | No fill after a cancel | **Broken** by [bug 228](bug-228-another-noop-voids-a-late-modification.md) | 189,599 | `no_dead_fill` 204,669 |
+| P9 | No fill after expiry | Kept | 189,595 | `expiry` 13,016 |
+| P10 | Price-time priority | **Broken** by [bug 116](bug-116-crumbs-are-dropped.md), as `crumbs` shows | 94,283 | `priority` 430,018 |
+| P11 | No negative collateral | Kept | 181,283 | `solvent` 253,693 |
+| P12 | Balances follow from the chain | Kept | 187,272 | `balances` 29,611 |
+| P13 | Money adds up | Kept | 6,150 | `conserved` 245,390 |
+| P14 | Books do not drift | Kept | 29,844 | `same_book` 31,165 |
+| P15 | Losses are bounded | Kept | 11,919 | `no_idle_loss` 18,304, `isolated` 63,275 |
+| P16 | Revoked keys and trading keys | Kept | 395 | `keys` 2,491 |
+| P17 | Forgeries have no effect | Kept | 460,778 | `signed` 224,937 |
+| P18 | Post-only, IOC, FOK and reduce-only | Kept | 259,716 | `within_order` 223,143 |
+| P19 | An order ends once | Kept | 921,078 | `outcomes` 3,823,675 |
+| P20 | The same outcomes everywhere | Kept | 88,852 | `same_outcomes` 12,520 |
+| P21 | A committed refusal is final | Kept | 97,814 |  |
+| P22 | A refusal at `Submit` is final | Kept | 24,035 | `refusals` 32,605 |
+| P23 | `placements_shed` | Kept | 736 | `refusals` 32,605 |
+| P24 | `replayed` | Kept | 325,686 |  |
+| P25 | A node that is behind gives no final refusal | Kept | 302,457 |  |
+| P26 | The window of IDs | Kept | 259,673 |  |
+| P27 | Nothing from before a reset | Kept | 3,644 | `once` 71,767 |
+| P28 | Every action has an outcome | Kept | 36,844 | `outcomes` 3,823,675 |
+| P29 | A resting order stays | Kept | 14,467 |  |
+| P30 | A reset needs over two thirds of the books lost | **Broken** by [bug 117](bug-117-liars-and-two-lost-disks.md) | 2 | `book_kept` 810 |
+| P31 | Fingerprints | Kept | 236,044 | `fingerprints` 27,176 |
+| P32 | The clients report truly | Kept. The command line only, and so the Go client | 7,541 |  |
+| P33 | An order is placed once | Kept | 250,099 | `once` 71,767 |
+| P34 | A transfer moves money once | Kept | 16,216 |  |
+| P35 | A withdrawal has one receipt | Kept | 13,758 | `receipts` 588 |
+| P36 | Receipts are kept | Kept | 34,744 |  |
+| P37 | A deposit is credited once | Kept | 3,615 |  |
+| P38 | A payment's fate can be learnt | Kept outside a devnet | 21,850 |  |
+| P39 | Blocks go on with f faulty | **Broken** by [bug 127](bug-127-starved-hosts.md) and [bug 129](bug-129-passes-over-all-accounts.md), as `floods` shows | 257 | `live` 13,583 |
+| P40 | Trading goes on with f faulty | **Broken** by [bug 127](bug-127-starved-hosts.md), [bug 130](bug-130-liars-put-off-a-reset.md) and [bug 136](bug-136-second-height-in-doubt.md), as `floods` shows | 257 | `trading` 13,251 |
+| P41 | A halt ends by itself | **Broken** by [bug 166](bug-166-recorded-precommit-kept-back.md) | 52 | `halts` 18 |
+| P42 | Trading resumes within 60 s | **Broken** by [bug 61](bug-61-stays-slow.md) | 231 | `recovers` 125 |
+| P43 | A validator comes back on any disk | **Broken** by [bug 136](bug-136-second-height-in-doubt.md) and [bug 166](bug-166-recorded-precommit-kept-back.md) | 794 | `recovers` 125 |
+| P44 | It signs nothing at a decided height | Kept | 125 |  |
+| P45 | No exit, panic or hang | Kept | 883 |  |
+| P46 | Validating without the orders | **Broken** by [bug 118](bug-118-laggards-are-waited-for.md), as `lying-and-lagging` shows | None | `laggards` 76 |
+| P47 | False blocks do not commit | **Broken** by [bug 61](bug-61-stays-slow.md) | None | `recovers` 125, `lies_fail` 4 |
+| P48 | A node fetches what it jumped over | Kept | 131 |  |
+| P49 | Bounds hold under any load | **Broken** by [bug 127](bug-127-starved-hosts.md), as `floods` shows | None |  |
+| P50 | Cancels are not refused for load | **Broken** by [bug 135](bug-135-late-cancels.md) | 5,100 | `cancels_pass` 619 |
+| P51 | A received cancel is not passed over | **Broken** by [bug 67](bug-67-kept-cut.md), [bug 131](bug-131-late-witness.md), [bug 147](bug-147-cancel-shelved-in-a-halt.md), [bug 198](bug-198-early-cancel-is-not-kept.md) and [bug 252](bug-252-crash-loop-delays-cancels.md), as the case of 198 shows | 67,784 | `no_stale_fill` 108,346 |
+| P52 | Cancel-only blocks follow a halt | **Broken** by [bug 67](bug-67-kept-cut.md), [bug 134](bug-134-one-lanes-backlog.md), [bug 147](bug-147-cancel-shelved-in-a-halt.md) and [bug 252](bug-252-crash-loop-delays-cancels.md) | 80 | `no_stale_fill` 108,346, `cancel_only` 1,097 |
+| P53 | Cancel-only blocks are bounded | **Broken** by [bug 127](bug-127-starved-hosts.md) | 472 | `cancel_only` 1,097 |
+| P54 | Stops fire on time | **Broken** by [bug 119](bug-119-stop-waits-in-a-stale-pool.md), as its case shows | 196,972 | `triggers` 28,723 |
+| P55 | Stops are not ended by a pause | **Broken** by [bug 146](bug-146-stop-after-a-short-halt.md) | 1,860 |  |
+| P56 | Exits | Kept | 92,528 | `exits` 115,226 |
+| P57 | TWAPs | Kept | 4,326 |  |
+| P58 | Replacements | Kept | 21,332 | `replacements` 1,939 |
+| P59 | Dead-man switches | Kept | 511 |  |
+| P60 | Wide cancels and late orders | Kept | 2,061,661 |  |
+| P61 | No old answer about the present | Kept | 69,442 | `current` 32,929 |
+| P62 | No answer before catching up | Kept | 4,049 |  |
+| P63 | Readiness | Kept | 5,901 |  |
+| P64 | An answer is the state at its height | Kept | 10,230 |  |
+| P65 | No false "does not exist" | Kept | 38,270 |  |
+| P66 | Streams skip no height | Kept | 42,359 |  |
+| P67 | Cursors resume anywhere | Kept | 41,888 |  |
+| P68 | Sessions cover every height | Kept | 52,973 |  |
+| P69 | Sessions' receipts | Kept | 3,108 |  |
+| P70 | Copies of the depth | Kept, but for the gaps that `incomplete` states | 35,066 |  |
+| P71 | Outcomes are kept | Kept | 12,275 |  |
+| P72 | Pages of fills | Kept | 41,842 | `history` 3,749 |
+| P73 | Pages of orders | Kept | 23,451 |  |
+| P74 | Candles | Kept | 11,523 |  |
+| P75 | Pages of payments | Kept | 28,193 |  |
+| P76 | `GetOrder` | Kept | 5,888 |  |
+| P77 | Pages continue anywhere | Kept | 12,951 |  |
+| P78 | Details of fills | Kept | 914,496 |  |
+| P79 | Observers serve only what committed | Kept | 37,649 |  |
+| P80 | An observer's "received" | Kept | 7,451 |  |
+| P81 | One healthy upstream is enough | **Broken** by [bug 254](bug-254-order-resent-without-its-cancel.md) | 6,354 |  |
+| P82 | Observers catch up | Kept | 45 |  |
+| P83 | Hyperliquid's replies | Kept | 49,101 | `hyperliquid` 9,959 |
+| P84 | Its errors are final | Kept | 6,695 |  |
+| P85 | Its repeats | Kept | 6,697 |  |
+| P86 | Its cancels | Kept | 17,879 |  |
+| P87 | Its sockets | Kept | 5,609 |  |
+| P88 | Its lists are whole | Kept | 34,780 |  |
+| P89 | Its queries of orders | Kept | 13,355 | `order_status` 237 |
+| P90 | It is not stale | Kept | 40,026 |  |
+| P91 | No allowance for an old answer | Kept | Those of P61 | `current` 32,929 |
+| P92 | A restart keeps the book | **Broken** by [bug 117](bug-117-liars-and-two-lost-disks.md) and [bug 246](bug-246-copy-of-the-book-needs-transactions.md) | 2 | `book_kept` 810 |
+| P93 | The book outlives f liars and one lost disk | Kept, but with only half of f lying | Only `disks-and-liars` |  |
+| P94 | A switch outlives a reset | Kept | Those of P59, and the case `dead-man` |  |
+| P95 | Receipts outlive pruning | Kept | Those of P36, in the runs that pruned |  |
+| P96 | A validator fetches all that it missed | **Broken** by [bug 222](bug-222-finished-orders-need-a-third.md) | Those of P48 |  |
+| P97 | Lost records do not fork the chain | Kept | `old-disks`, `empty-disks`, `records` and `survivor` |  |
+| P98 | An observer keeps cancels through a halt | Kept | Not counted apart from P81 |  |
+| P99 | The command's exit status | Kept | 1,676 |  |
+| P100 | Dead orders are not shown | **Broken** by [bug 184](bug-184-expiry-in-an-empty-block.md) | 85,553 |  |
+| P101 | Crumbs | Kept | 33,435 |  |
+| P102 | Mainnet's signatures are refused | Kept | 40 |  |
+| P103 | Only fills are written | Kept | None | `only_fills` 148,141 |
+| P104 | A cancel race is settled alike | Kept | None | `cancels_first` 1,616,805 |
+| P105 | The peak on 60 validators | Not exercised | None |  |
+
+### The audit's rows
+
+These are summed over its two runs. All were kept.
+
+| Row | Promise | Cases |
+|---|---|---|
+| `committed` | A fill, outcome or receipt is proved by over 2/3 of the signatures, from its block alone | 4,427 |
+| `no_fork` | There is one block and one ledger at each height, each the child of the last | 28,325 |
+| `same_fills` | Every honest validator reports the same fills at the same height and sequence, and none is reverted | 17,261 |
+| `same_outcomes` | They report the same outcomes | 12,520 |
+| `same_book` | Books do not drift | 11,566 |
+| `recovers` | Every honest validator comes back, on any disk, and gives all its fills again | 16 |
+| `current` | One that is behind says so, and does not answer as if it were current | 32,929 |
+| `no_slander` | No honest validator is caught lying, so none signs twice after losing its disk | 222 |
+| `book_kept` | The book is reset only once over two thirds have lost theirs | 810 |
+| `live` | With at most f faulty, no wait for a block lasts 15 s | 1,630 |
+| `trading` | Nor does a wait for a guest's fill | 607 |
+| `halts` | With no quorum in touch, the chain halts | 18 |
+| `laggards` | One whose gossip is late or cut keeps up with the blocks | 76 |
+| `only_fills` | A block carries the signed orders behind its fills, and no other order or cancel | 1,185 |
+| `signed` | Nothing takes effect unless the account signed it for this chain. An API key moves no money | 33,908 |
+| `within_order` | No fill exceeds the signed size or price, or breaks post-only or reduce-only | 18,474 |
+| `cancels` | No fill follows a committed cancel, and a cancel beats every fill of its block | 15,941 |
+| `cancels_pass` | A native cancel of an open order is not shed, even in a halt | 619 |
+| `refusals` | A refused envelope has no effect, and nor have the placements of a shed one | 5,816 |
+| `cancel_only` | The first block after a halt is cancel-only. Nothing in such a block takes liquidity, and they stay within their bounds | 1,097 |
+| `reasons` | A cancelled order says what ended it | 3,625 |
+| `expiry` | No fill follows the expiry. An order expires at the end of its last block | 13,016 |
+| `once` | Each ID is taken once, within the nonce window and not from before a reset. An order ends once | 71,767 |
+| `fingerprints` | An action's first outcome names its envelope | 27,176 |
+| `outcomes` | Outcomes agree with the fills, and every block has them unless every book was lost | 80,174 |
+| `priority` | Price-time priority holds, at the maker's price, and the book is never crossed | 9,864 |
+| `fair_drops` | An order is dropped only by the rule that it names | 5,430 |
+| `keys` | No order of a revoked or expired key fills | 495 |
+| `triggers` | A trigger fires in the first ordinary block whose index reaches it, and not before | 6,454 |
+| `exits` | An exit waits for its entry, and outlives neither its position nor its sibling | 5,812 |
+| `solvent` | No fill makes collateral negative or breaks the margin rule. No more leaves than is free | 23,369 |
+| `isolated` | An isolated pool draws, keeps and returns exactly its margin | 1,897 |
+| `fees` | Fees are as published, to the millionth | 12,316 |
+| `balances` | Balances, collateral and what may be transferred are exactly what fills and payments give | 29,611 |
+| `receipts` | A withdrawal is paid in full, with one numbered receipt, and never during a pause | 588 |
+| `markets` | All give the same index, open interest and funds at a height | 13,134 |
+| `open_orders` | Depth and open orders are the committed book | 1,645 |
+| `history` | A page of history is true, and whole but for the gaps that it admits | 3,749 |
+| `hyperliquid` | `/exchange` and `/info` agree with the chain | 9,959 |
+| `order_status` | `unknownOid` is not said of an order that a block has had | 237 |
+| `evidence` | Evidence of a lie is signed by the accused | 65 |
+| `lies_told` | Every lie of the schedule is told (the lab's word) | 8 |
+| `lies_fail` | No false block commits (the same) | 4 |
+
+## What was not exercised
+
+- **P105.** No run had over 25 validators, and none lasted ten minutes. So nothing here bears on 60 validators, on the peak, or on what is kept for hours or days.
+- **P49** had no check of its own, but for blocks and memory in `overload` and `floods`. **P27, P30 and P92** met few resets, and **P93** only half of f liars. **P98** met only short halts.
+- **Liars** were only in the lab and the audit, and no observer lied. So parts F to J were mostly checked against crashes, pauses, partitions and bad disks.
+- **Wrong clocks, the TypeScript client and the trading screen.** Nor were the storm's negative controls run, or the adversary, `make model` or `make thief`, or the scripts with which testers showed other bugs.
+- **The exact attacks of the known issues,** but for those of bugs 116, 118, 119, 127 and 198. Only their own tests make the rest.
+
+[The storm's page](../audit/storm/README.md#what-it-cannot-see) lists what else it cannot see. Testers have often found with aimed cases what these loads did not meet, so "kept" speaks only for these runs.
+
+## What the earlier runs found
+
+The check before this one, of 4b0581d1, had 75 runs, and counted 84 promises kept, 20 broken and one not exercised.
+It found [bug 252](bug-252-crash-loop-delays-cancels.md), and left one run with round trips of 1 s, whose nodes were never seen ready, not fully traced.
+
+That of f2e2ebf had 74 runs. In one (`lying-and-lagging`, seed 304379), blocks came back too slowly after lies. That broke P47, is still unexplained, and is listed under [bug 61](bug-61-stays-slow.md).
+
+That of 91aba95 found [bug 150](bug-150-damage-during-a-replay.md), [bug 157](bug-157-stale-refusal.md) and [bug 178](bug-178-short-lists.md). That of 84727e8 and e57637a found [bug 135](bug-135-late-cancels.md).
+That of 54bd73f and 893c097 found [bug 110](bug-110-outcomes-pruned-with-blocks.md) and [bug 111](bug-111-history-outlasts-blocks.md), and its starved runs showed [bug 113](bug-113-slow-blocks-never-trade.md) and [bug 127](bug-127-starved-hosts.md).
+That of a5cdf8c and d22986e found [bug 91](bug-91-outcomes-lost-with-every-book.md) and [bug 92](bug-92-stale-book-on-a-socket.md), and led to [bug 103](bug-103-cancels-behind-a-halted-observer.md).
+The journal has [that of bf98cf0 and fadff42](fault-audit.md#the-check-of-bf98cf0-and-fadff42), and [the rehearsals on 80ba154](fault-audit.md#the-rehearsals-on-80ba154).
+
+Before those, the audit found that a due stop stayed armed when a *trigger* had filled its entry (seeds 60202 and 60303). The matcher listed the due triggers once a block, and now makes further passes.
+The history of `audit/results.md` has the runs and alarms of all these checks but that of 4b0581d1.
