@@ -48,6 +48,7 @@ With one way too, the longest wait was 4.1 s.
 | 19 of 60 slow or spoil honest turns, in the rota's own model | They make 32% of the blocks if turns are a little slow, 44% if slow, and 47% if half are spoiled |
 | The adversary's `framing`, eight seeds of up to 10 whole validators | 415 of 1,765 blocks, and under half in each |
 | 19 of 60 in a row propose nothing, or show a block to a few, in the adversary | 13.2 s without a cut |
+| 10 of 31 in a row also spoil the honest turns around theirs, in four ways | At most 7.1 s |
 
 ## What went wrong on the way
 
@@ -85,5 +86,6 @@ The aim was 2,000 fewer. Holding lanes back, chasing them and careful cuts are w
 
 ## Not cured
 
-- The adversary found the undone fixes `8-postdated-cut`, `9-spent-credit` and `dripped-block` within seven seeds each. It did not find `6-proven-height` or `7-unwitnessed-block` in four minutes on busy cores. The others were not run.
+- The adversary found the undone fixes `8-postdated-cut`, `9-spent-credit`, `dripped-block`, `too-few-books` and `lost-disks` within ten seeds each. On busy cores it did not find `6-proven-height` or `7-unwitnessed-block` in four minutes,
+  or `forgotten-lock` in one. The others were not run.
 - The storm's `survivor` (seed 378760) still misses P39. On a very busy machine, three wiped validators took 22 s to apply 421 blocks from the fourth. No rule of turns bears on that.
