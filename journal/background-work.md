@@ -27,4 +27,6 @@ On 21 validators, six came back after 50 s. Each read its old book, asked for a 
 - The lag was counted from when a block had been committed *here*, which for the missed blocks was only just now. It is now the time between their cuts, if that is longer.
 - The slowest donors took 14 and 20 s, and finished long after the download. A donor now stops when nobody has asked for 5 s.
 
+The price is a later book. On two busy cores a donor takes about 10 s, and the validator that asked has its book 25 to 37 s after its start. [The gains](window-by-what-commits.md#what-it-all-gained) were measured together with the window's.
+
 Serving was not the cost that I had expected. In a donor's profile, sending chunks took under 1% and writing the checkpoint 5%. So the answers to pulls and gets are not paced.

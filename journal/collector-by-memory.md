@@ -18,4 +18,5 @@ With a limit to hold small machines, garbage may now grow for 6 s and not 3. At 
 ## What it showed
 
 `down-and-lagging-in-brief.toml` ran on 21 validators of 4 cores in five regions, with `memory_mib = 4096`. Every phase was sustained, and the highest mark of resident memory that the kernel recorded for any validator was 3,896 MiB.
-The limit has a price in a crash. With no limit, validators on those hosts took 4.8 to 6.2 GiB in the falls, with a live heap of 2.3 GiB.
+A second run gave 3,872 MiB, and a crash day on nine small hosts 3,866.
+With no limit but their 32 GiB, validators took 4.8 to 6.2 GiB in the falls, with a live heap of 2.3 GiB. The gain in processor time was not measured by itself.
