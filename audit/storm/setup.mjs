@@ -34,7 +34,11 @@ export async function setUp(flags, folder, accounts, random, processes) {
     custodian: accounts.custodian.key.toString("hex"),
     funds: accounts.all.map((a) => [a.address, a.dollars]),
     relayed: true,
-    settings: { state_sync_after: flags["sync-after"], keep_blocks: keepBlocks, ...(localBlocks && coldStore(store, localBlocks)) },
+    settings: {
+      state_sync_after: flags["sync-after"],
+      keep_blocks: keepBlocks,
+      ...(localBlocks && coldStore(store, localBlocks)),
+    },
     upstreams: Array.from({ length: Number(flags.observers) }, (_, k) => random.draw(everyone, 1 + (k % 3))),
     editGenesis(genesis, validators) {
       genesis.markets.length = 3;
