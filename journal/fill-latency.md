@@ -39,6 +39,9 @@ About 20 messages a second were refused there, and the lab did not call the load
 **A host at half speed cannot keep up with 20 blocks a second.** An empty block takes 6 ms to match and a full one 16, so each block's fixed cost matters: the survey of accounts
 (7% of a validator's CPU), the impact prices (4%) and the votes (8%). One that trails also checks each block apart from matching it. It no longer slows the network, but it does slow its own clients until they move.
 
+On one otherwise idle machine, `one-city.toml` on seven validators with 24 cores, a new seed and 20 measured seconds gave **148 / 268, 131 / 218 and 119 / 207**, sustained and with no violation.
+db3998e8 had given 250 / 774 on seven validators earlier. The runs of it that were to alternate with these failed, since that commit lacks the file.
+
 ## Five regions
 
 | | Fill p50 / p99 | Commit p50 / p90 / p99 |
@@ -56,7 +59,7 @@ Of the 347 ms, three crossings are about 255, the proposer's match 61, saving it
 What is left to gain is the match, and proposing while the outcomes are still being saved. The latter was not tried, since the proposer's own prevote would have to wait in their place.
 
 **Timing the cut by its parent's proposer is not kept.** A tenth of the blocks were ready 50 ms or more before their parents committed, since the guess goes by the median age of all cuts.
-Going by each proposer's own time from proposal to commit took 12 ms off the commit's p90, but lengthened the gap's from 297 to 336, and fills were no faster. One noisy run cannot settle that.
+Going by each proposer's own time from proposal to commit took 12 ms off the commit's p90, but lengthened the gap's from 297 to 336, and fills were no faster. On one machine, with ten validators and a twelfth of the peak, p99 was 676 to 685 without it and 690 to 712 with it, in three runs each. Only the latter had a busy neighbour.
 It is the commit "Time the next cut by the distances of its parent's proposer".
 
 ## Syncs
@@ -89,6 +92,9 @@ The engine does now keep one commit for each block where it kept two, which is a
 A line paused for up to 20 ms after each submission of 250 envelopes, however many more were waiting. So a late lab could send 12,500 a second to a validator, and never caught up: one run
 was 18 s late. It now pauses only when its queue is empty. It also built a map of all 20,000 accounts twice a block, under the lock that every send needs.
 
+**One machine still sends only 390,000 messages a second** (`BenchmarkOneMachine`, asked for 600,000, with 7.4 of 32 cores busy). By an earlier profile the player's lock and the generator are each about half full at 316,000.
+Machines that share the accounts have a lock each, but each runs the whole generator. `half-a-million.toml` has not been played.
+
 ## The ways in
 
 `make ways` on a busy machine, with 80 orders for each account, gave these means over the bare API's 60 ms, for an empty account and for one with 5,000 resting orders. They are good to about 3 ms.
@@ -97,4 +103,6 @@ was 18 s late. It now pauses only when its queue is empty. It also built a map o
 |---|---|---|---|---|---|
 | +3, +5 | +1, +5 | -2, -1 | 0, -4 | +14, +13 | **+40, +41** |
 
-The command misses the aim of 20 ms. On that machine `halyard --version` alone took 33 ms, of which 17 went on initialising some 500 packages, most of them a validator's. A binary for traders alone would avoid that, and was not made.
+On an idle machine, without the TypeScript client, the Go client added -3 and +1, REST -5, the socket -5 and -6, an observer +7 and +5, and the command **+55**.
+
+The command misses the aim of 20 ms. On the busy machine `halyard --version` alone took 33 ms, of which 17 went on initialising some 500 packages, most of them a validator's. Why it added more on the idle one was not traced. A binary for traders alone was not made.
