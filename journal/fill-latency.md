@@ -41,6 +41,7 @@ About 20 messages a second were refused there, and the lab did not call the load
 
 On one otherwise idle machine, `one-city.toml` on seven validators with 24 cores, a new seed and 20 measured seconds gave **148 / 268, 131 / 218 and 119 / 207**, sustained and with no violation.
 db3998e8 had given 250 / 774 on seven validators earlier. The runs of it that were to alternate with these failed, since that commit lacks the file.
+One pair on a busy machine, with the same file, gave 338 / 1,319 for db3998e8 and 126 / 208 for this code.
 
 ## Five regions
 
