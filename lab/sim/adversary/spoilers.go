@@ -106,7 +106,8 @@ func (s *spoilers) strike(victims []*machine) {
 		s.give(l, filler(1), others)
 	case scatter:
 		for range 4 {
-			half := dice.Shuffled(s.honest())[:int(s.f())-1]
+			honest := dice.Shuffled(s.honest())
+			half := honest[:min(len(s.liars()), len(honest))-1] // by number, since powers may differ
 			s.give(s.nextLane(), filler(1), slices.Concat(victims, half, s.liars()))
 		}
 	}
