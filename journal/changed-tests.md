@@ -837,3 +837,38 @@ The old cases of the second and third rows were run against the window, and fail
 
 That reviewer's own changes have not been checked. `TestAnObserverTakesOnlyWhatItsBlocksCommitTo` became `TestAnObserverTakesOnlyWhatBlocksOrEnoughValidatorsProve`, with the same assertions.
 Two tests of marks expect a new reason for the same doubt. The adversary has two more kinds of message, so seeds with liars have new histories.
+
+## The rota, one way to witness, decrees, volumes and the bridge
+
+A reviewer who wrote none of them read the differences of every changed or deleted test, checker, model, liar and workload since 84fc50bf, and of 443a2796 and 6032d3df.
+No older workload changed its seed or timing. Three name new lies for those whose messages are gone.
+
+### Weaker
+
+| Test | What was lost | What was done |
+|---|---|---|
+| `TestLiarsCannotCommitACutLongAfterItWasWitnessed` (not declared) | Later rounds go by lots, so the liar who offers the kept cut seldom had a turn. With the rule against old cuts removed, it passed | **Restored.** Whoever has the round offers the cut after 6 s. It passes, and fails without the rule |
+| The rows in which liars play dead, commit stale cuts or spoil an honest turn | Only the adversary's `-row` had them, which CI does not run | **Restored** against the rota, at the same 15 s. It passes |
+| `TestARowDoesNotKeepASlowHonestNetworkFromItsTime` | Its successors had 60 validators only, and no empty blocks | **Restored** with the same sizes and limit. It passes |
+| The thief's excuse for a rebate | It excused any negative fee, in old games too | **Narrowed** to what the taker paid. The games pass |
+| The adversary's `-spoil` (not declared) | It failed if an honest proposer was passed over. Honest ones may now rest, and `framing` bounds the liars' share instead | The rule is weaker, and the README says so. `framing` panicked on unequal powers, in the rig; mended, 8 seeds of 7 pass. CI runs neither |
+| `TestLiarsWithTurnsInARowDoNotStopTradingForLong` | Its idlers open adjacent heights, and no longer have adjacent rounds | **Left.** The rota's test and `-row` take the worst draw. 14 seeds of `-row=10` pass, half with `-spoil` |
+| A checkpoint beside a match | It may take four times as long, not twice | The rule changed, by design |
+| The lab's accounts | Of over 50,000, a sample is compared at the end | **Left.** No older workload has so many |
+
+`TestDearWorkIsHeldToShortBlocks` is still weaker than db3998e8's. The window's two other weak cases are back at their old limits, the one of 2 s blocks at the budget of four cores.
+
+### These stand
+
+| Test | Verdict |
+|---|---|
+| The jury, warnings, deadlines and skipping | Each attack has a test of the rota or the engine: dead and lagging proposers, late, empty, stale and postdated blocks, framing, split judgements, and a proposer that declines |
+| Overtime | Nobody's word earns time now. A third that is matching holds a round, and the rows' liars withhold their notices |
+| Certificates, the tally, loans and fetched results | Their messages are gone. False and absent witnesses act on prevotes, and a proposer names the phantom batch. The lab still replays and omits certificates |
+| A proposer whose clock was once ahead; a liar's inherited cut | Deleted with the state that they tested. The adversary's `clocks` and rows have the faults |
+| Starvation | The kernel's counters are no longer read. Both tests of behaviour are kept |
+| Whole nodes and small labs pardon everyone | Strikes are still counted, and pardoned liars get more turns. Rests are tested in the rota, the engine and two fifths of the adversary's seeds |
+| The lab's checker and the ledger's model | They follow decrees and the share of liquidations. The checker is stricter about a pool past its grace |
+| The thief's TWAP in a settled market; its recorded game without decrees | Narrow. The seed and the game are as they were |
+| The stand-in release's second patch | It sets the same fees again. The assertions are unchanged |
+| A flood past the throttled IDs; spent credit; held stops; the largest block; the storm's snapshot | They follow new rules, or are stricter |

@@ -70,6 +70,16 @@ That run also kept outcomes for two minutes, and the lab called the 3,074 blocks
 A second soak, of nine minutes at 30% of the peak on one validator, had 339, 771, 972 and 1,097 MB of disk, and 1,154, 1,652, 1,715 and 1,754 MB of memory.
 So memory was level, and the disk missed the limit of 10% by 3 points, and its flat last 90 s prove little, since the busy machine had let the load fall behind. At the end the book's files had 742 MB, the engine 187, and volumes 49, with 121 in the store.
 
+A reviewer then ran the soak as committed, for 24 minutes at 1% of the peak on four validators, beside a load of about 100 on 32 cores. **It failed twice, and gave no wrong answer** in 33,160 fills.
+The first fill was proved from the store, and memory was level: 307, 369, 398 and 417 MB.
+
+- The disk was not: 30, 63, 90 and 110 MB. Volumes began to move only in the 22nd minute, so a run that short cannot be. **No run has yet shown a level disk.**
+- `live` broke once, with 10.5 s between two blocks. All four went on using the same CPU, gossiping and leaving each round within 50 ms of each other, and an empty block that needs no
+  witness took 4.7 s. Other programs were writing heavily to the one disk. Slow syncs are inferred from that, and were not measured. The run was not repeated.
+
+The reviewer also repeated the first soak's setting, for 200 s with outcomes kept for two minutes. There were 348 violations, all of `outcomes`, and those printed say that nobody has the outcomes of the first blocks.
+That is the count of blocks in about 87 s, so expiry explains them, and it would explain 3,074 in 15 minutes.
+
 The simulator hung on a write to a volume, since its disk reads the clock under a lock, and its clock stops a paused process.
 
 ## Not done
