@@ -23,7 +23,7 @@ FIRST_RELEASE = out/db3998e8
 # The tests of these packages run whole networks in real time. The slowest is first.
 NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/orders/gossip
 NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
-OTHER_PACKAGES = $(filter-out $(shell $(GO) list $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
+OTHER_PACKAGES = $(filter-out $(shell $(GO) list ./internal/core/match $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
 
 # The tests in files named *_slow_test.go take long, or need cores to themselves. "make regressions" runs them, and "make test" does not.
 LIST_SLOW_TESTS = grep -ro --exclude-dir=node_modules --include='*_slow_test.go' '^func Test[A-Za-z0-9_]*' . | sed 's|/[^/]*:func | |' | sort
@@ -42,7 +42,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: contracts test-bridge $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: contracts test-bridge $(NETWORK_TESTS) test-long test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -73,7 +73,7 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
 # Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip run dozens of networks at once, and always do.
-test-long: $(firstword $(NETWORK_TESTS)) test-node test-bridge $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
+test-long: $(firstword $(NETWORK_TESTS)) test-node test-book-race test-bridge $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*
@@ -83,6 +83,10 @@ test-thefts: build
 
 test-book:
 	@$(GO) test $(SKIP_SLOW) ./internal/core/match
+
+# This takes minutes on two cores, so it runs beside the networks.
+test-book-race:
+	@$(GO) test -race -timeout 20m $(SKIP_SLOW) ./internal/core/match
 
 test-sim: SIM = $(MAKE) --no-print-directory sim JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 test-sim:
