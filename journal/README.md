@@ -1,7 +1,7 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Each says how
-things stood when it was written; [docs/](../docs/architecture.md) says how they stand now. Begin with
+things stood when it was written; [docs/](../docs/internals/architecture.md) says how they stand now. Begin with
 [the starting design](design-starting-point.md).
 
 | Theme | Entries |

@@ -1,7 +1,7 @@
 # An adversary that is not a list
 
 **Decision.** Whole validators, CometBFT included, run on the simulator's clock against liars whose tactics are drawn from general
-operators. [docs/adversary.md](../docs/adversary.md) says how to use it.
+operators. [docs/internals/adversary.md](../docs/internals/adversary.md) says how to use it.
 
 ## The problem
 

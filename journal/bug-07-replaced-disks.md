@@ -17,7 +17,7 @@ taken from no peer, because nothing committed to them. Outcomes were sought for 
 ## Fix
 
 - **The ledger's root commits to each block's notes.** The index's `rest` is now the hash of two hashes, of which one is the notes'. Clients treat `rest` as opaque, so none changes.
-- **The backfill fetches five parts** ([recovery.md](../docs/recovery.md#what-was-missed)). Receipts, whole blocks with their notes, and outcomes are checked against the block's
+- **The backfill fetches five parts** ([recovery.md](../docs/internals/recovery.md#what-was-missed)). Receipts, whole blocks with their notes, and outcomes are checked against the block's
   commit, so one honest peer is enough. An item of any size is sent in pieces of 2 MiB. A peer that stalls is rested, and gets no more than its share of the time.
 - **Two parts have no commitment:** the terms of orders, and the endings of orders that filled, which the archive now keeps as long as its blocks. Both come from the book.
   They are taken only if over a third of the power gives the same hash, as the book's checkpoints are. Committing to them would have changed the header for every client.

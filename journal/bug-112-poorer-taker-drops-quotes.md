@@ -24,7 +24,7 @@ Not counting a taker's own orders against its room was set aside, since a friend
 A shield in one account now takes just more than its victim has, where it took twice that: $120,300 against a stop of a trader with $120,000, and not $307,000. The prices against a very rich victim are as they were.
 This is a rule of matching, so all validators must have it. No format changed.
 
-A trader who is at least as rich as its victim can still drop that victim's crumbs for nothing. [The guarantees](../docs/guarantees.md#what-an-attacker-can-still-do) say why.
+A trader who is at least as rich as its victim can still drop that victim's crumbs for nothing. [The guarantees](../docs/internals/attacks.md) say why.
 
 ## Tests
 

@@ -364,7 +364,7 @@ Somebody who wrote none of these changes read each against what it replaced. No 
 | Change | Verdict |
 |---|---|
 | The audit's `halts` (b7807e3) | The old rule was wrong: it forbade a block at a time when the plan itself left a quorum, between two halts. The new one excuses only the 5 s around such a break, which is the margin that the ends of every halt already had |
-| The audit's wait on `not_kept` (b7807e3) | It stands. A node may refuse a height that it is still fetching ([recovery](../docs/recovery.md)), and a height that never comes is judged as before. The 10 s are for a whole run of heights, so a lone node that takes longer can still raise a false alarm |
+| The audit's wait on `not_kept` (b7807e3) | It stands. A node may refuse a height that it is still fetching ([recovery](../docs/internals/recovery.md)), and a height that never comes is judged as before. The 10 s are for a whole run of heights, so a lone node that takes longer can still raise a false alarm |
 | `audit/check/testdata/short.zst` (b7807e3) | It stands. The old record was judged again, and breaks only `cancels_pass`, once, and `current`, four times: the refusal of bug 71 and the old answers of bug 22. The new one is the third of three. That was a choice of a fixture on which every corruption can act, and no corruption was removed |
 | `trading`, `recovers`, `cancels_pass`, `current`, and the excuses for resets (b7807e3, cfc7ec7) | All are stricter. No limit was raised |
 | The lab's collector, and `damaged_disk` with no data (5de34cf) | They stand. The collector asks again only on `catching_up`, for a bounded time, and then fails as before |

@@ -2,7 +2,7 @@
 
 **The problem.** A release that changed a rule of matching dropped every resting order, even if all validators took it together. A validator that
 took it alone died, and blamed the others. The first upgrade needs one stop of all. Later ones should need none, and markets, rules and seats
-should later change by the same means. [The manual](../docs/decrees.md) says how it is used.
+should later change by the same means. [The manual](../docs/operating/decrees.md) says how it is used.
 
 ## Where a block carries a decree
 

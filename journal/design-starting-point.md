@@ -11,7 +11,7 @@ Halyard needs 120,000/s, with final cancels.
 
 Number the gossip (lanes), let a block name how far it read (the cut), and have f+1 validators repeat the match before it is
 proposed (witnesses). The book is then a pure function of the chain, and still no order enters a block unless it fills.
-[docs/architecture.md](../docs/architecture.md) describes it as built.
+[docs/internals/architecture.md](../docs/internals/architecture.md) describes it as built.
 
 ## Can the stock engine do it?
 

@@ -1,13 +1,13 @@
 # Twenty drawn workloads, and twenty more
 
-The aim was that 20 [drawn workloads](../docs/lab.md#drawn-workloads) which nobody had run all keep the limits on stale fills and cancels, and are
+The aim was that 20 [drawn workloads](../docs/internals/lab-overload.md#drawn-workloads) which nobody had run all keep the limits on stale fills and cancels, and are
 normal within 10 s of their trouble. In [the latest trial](#seeds-401-to-420-at-a0e8610) all 20 kept the limits, and **19 were normal in time.**
 One of those 19 failed afterwards, because a validator did not stop.
 
 The first two trials missed by far more. Ten of the first 20 met every target. After two fixes, 11 of 20 other seeds did, and one of
 those 20 broke the promise `trading`. No run gave a wrong answer, had a useful cancel refused, or used over 1 GiB in a validator.
 
-Every run had 4 validators on one core, as [the lab's guide](../docs/lab.md#overload) describes:
+Every run had 4 validators on one core, as [the lab's guide](../docs/internals/lab-overload.md#overload) describes:
 
 ```sh
 bin/halyard-lab draw --seed 101 --validators 4 --scale 0.025 > /tmp/drawn.toml

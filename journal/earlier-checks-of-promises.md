@@ -133,7 +133,7 @@ All have the delays of five regions. A scale of 0.05 is 6,000 messages a second 
 - **An alarm of P41** with seed 249794 came from the stricter storm's `flap`. It records two validators as paused while only their links to the other two come and go. All four were running, and blocks committed between the cuts.
 - **A lie that was never told** fails a run, since it then shows nothing about that lie. It breaks no promise.
 
-Some runs missed [the lab's targets](../docs/lab.md#targets), which are not promises. In `one-machine` and `audit/observers`, 347 and 710 useful cancels were answered `unknown_outcome` and never called received.
+Some runs missed [the lab's targets](../docs/internals/lab-report.md#targets), which are not promises. In `one-machine` and `audit/observers`, 347 and 710 useful cancels were answered `unknown_outcome` and never called received.
 In one phase of `overload`, 12% of the fills were stale, though its checker found no violation. In `all-crash` and `crash-after-reset`, 471 and 696 useful cancels were refused, and seven runs missed the target that their last phase be normal. None of this was traced further.
 
 ## The promises
@@ -142,7 +142,7 @@ A promise that an open or partly fixed bug breaks is **broken**, whatever the ru
 Six such bugs are not in the table. No promise of the list speaks of the funding premium ([bug 145](bug-145-premium-held-at-the-cap.md)), or of the order of an account's envelopes ([bug 242](bug-242-resent-out-of-order.md), [bug 253](bug-253-held-envelope-is-overtaken.md) and [bug 257](bug-257-order-overtakes-after-a-quick-restart.md)).
 [Bug 233](bug-233-flood-looks-like-starvation.md) takes away a defence of P40, which is broken already. [Bug 83](bug-83-weak-checks.md) is in a check.
 
-The fourth column is summed over both storms, the tangled orders, the probes and the cases of open bugs. The last gives the nearest rows of the audit and [the lab's checker](../docs/lab.md#the-promises-and-how-each-is-checked),
+The fourth column is summed over both storms, the tangled orders, the probes and the cases of open bugs. The last gives the nearest rows of the audit and [the lab's checker](../docs/internals/lab-checks.md),
 summed over their runs. Such a row may count more than that one promise.
 
 | | In short | Verdict | Cases | Other rows, and their cases |

@@ -2,7 +2,7 @@
 
 CometBFT believes its last-signature file and its log. Reading it showed that a wiped or restored validator could sign twice or
 forget a lock; `TestLostDiskInMidHeightSignsNothingTwice` now shows it, since with the handed-back votes ignored it finds a double
-vote in 6 runs of 6. [docs/recovery.md](../docs/recovery.md) has the rules. Options below were compared by reasoning, not built.
+vote in 6 runs of 6. [docs/internals/recovery.md](../docs/internals/recovery.md) has the rules. Options below were compared by reasoning, not built.
 
 ## The fence
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Every client talked to a validator, so a crowd or an attacker on a public port took a voter away. Nobody could add capacity for readers without
-a seat in the genesis. [An observer](../docs/observers.md) had to be as right as a validator with a single upstream that may lie, add little
+a seat in the genesis. [An observer](../docs/operating/observers.md) had to be as right as a validator with a single upstream that may lie, add little
 latency, and cost its upstream under 5% of its processor time. It also had to be the validator's own parts, and not a copy of them.
 
 ## How it gets blocks

@@ -1,6 +1,6 @@
 # Bounding what peers can cost
 
-**Decision.** Everything that a peer can make a validator keep has a row in [one table](../docs/peer-bounds.md). Five things that had no useful bound now have one.
+**Decision.** Everything that a peer can make a validator keep has a row in [one table](../docs/internals/peer-limits.md). Five things that had no useful bound now have one.
 
 ## The problem
 

@@ -11,7 +11,7 @@ But every order still waited through it, since nothing can join a block after it
 1. **A timed cut** (888ef01). The next proposer takes its cut so that its block is ready just as the parent commits. It guesses that moment from the parent's cut
    and the median of the last 15 blocks. The block still carries a certificate.
 2. **No certificate while all is calm** (9cfa397). The proposer offers its own match. A validator prevotes once its own match agrees, or over a third of the power
-   has prevoted. [The architecture](../docs/architecture.md#witnessing) has the rules.
+   has prevoted. [The architecture](../docs/internals/architecture.md#witnessing) has the rules.
 
 They were timed alternately on a quiet 32-core EPYC, as they were before a rebase: `peak.toml`'s load for 35 s, with 10 validators in five regions at scale 0.3, and a new seed
 for each run. A match took about 22 ms. No run broke a promise. Times are in ms.

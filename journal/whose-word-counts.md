@@ -1,7 +1,7 @@
 # Whose word counts about a height
 
 A review of the protocol found two defects with one root: the engine gave weight to the wrong evidence about where the chain is.
-[docs/recovery.md](../docs/recovery.md#it-does-not-sign-twice) has the rules as they now stand.
+[docs/internals/recovery.md](../docs/internals/signing.md) has the rules as they now stand.
 
 ## Relayed parts silenced every proposer
 

@@ -70,7 +70,7 @@ func TestEveryAlertHasATestAndInstructions(t *testing.T) {
 		return names
 	}
 	alerts, tested := list(`- alert: (\w+)`, deployDir+"alerts.yml"), list(`- name: (\w+)`, deployDir+"alerts_test.yml")
-	if explained := list(`### (Halyard\w+)`, guidePath); alerts == "" || tested != alerts || explained != alerts {
+	if explained := list(`### (Halyard\w+)`, guideDir+"alerts.md"); alerts == "" || tested != alerts || explained != alerts {
 		t.Errorf("the alerts are\n%s\nbut tested are\n%s\nand explained are\n%s", alerts, tested, explained)
 	}
 }

@@ -136,7 +136,7 @@ func TestTheCommandDoesNotReportAsRefusedAPaymentThatALiarCarried(t *testing.T) 
 	}
 }
 
-// docs/custody.md: "The answer `replayed` means that the number has already been credited."
+// docs/operating/custody.md: "The answer `replayed` means that the number has already been credited."
 func TestACustodianIsNotToldThatADepositWasCreditedWhenItWasNot(t *testing.T) {
 	u, honest, networkOf := refusersDevnet(t, "courier", "payer")
 	attestation := u.run("deposit sign 77 payer 500 --key %s", filepath.Join(u.home, "devnet", "faucet.key"))

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,12 +19,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
-const (
-	guidePath        = "../../docs/operating.md"
-	custodyGuidePath = "../../docs/custody.md"
-)
+const guideDir = "../../docs/operating/"
 
-// A guide is the steps of docs/operating.md that are marked to be run.
+// operatingPages lists the operator's pages, but for the one on markets, whose steps have a test of their own.
+func operatingPages(t *testing.T) []string {
+	pages, err := filepath.Glob(guideDir + "*.md")
+	must(t, err)
+	return slices.DeleteFunc(pages, func(page string) bool { return page == marketsGuidePath })
+}
+
+// A guide is the steps of docs/operating that are marked to be run.
 type guide struct {
 	*user
 	steps    map[string]string
@@ -34,7 +39,7 @@ type guide struct {
 func newGuide(t *testing.T, validators int, paths ...string) *guide {
 	g := &guide{user: newUser(t, validators*portsEach), steps: map[string]string{}}
 	if paths == nil {
-		paths = []string{guidePath, custodyGuidePath}
+		paths = operatingPages(t)
 	}
 	var text string
 	for _, path := range paths {
@@ -105,7 +110,7 @@ func (m *machine) do(script string) string {
 func (m *machine) follow(step string) string {
 	m.t.Helper()
 	if m.steps[step] == "" {
-		m.t.Errorf("%s has no step %q", guidePath, step)
+		m.t.Errorf("%s has no step %q", guideDir, step)
 	}
 	m.ran.Store(step, true)
 	return m.do(strings.ReplaceAll(m.steps[step], "--timeout 1h", fmt.Sprint("--timeout ", patience)))

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// An entry is a folder in the map of docs/architecture.md.
+// An entry is a folder in the map of docs/internals/code-map.md.
 type entry struct {
 	path  string
 	below bool // the folders below it are included
@@ -19,7 +19,7 @@ type entry struct {
 
 // readMap returns the entries from the top down. Each table is a layer.
 func readMap(t *testing.T) (entries []entry) {
-	text, err := os.ReadFile("../../docs/architecture.md")
+	text, err := os.ReadFile("../../docs/internals/code-map.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +51,7 @@ func TestTheMapHasEveryPackageAndImportsPointDownwards(t *testing.T) {
 	find := func(path string) entry {
 		i := slices.IndexFunc(entries, func(e entry) bool { return path == e.path || e.below && strings.HasPrefix(path, e.path+"/") })
 		if i < 0 {
-			t.Fatalf("the map in docs/architecture.md lacks %s", path)
+			t.Fatalf("the map in docs/internals/code-map.md lacks %s", path)
 		}
 		return entries[i]
 	}

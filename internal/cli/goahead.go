@@ -27,7 +27,7 @@ func goAheadCommand() *cobra.Command {
 how far the chain had come. If they are gone for good, this tells it instead.
 
 You vouch that no block after HEIGHT was ever decided. If one was, the chain forks, and
-confirmed fills are reverted. Follow "Giving a go-ahead" in docs/operating.md.
+confirmed fills are reverted. Follow "Giving a go-ahead" in docs/operating/halted-chain.md.
 The validator must be running, and its newest block must be the one that you name.`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

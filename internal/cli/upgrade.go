@@ -27,7 +27,7 @@ func upgradeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "upgrade", Short: "Take a network of the first release to this one",
 		Long: `A network that the first release (db3998e8) made needs one short stop of all its nodes.
-Nothing is lost by it. Later upgrades need no stop. docs/upgrading.md is the guide.
+Nothing is lost by it. Later upgrades need no stop. docs/operating/first-upgrade.md is the guide.
 
 While the network still runs:
   key     each operator makes an offline key, for signing decrees

@@ -86,7 +86,7 @@ func (r *verdictRig) openOrders(t *testing.T, account unit.Address) int {
 	return len(await(t, "open orders", r.honest.GetOpenOrders, &pb.GetOpenOrdersRequest{Account: account.String()}, nil).Orders)
 }
 
-// docs/observers.md: a cancel that an upstream loses goes to a second one, and one liar among several
+// docs/internals/following.md: a cancel that an upstream loses goes to a second one, and one liar among several
 // can lose only "a minority of the placements that it is given".
 func TestOneLyingUpstreamCannotKeepACancelFromTheOthers(t *testing.T) {
 	r := newVerdictRig(t)

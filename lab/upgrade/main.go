@@ -1,6 +1,6 @@
 // Command upgrade takes networks that the first release really made to this release, by the commands of
-// docs/upgrading.md, and checks that nothing is lost. All trading is done by the first release's own command and
-// clients. Run it with "make upgrade", which builds that release. docs/upgrading.md describes the trials.
+// docs/operating/first-upgrade.md, and checks that nothing is lost. All trading is done by the first release's own command and
+// clients. Run it with "make upgrade", which builds that release. docs/operating/first-upgrade.md describes the trials.
 package main
 
 import (

@@ -44,7 +44,7 @@ func (n Network) inRegion(nodes []int, region int) []int {
 	return slices.DeleteFunc(nodes, func(node int) bool { return n.RegionOf[node] != region })
 }
 
-// Upstreams lists the validators that an observer follows, in the layout of docs/observers.md:
+// Upstreams lists the validators that an observer follows, in the layout of docs/operating/observers.md:
 // its share of those in its region, and then the nearest others as spares.
 func (n Network) Upstreams(observer int) (upstreams []int) {
 	region := n.RegionOf[observer]

@@ -5071,7 +5071,7 @@ func (x *GetChartersResponse) GetBlock() *Block {
 	return nil
 }
 
-// Charter is one edition of what a network's operators can change; see docs/decrees.md.
+// Charter is one edition of what a network's operators can change; see docs/operating/decrees.md.
 type Charter struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`

@@ -123,7 +123,7 @@ func TestValidatorsThatLostTheChainDoNotBeginAnother(t *testing.T) {
 }
 
 // Every validator goes back to an old copy of its data, but keeps its record. They halt, until their operators follow
-// "Giving up blocks that nobody has" in docs/operating.md.
+// "Giving up blocks that nobody has" in docs/operating/halted-chain.md.
 func TestBlocksThatNobodyHasAreGivenUpOnlyByOperators(t *testing.T) {
 	w := newNetwork(t, 4)
 	stopAll := func() {

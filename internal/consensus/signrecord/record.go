@@ -8,7 +8,7 @@
 // have been signed, and each version names the very file that it was written to. A copy is another file. A record
 // that is missing, damaged or a copy says that the key may have signed anything, until its owner has learnt better
 // (package signguard). A snapshot of a volume preserves the file itself, so the machine's memory must name the version
-// too (mark.go). A record is therefore in doubt after a reboot as well: docs/reboots.md has the argument.
+// too (mark.go). A record is therefore in doubt after a reboot as well: docs/operating/reboots.md has the argument.
 package signrecord
 
 import (

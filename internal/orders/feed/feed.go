@@ -34,7 +34,7 @@ type Settings struct {
 	MaxSpread  float64 `toml:"max_spread" comment:"A source has no price while its ask is above its bid by more than this share."`
 	// MoreMarkets lets a mistyped name in Symbols stay an error, though the genesis does not have every market.
 	MoreMarkets []string `toml:"more_markets,omitempty" comment:"Markets that a decree has listed or will list, for 'symbols' to name and 'halyard prices check' to try.\nA listed market is priced even if it is not here."`
-	Sources     []Source `toml:"sources,omitempty" comment:"docs/operating.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
+	Sources     []Source `toml:"sources,omitempty" comment:"docs/operating/prices.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
 }
 
 // DefaultSettings has no sources.

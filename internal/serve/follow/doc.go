@@ -17,5 +17,5 @@
 // validators. So a lying upstream costs only time, and the observer turns to the next.
 //
 // The observer pulls. An upstream holds nothing for it but the message that is being written, so an observer that
-// stalls costs its upstream nothing. docs/observers.md describes all this for operators.
+// stalls costs its upstream nothing. docs/internals/following.md describes all this.
 package follow

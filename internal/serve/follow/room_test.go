@@ -79,7 +79,7 @@ func TestEveryOrderThatACrowdedObserverCalledReceivedIsSentAgain(t *testing.T) {
 }
 
 func TestNoOneSenderTakesTheRoomOfTheOthers(t *testing.T) {
-	// The most that docs/observers.md has one observer carry in a second, were it all orders.
+	// The most that docs/operating/observers.md has one observer carry in a second, were it all orders.
 	const busySecond, traders = 42_000, 7000
 	replayed := refusal.Errorf(refusal.Replayed, "it has it")
 	for name, c := range map[string]struct {

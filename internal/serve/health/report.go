@@ -198,7 +198,7 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case len(l.Unheard) > 0:
 		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
-			"see docs/operating.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)
+			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)
 	case l.AwaitsStatusPoll, !l.Current:
 		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
 	case l.SitsOutTo > l.Height:

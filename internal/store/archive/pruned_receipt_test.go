@@ -8,7 +8,7 @@ import (
 )
 
 // A withdrawal has debited its account, and its receipt is the trader's only claim on that money. docs/api/proofs.md
-// says that "a receipt is good for ever and anyone can fetch it", and docs/operating.md sizes a disk for keep_blocks.
+// says that "a receipt is good for ever and anyone can fetch it", and docs/operating/install.md sizes a disk for keep_blocks.
 func TestAWithdrawalsReceiptOutlivesThePruningOfOldBlocks(t *testing.T) {
 	for _, keep := range []uint64{0, 64} { // 0 keeps everything, and is the control
 		t.Run(fmt.Sprint("keep_blocks=", keep), func(t *testing.T) {

@@ -215,7 +215,7 @@ func (m *machine) loseDisk(wiped, keepsRecord bool) {
 	}
 }
 
-// mayHaveForgotten reports whether a height was open when the machine lost its record. By docs/recovery.md, it may
+// mayHaveForgotten reports whether a height was open when the machine lost its record. By docs/internals/signing.md, it may
 // contradict there a message that none of its peers could hand back.
 func (m *machine) mayHaveForgotten(height int64) bool {
 	return slices.ContainsFunc(m.lostRecordAt, func(lostAt unit.Height) bool {

@@ -68,7 +68,7 @@ func (w *world) strike(m *machine, away time.Duration, lossRate float64) {
 	time.AfterFunc(away, m.start)
 }
 
-// awaitJumpsOverPrunedBlocks gives a validator on an old disk the minute of docs/recovery.md. For so long it keeps its
+// awaitJumpsOverPrunedBlocks gives a validator on an old disk the minute of docs/internals/recovery.md. For so long it keeps its
 // book and asks for its next block, if the peers that it can hear have pruned that block and another is down.
 func (w *world) awaitJumpsOverPrunedBlocks() {
 	isDown := func(m *machine) bool { return m.process == nil }

@@ -2772,7 +2772,7 @@ export const GetChartersResponseSchema: GenMessage<GetChartersResponse> = /*@__P
   messageDesc(file_halyard_v1_exchange, 61);
 
 /**
- * Charter is one edition of what a network's operators can change; see docs/decrees.md.
+ * Charter is one edition of what a network's operators can change; see docs/operating/decrees.md.
  *
  * @generated from message halyard.v1.Charter
  */
