@@ -41,14 +41,11 @@ func (c *Client) exitLifetime() time.Duration {
 	return c.config.Genesis.Rules.MaxSpan().Duration() / 100 * 99
 }
 
-// splitIntoEnvelopes cuts actions into runs that fit an envelope, and never inside a bracket.
+// splitIntoEnvelopes cuts actions into runs that fit an envelope, and never inside a group.
 func splitIntoEnvelopes(actions []envelope.Action) (runs [][]envelope.Action) {
 	start := 0
 	for next := 0; next < len(actions); {
-		length := 1
-		if link := actions[next].Order.Link; link == envelope.Entry || link == envelope.PositionExit {
-			length = envelope.BracketLen(actions[next:])
-		}
+		length := groupLen(actions[next:])
 		if next+length-start > envelope.MaxActions {
 			runs = append(runs, actions[start:next])
 			start = next
@@ -59,4 +56,15 @@ func splitIntoEnvelopes(actions []envelope.Action) (runs [][]envelope.Action) {
 		runs = append(runs, actions[start:])
 	}
 	return runs
+}
+
+// groupLen is how many of the actions, from the first, must be signed together.
+func groupLen(actions []envelope.Action) int {
+	switch first := &actions[0]; {
+	case first.Kind == envelope.WithOptions && len(actions) > 1 && actions[1].Kind == envelope.Place:
+		return 1 + groupLen(actions[1:])
+	case first.Order.Link == envelope.Entry || first.Order.Link == envelope.PositionExit:
+		return envelope.BracketLen(actions)
+	}
+	return 1
 }

@@ -97,7 +97,7 @@ func (t *Ticket) mayRest() bool {
 // cancels reports whether the action removes orders now. The dead-man switch does not.
 func (t *Ticket) cancels() bool {
 	switch t.Action.Kind {
-	case envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll:
+	case envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll, envelope.Shrink:
 		return true
 	}
 	return false
@@ -281,7 +281,7 @@ func (k *tracker) addCopy(t *Ticket, e *envelope.Envelope, id unit.ID) {
 // mayRenumber reports whether a cancel would do no more under a fresh ID. One that names no
 // single order reaches all with lower IDs, so it must not be moved past an order that it spared.
 func (k *tracker) mayRenumber(cancel *Ticket) bool {
-	if cancel.Action.Kind == envelope.Cancel {
+	if kind := cancel.Action.Kind; kind == envelope.Cancel || kind == envelope.Shrink {
 		return true
 	}
 	for _, t := range k.open {

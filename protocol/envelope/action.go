@@ -1,6 +1,8 @@
 package envelope
 
 import (
+	"math"
+
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -17,6 +19,9 @@ const (
 	CancelAll                        // all earlier orders
 	CancelAfter                      // the dead-man switch: all orders from before Deadline, at Deadline; 0 disarms
 	Noop                             // voids its signer's other requests with its nonce; only a Request can say it
+	Shrink                           // the order Target may fill at most Order.Size in all, and keeps its place
+
+	WithOptions Kind = 15 // Options, for the order that follows it
 )
 
 // Account actions, which enter a block when they succeed. Each names the
@@ -34,8 +39,11 @@ const (
 	Decree                          // Decree. It must be alone in its envelope.
 )
 
-// IsCancel reports whether k can only remove orders, or keep them from being placed.
-func (k Kind) IsCancel() bool { return k >= Cancel && k <= Noop }
+// IsCancel reports whether k can only remove orders or make them smaller, or keep them from being placed.
+func (k Kind) IsCancel() bool { return k >= Cancel && k <= Shrink }
+
+// needsProtocol2 reports whether k is one of the actions on the book that protocol 1 could not read.
+func (k Kind) needsProtocol2() bool { return k > Noop && k <= WithOptions }
 
 // IsAccount reports whether k is an account action.
 func (k Kind) IsAccount() bool { return k >= Deposit && k <= Decree }
@@ -47,6 +55,7 @@ func (k Kind) AnyoneMaySend() bool { return k == Deposit || k == Decree }
 // It is one flat struct because 120,000 are decoded every second.
 type Action struct {
 	Kind     Kind
+	Options  Options
 	Order    Order
 	Target   unit.ID
 	Deadline unit.Time
@@ -69,6 +78,10 @@ func (a *Action) Append(b []byte) []byte {
 		return b
 	case CancelAfter:
 		return wire.AppendInt(b, a.Deadline)
+	case Shrink:
+		return wire.AppendUint(wire.AppendUint(b, a.Target), uint64(a.Order.Size))
+	case WithOptions:
+		return wire.AppendUint(b, a.Options)
 	}
 	if a.Account == nil {
 		return b // not a valid action, which Read will say
@@ -90,6 +103,13 @@ func (a *Action) Read(r *wire.Reader) {
 	case CancelAll:
 	case CancelAfter:
 		a.Deadline = wire.Int[unit.Time](r)
+	case Shrink:
+		a.Target = wire.UpTo(r, unit.MaxID)
+		if a.Order.Size = unit.Lots(wire.UpTo[uint64](r, math.MaxInt64)); a.Order.Size == 0 || a.Target == 0 {
+			r.Fail("a shrink needs an order's ID and a size above zero")
+		}
+	case WithOptions:
+		a.Options = wire.UpTo(r, allOptions)
 	default:
 		a.Account = new(AccountAction)
 		a.Account.read(r, a.Kind)

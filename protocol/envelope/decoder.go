@@ -73,6 +73,7 @@ func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
 	e.Tree = merkle.BuildIn(take(&d.nodes, merkle.Size(count)), count, func(i int) unit.Hash {
 		before := r.Rest()
 		e.Actions[i].Read(r)
+		e.NeedsProtocol2 = e.NeedsProtocol2 || e.Actions[i].Kind.needsProtocol2()
 		if e.Actions[i].Kind == Decree && count > 1 {
 			r.Fail("a decree must be alone in its envelope")
 		}
@@ -80,5 +81,10 @@ func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
 	})
 	if err := checkBrackets(e.Actions); err != nil {
 		r.Fail("%v", err)
+	}
+	if e.NeedsProtocol2 {
+		if err := checkOptions(e.Actions); err != nil {
+			r.Fail("%v", err)
+		}
 	}
 }

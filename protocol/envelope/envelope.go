@@ -118,6 +118,9 @@ type Envelope struct {
 	// CancelsOnly is not signed. A validator with no room for an envelope's other
 	// actions sets it, and a block then carries out the cancels alone.
 	CancelsOnly bool
+
+	// NeedsProtocol2 is true if it has an action that protocol 1 found malformed.
+	NeedsProtocol2 bool
 }
 
 // Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.

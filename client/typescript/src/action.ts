@@ -19,6 +19,7 @@ import { numberOf, Writer } from "./wire.js";
 const TIMES_IN_FORCE = ["limit", "post_only", "ioc", "fok"] as const;
 const TRIGGERS = [undefined, "stop", "take_profit"] as const;
 const LINKS = [undefined, "entry", "entry_exit", "position_exit"] as const;
+const SELF_TRADE_RULES = ["cancel_maker", "cancel_taker", "cancel_both"] as const;
 const LINKED = 3; // in place of the trigger: a second byte has the trigger and the link
 const CLOCK = 3; // the trigger of a TWAP, in that second byte
 const MAX_UINT16 = 0xffff;
@@ -70,6 +71,23 @@ export interface Attestation {
   signature: Uint8Array;
 }
 
+/** Changes how the book treats the order that follows it in the same `send`, which must have no trigger. */
+export interface Options {
+  kind: "options";
+  /** A replacement is no larger than what is left of its old order. */
+  onlyWhatIsLeft?: boolean;
+  /** What happens if the order meets one of its own account's. "cancel_maker" by default. */
+  selfTrade?: (typeof SELF_TRADE_RULES)[number];
+  /** The orders of an owner and all its subaccounts count as its own. */
+  acrossOwner?: boolean;
+}
+
+/** Replaces an order with one that is no larger than what is left of it. Pass both actions to one `send`. */
+export const move = (order: ID, to: Order): [Options, Order] => [
+  { kind: "options", onlyWhatIsLeft: true },
+  { ...to, replaces: order },
+];
+
 export type Action =
   | Order
   | { kind: "cancel"; order: ID }
@@ -78,6 +96,9 @@ export type Action =
   | { kind: "cancel_all" }
   /** The dead-man switch. A deadline of 0 disarms it. */
   | { kind: "cancel_after"; deadline: Time }
+  /** Lets an order fill at most `size` in all, counting what it has filled. It keeps its place in the queue. */
+  | { kind: "shrink"; order: ID; size: Lots }
+  | Options
   | { kind: "deposit"; number: number; to: Address; amount: Micros; attestations: Attestation[] }
   | { kind: "withdraw"; amount: Micros; destination: string }
   | { kind: "transfer"; to: Address; amount: Micros }
@@ -107,7 +128,7 @@ export const hasExpired = ({ expiry = Infinity }: Order, height: number, time: T
   expiry < (expiry >= FIRST_DEADLINE ? time : height);
 
 /** Whether an action is one of the cancels, which are never too old to act. */
-export const isCancel = ({ kind }: Action) => kind.startsWith("cancel");
+export const isCancel = ({ kind }: Action) => kind.startsWith("cancel") || kind === "shrink";
 
 export const encodeAction = (action: Action): Uint8Array => write(new Writer(), action).finish();
 
@@ -125,6 +146,13 @@ function write(w: Writer, a: Action): Writer {
       return w.uint(5);
     case "cancel_after":
       return w.uint(6).int(a.deadline);
+    case "shrink":
+      if (a.size <= 0n) throw malformed("a shrink needs a size above zero");
+      return w.uint(8).uint(a.order).uint(a.size, MAX_INT64);
+    case "options": {
+      const selfTrade = numberOf(a.selfTrade ?? "cancel_maker", SELF_TRADE_RULES);
+      return w.uint(15).uint((a.onlyWhatIsLeft ? 1 : 0) | (selfTrade << 1) | (a.acrossOwner ? 8 : 0));
+    }
     case "deposit":
       w.uint(16).uint(a.number).address(a.to).int(a.amount).uint(a.attestations.length, MAX_ATTESTATIONS);
       for (const { custodian, signature } of a.attestations) w.uint(custodian, 0xff).raw(signature, 64);

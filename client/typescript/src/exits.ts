@@ -43,11 +43,11 @@ function attach(exit: Exit, link: Order["link"], market: number, side: Side, siz
   return { ...exit, kind: "place", link, market, side, size: exit.size ?? size, reduceOnly: true };
 }
 
-/** Cuts actions into runs of at most `most`, and never inside a bracket. */
+/** Cuts actions into runs of at most `most`, and never inside a group. */
 export function splitIntoEnvelopes(actions: Action[], most: number): Action[][] {
   const runs: Action[][] = [];
   for (let next = 0; next < actions.length;) {
-    const together = actions.slice(next, next + bracketLength(actions.slice(next, next + 3)));
+    const together = actions.slice(next, next + groupLength(actions, next));
     const last = runs.at(-1);
     if (last && last.length + together.length <= most) last.push(...together);
     else runs.push(together);
@@ -56,7 +56,13 @@ export function splitIntoEnvelopes(actions: Action[], most: number): Action[][] 
   return runs;
 }
 
-/** How many of the actions, from the first, belong together. */
+/** How many of the actions, from that one on, must be signed together. */
+function groupLength(actions: Action[], first: number): number {
+  if (actions[first]!.kind === "options" && actions[first + 1]?.kind === "place") return 1 + groupLength(actions, first + 1);
+  return bracketLength(actions.slice(first, first + 3));
+}
+
+/** How many of the actions, from the first, are one bracket. */
 function bracketLength(actions: Action[]): number {
   const [first, second, third] = actions.map((action) => (action.kind === "place" ? action : undefined));
   if (first?.link === "entry" && second?.link === "entry_exit") return third?.link === "entry_exit" ? 3 : 2;

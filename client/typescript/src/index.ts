@@ -1,6 +1,15 @@
 // Trade on Halyard without trusting any validator. README.md says what is proved, and what is not.
 
-export { type Action, type Attestation, marketOrder, type Order, type Schedule, type TimeInForce } from "./action.js";
+export {
+  type Action,
+  type Attestation,
+  marketOrder,
+  move,
+  type Options,
+  type Order,
+  type Schedule,
+  type TimeInForce,
+} from "./action.js";
 export type { Block, Cursor, Fill, Header, IndexPrice, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";

@@ -187,7 +187,7 @@ export class Tracker {
    * it must not be moved past an order that it spared.
    */
   mayRenumber(cancel: Entry): boolean {
-    if (cancel.action.kind === "cancel") return true;
+    if (cancel.action.kind === "cancel" || cancel.action.kind === "shrink") return true;
     for (const { id, action } of this.#open.values())
       if (action.kind === "place" && id > cancel.id && reaches(cancel.action, action)) return false;
     return true;

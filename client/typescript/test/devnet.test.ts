@@ -15,6 +15,7 @@ import {
   Key,
   marketExit,
   marketOrder,
+  move,
   openWebSocket,
   type Order,
   pages,
@@ -26,7 +27,7 @@ import {
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, tamperingSessions, through } from "./devnet.js";
 
-const keys = Array.from({ length: 25 }, () => Key.generate());
+const keys = Array.from({ length: 28 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -100,6 +101,26 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     client.close();
     assert.deepEqual(await fetchGenesis(endpoint, { hash }), net.genesis);
     await assert.rejects(fetchGenesis(endpoint, { hash: "0".repeat(64) }), { code: "bad_genesis" });
+  });
+
+  test("an order is shrunk, moved with what is left, and spared by its own account's taker", async (t) => {
+    const client = connect(t);
+    const bid = await orderIn(client, 11, "buy");
+    const [first] = await client.send({ ...bid, size: 4n * bid.size });
+    assert.equal((await client.do({ kind: "shrink", order: first.id, size: bid.size })).status, "done");
+    const [, moved] = await client.send(...move(first.id, { ...bid, price: bid.price + 7n, size: 4n * bid.size }));
+    assert.equal((await moved.first).status, "resting");
+    const [, taker] = await client.send(
+      { kind: "options", selfTrade: "cancel_taker" },
+      { ...bid, side: "sell", price: bid.price + 7n },
+    );
+    assert.equal((await taker.first).reason, "self_trade");
+    const { orders } = await client.query.getOpenOrders({ account: client.account });
+    assert.deepEqual(
+      orders.map((o) => o.size),
+      [client.genesis.markets[bid.market]!.formatSize(bid.size)],
+    );
+    await client.do({ kind: "cancel_all" });
   });
 
   test("a maker and a taker on different validators trade, and both can prove it", async (t) => {

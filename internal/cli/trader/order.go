@@ -29,6 +29,7 @@ type orderFlags struct {
 	postOnly, ioc, fok, reduceOnly, wait        bool
 	lifetime                                    time.Duration
 	replace                                     uint64
+	options                                     optionFlags
 }
 
 func orderCommand() *cobra.Command {
@@ -72,6 +73,7 @@ the other, and every reduce-only order ends with its position.`,
 	flags.DurationVar(&f.lifetime, "lifetime", 0, "expire after about this long (default 24h)")
 	flags.StringVar(&f.clientID, "client-id", "", "your own `NAME` for the order: up to 16 bytes, or 32 hex digits")
 	flags.Uint64Var(&f.replace, "replace", 0, "cancel the order with this `ID`, and place this one only if that succeeds")
+	f.options.define(cmd)
 	flags.BoolVar(&f.wait, "wait", false, "if it rests, wait until it ends")
 	return cmd
 }
@@ -79,6 +81,9 @@ the other, and every reduce-only order ends with its position.`,
 func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 	if s.cmd.Flags().Changed("replace") && f.replace == 0 {
 		return fmt.Errorf("%w: --replace needs an order's ID, and none is 0", usage.Err)
+	}
+	if err := f.options.parse(f); err != nil {
+		return err
 	}
 	if f.guardsPosition(args) {
 		return f.guardPosition(ctx, s, args)
@@ -99,10 +104,11 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 
 // place sends an order with any exits, and reports what became of them.
 func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.Action) error {
-	tickets, err := s.sendAll(ctx, actions...)
+	tickets, err := s.sendAll(ctx, f.options.before(actions)...)
 	if err != nil {
 		return err
 	}
+	tickets = tickets[len(tickets)-len(actions):]
 	ticket := tickets[0]
 	result, err := awaitFirst(ctx, ticket)
 	if err != nil {
@@ -127,7 +133,7 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 		failure := s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID))
 		return errors.Join(failure, s.checkSelfTrades(ctx, &ticket.Action.Order, first, result), exitsErr)
 	}
-	return doneInPart(errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, aboutExits), exitsErr))
+	return doneInPart(errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, f.options.describe()+aboutExits), exitsErr))
 }
 
 // checkSelfTrades fails if an order that filled nothing may have removed one of the account's own resting orders.

@@ -12,7 +12,7 @@ import (
 
 // OrderCommands change orders and positions.
 func OrderCommands() []*cobra.Command {
-	return []*cobra.Command{orderCommand(), twapCommand(), cancelCommand(), deadManCommand(), leverageCommand(), marginCommand()}
+	return []*cobra.Command{orderCommand(), twapCommand(), shrinkCommand(), cancelCommand(), deadManCommand(), leverageCommand(), marginCommand()}
 }
 
 // QueryCommands only look.

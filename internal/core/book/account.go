@@ -141,7 +141,10 @@ func (b *Book) detach(r ref) {
 // records and the marks that only they could meet are let go.
 func (b *Book) Forget(horizon unit.ID) {
 	b.horizon = max(b.horizon, horizon)
-	b.Crew.Each(shard.Count, func(i int) { b.marks[i].forget(b.horizon) })
+	b.Crew.Each(shard.Count, func(i int) {
+		b.marks[i].forget(b.horizon)
+		b.memos[i].forget(b.horizon)
+	})
 }
 
 // Horizon is the lowest ID of which the book knows whether it was used.

@@ -71,7 +71,8 @@ type head struct {
 	dueTimes DueTimes
 
 	marks, deadlines timetable
-	deferred, sweeps worklist // see deferred.go
+	memos            timetable // see memos.go
+	deferred, sweeps worklist  // see deferred.go
 
 	// Orders with expiries below these are marked as dead. A checkpoint leaves them out: they only save work.
 	markedHeight, markedDeadline unit.Height
@@ -80,6 +81,7 @@ type head struct {
 func (h *head) clone() head {
 	c := *h
 	c.marks, c.deadlines = h.marks.clone(), h.deadlines.clone()
+	c.memos = h.memos.clone()
 	c.deferred, c.sweeps = h.deferred.clone(), h.sweeps.clone()
 	return c
 }
@@ -97,6 +99,7 @@ func New() *Book {
 		b.sections[i].queues = map[unit.Height]*queue{}
 	}
 	b.marks, b.deadlines = newTimetable(), newTimetable()
+	b.memos = newTimetable()
 	b.deferred, b.sweeps = newWorklist(), newWorklist()
 	b.committed = b.clone()
 	return b

@@ -119,6 +119,7 @@ const (
 	endFrame                 // last
 	impactFrame              // after all deferred work, from version 10 on
 	dueFrame                 // likewise, by arrival
+	memoFrame                // likewise
 
 	tiedToShift   = 2 // an order's position shares a byte with its labels
 	maxFrameBytes = MaxEvidence + 256
@@ -169,6 +170,9 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	}
 	for _, arrival := range c.head.dueTimes.arrivals() {
 		out.end(wire.AppendInt(wire.AppendUint(out.begin(dueFrame), arrival), c.head.dueTimes[arrival]))
+	}
+	for _, memos := range c.head.memos {
+		out.notes(memoFrame, memos.bySubject.Scan)
 	}
 	out.end(out.begin(endFrame))
 	err := out.w.Flush()

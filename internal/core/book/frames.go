@@ -147,6 +147,10 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 		if !knownScope || f.note.id.Time() < 0 {
 			r.Fail("a bad deadline")
 		}
+	case memoFrame:
+		if f.note = readNote(r); d.head.protocol < genesis.Protocol2 {
+			r.Fail("a memo is out of place")
+		}
 	case impactFrame:
 		d.readImpact(r)
 	case dueFrame:

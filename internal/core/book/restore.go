@@ -78,6 +78,8 @@ func (s *restorer) apply(f *frame) {
 		s.storeOrder(f)
 	case markFrame:
 		s.book.marks.set(f.note)
+	case memoFrame:
+		s.book.memos.set(f.note)
 	case deadlineFrame:
 		s.book.deadlines.set(f.note)
 	case deferredFrame:

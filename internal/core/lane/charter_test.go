@@ -140,3 +140,22 @@ func TestAWriterSealsNothingThatItsCharterMakesVoid(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActionOfProtocol2IsSoundOnlyUnderIt(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	shrink := testkit.Sign(testkit.Key("ana"), 2, envelope.Action{Kind: envelope.Shrink, Target: 1, Order: envelope.Order{Size: 1}})
+	unmarked := *shrink
+	unmarked.NeedsProtocol2 = false // so that the Writer stays at the genesis's charter, as a liar's could
+	for e, want := range map[*envelope.Envelope]lane.Verdict{shrink: lane.Sound, &unmarked: lane.Void} {
+		w := lane.NewWriter(g, 0, testkit.ValidatorKey(0), unit.Second)
+		w.Add(e)
+		b, err := lane.Parse(w.Seal(unit.Second).Raw)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checked := &lane.Checked{Batch: b}
+		if lane.Verify(charter.Founding(g), nil, []*lane.Checked{checked}); checked.Verdict != want {
+			t.Errorf("under charter %d the verdict is %d, and not %d", b.Charter(), checked.Verdict, want)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func Verify(charters charter.History, known *signature.Memory, batches []*Checke
 		switch own := good[start:ends[i]]; {
 		case len(own) == 0 || !own[0]:
 			c.Verdict, c.Contents, c.Undecided = Forged, nil, false
-		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(charters) || c.hasForgedDecree(charters):
+		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(charters) || c.hasForgedDecree(charters) || c.isAheadOfItsProtocol(charters):
 			c.Verdict, c.Contents = Void, nil
 		default:
 			c.Verdict = Sound
@@ -73,6 +73,12 @@ func (c *Checked) hasForgedDecree(charters charter.History) bool {
 		d := e.Decree()
 		return d != nil && (n == charter.OfGenesis || d.CheckSignatures(charters.Terms(n), charters.Operators(n)) != nil)
 	})
+}
+
+// isAheadOfItsProtocol reports whether a batch of protocol 1 has an action that its validators found malformed.
+func (c *Checked) isAheadOfItsProtocol(charters charter.History) bool {
+	return c.Contents.Charter == charter.OfGenesis &&
+		slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool { return e.NeedsProtocol2 })
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first.

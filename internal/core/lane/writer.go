@@ -107,6 +107,9 @@ func (w *Writer) Add(e *envelope.Envelope) {
 	if d := e.Decree(); d != nil {
 		w.charter = max(w.charter, min(d.Amends, w.charters.Last())) // The gate may have seen that charter begin before the Writer is told.
 	}
+	if e.NeedsProtocol2 {
+		w.charter = max(w.charter, min(charter.OfUpgrade, w.charters.Last())) // Likewise.
+	}
 	w.waiting = append(w.waiting, e)
 	w.waitingWork += envelopeWork(e)
 }

@@ -314,3 +314,11 @@ func (s *stake) store() {
 	a.setPosition(s.position)
 	a.balance, s.trader.standing = s.balance, s.standing()
 }
+
+// Owner is the account of which t is a subaccount, or else t's own.
+func (t *Trader) Owner() unit.Address {
+	if t.account.owner == (unit.Address{}) {
+		return t.address
+	}
+	return t.account.owner
+}

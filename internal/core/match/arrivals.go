@@ -10,7 +10,7 @@ import (
 
 // arrivals is an index of the orders in a desk's inbox.
 type arrivals struct {
-	byID map[subject]bool
+	byID map[subject]*envelope.Order
 	// byName has the highest ID under each client ID, of the orders that replace none and are in no bracket.
 	byName map[naming]inboxOrder
 }
@@ -25,7 +25,7 @@ type inboxOrder struct {
 // arrivalsAt returns a desk's index. Few blocks need it, so it is built at the first question.
 func (r *canceller) arrivalsAt(d *desk) *arrivals {
 	if d.arrivals == nil {
-		d.arrivals = &arrivals{byID: map[subject]bool{}, byName: map[naming]inboxOrder{}}
+		d.arrivals = &arrivals{byID: map[subject]*envelope.Order{}, byName: map[naming]inboxOrder{}}
 		for _, e := range d.inbox {
 			if sender := r.sender(e.Envelope); sender != nil && !e.CancelsOnly {
 				d.arrivals.add(sender, e.Envelope)
@@ -42,7 +42,7 @@ func (a *arrivals) add(sender *trader, e *envelope.Envelope) {
 			continue
 		}
 		id, o := e.ID(i), &e.Actions[i].Order
-		a.byID[subject{sender, id}] = true
+		a.byID[subject{sender, id}] = o
 		standsAlone := !modifies && o.Replaces == 0 && o.Link == envelope.Unlinked
 		name := naming{sender, o.ClientID}
 		if standsAlone && o.ClientID != (unit.ClientID{}) && id > a.byName[name].id {
@@ -53,7 +53,7 @@ func (a *arrivals) add(sender *trader, e *envelope.Envelope) {
 
 // isInBlock reports whether the block has an order of t's with that ID, before or after the cancel that asks.
 func (r *canceller) isInBlock(t *trader, id unit.ID) bool {
-	return r.arrivalsAt(t.desk).byID[subject{t, id}]
+	return r.arrivalsAt(t.desk).byID[subject{t, id}] != nil
 }
 
 // endsArrivingOrder reports whether a cancel of the orders with that client ID, below limit, is what will end one of this block.

@@ -59,6 +59,8 @@ func (r *canceller) cancelFrom(t *trader, e posting) {
 		switch a := &e.Actions[i]; {
 		case a.Kind.IsCancel():
 			r.cancelAction(t, e.Envelope, i)
+		case a.Kind == envelope.WithOptions:
+			r.acknowledgeOptions(t, e.Envelope, i)
 		case a.Order.Link != envelope.Unlinked:
 			i += r.listBracket(t, e, i) - 1
 		case a.Kind == envelope.Place && a.Order.Replaces != 0:
@@ -74,7 +76,7 @@ func (r *canceller) cancelFrom(t *trader, e posting) {
 // outcome of its own only if its ID is fresh, since otherwise it may have had one already.
 func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	id, a := e.ID(i), &e.Actions[i]
-	if a.Kind == envelope.Cancel && r.targetIsEarly(a.Target) {
+	if r.targetIsEarly(a.Target) {
 		return
 	}
 	c := r.ids.claim(t, id)
@@ -100,6 +102,8 @@ func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 		if c.fresh() { // a replay must not turn the switch back
 			code = r.switches.setDeadline(t, id, a.Deadline)
 		}
+	case envelope.Shrink:
+		code = r.shrink(t, a.Target, a.Order.Size, c)
 	case envelope.Noop:
 		code = r.ids.noop(t, e, c)
 	}
@@ -172,6 +176,10 @@ func (r *canceller) replace(p placement) {
 		return
 	}
 	r.inherit(&p, p.order.Replaces)
+	if p.OptionsOf(p.index).Has(envelope.OnlyWhatIsLeft) {
+		r.replaceWithWhatIsLeft(p, c)
+		return
+	}
 	r.listReplacement(p, c, r.cancelOrder(t, p.order.Replaces, refusal.Replaced))
 }
 

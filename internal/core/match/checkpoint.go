@@ -59,8 +59,8 @@ func describes(x *envelope.Excerpt, open book.OpenOrder) bool {
 	if signed.Link == envelope.Unlinked {
 		signed.Link = tagged(o.Tag).Link // a replacement may have inherited it
 	}
-	if signed.ReduceOnly && !o.Ladder.Waits() {
-		signed.Size = min(o.Size, signed.Size) // it may have been cut to the position's size
+	if (signed.ReduceOnly || signed.Trigger == envelope.NoTrigger) && !o.Ladder.Waits() {
+		signed.Size = min(o.Size, signed.Size) // it may have been amended, or cut to the position's size
 	}
 	if (signed.Link == envelope.Unlinked) != (open.Bracket == 0) {
 		return false

@@ -87,6 +87,7 @@ type desk struct {
 	maybeOrphaned    []bracketNote // for dropOrphans
 	lastChances      []lastChance  // for expireLastChances
 	cuts             []cut         // for reviewAt
+	shrunk           []subject     // for cutShrunk
 
 	massCancels    []massCancel   // for countDead
 	carried        []unswept      // the accounts whose sweeps earlier blocks have left in the book

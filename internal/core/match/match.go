@@ -157,7 +157,7 @@ func (m *Matcher) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 // OpenOrder is an order in the book.
 type OpenOrder struct {
 	ID      unit.ID
-	Order   envelope.Order // as signed, but for Replaces, any cut to its Size, and as Terms says of Link
+	Order   envelope.Order // as signed, but for Replaces, any cut or amendment to its Size, and as Terms says of Link
 	Cut     unit.Lots      // how much of a reduce-only order's signed size has been cut away
 	Filled  unit.Lots
 	Armed   bool    // it waits for its trigger, or is a TWAP

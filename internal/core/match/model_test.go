@@ -43,6 +43,7 @@ type model struct {
 	lastChances []*modelOrder  // for which this block is the last
 
 	replacements []*modelOrder // all that have joined the queue
+	incoming     []*modelOrder // all of the block's actions
 	beyondRate   []*modelOrder // that have passed all the same
 
 	completed []*modelOrder  // orders in brackets whose fill settleExits has yet to follow
@@ -66,6 +67,7 @@ type modelOrder struct {
 	filled   unit.Lots
 	armed    bool
 	claimed  bool
+	options  envelope.Options
 
 	dueSince unit.Time   // or 0, if the last block did not list its trigger as due
 	listedAt unit.Height // the last block that did
@@ -103,6 +105,7 @@ type person struct {
 	renewal    unit.ID
 	renewed    bool // in this block
 	deadline   unit.Time
+	shrunk     map[unit.ID]unit.Lots // the most that each order may fill
 }
 
 type wideCancel struct {
@@ -142,8 +145,14 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	m.replacements, m.beyondRate = nil, nil
 	var actions []*modelOrder
 	for _, e := range in.Envelopes {
-		actions = append(actions, ordersIn(e, e.Lapsed(in.Time))...)
+		for _, o := range ordersIn(e, e.Lapsed(in.Time)) {
+			if o.x.Index > 0 {
+				o.options = e.Actions[o.x.Index-1].Options
+			}
+			actions = append(actions, o)
+		}
 	}
+	m.incoming = actions
 
 	m.draft.Open(in.Reports, m.impacts())
 	m.draft.Fold(m.closedSpans())
@@ -166,6 +175,7 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	}
 	m.sweep()
 	m.precheck()
+	m.cutShrunk()
 	m.dropStranded()
 	for _, o := range m.queue {
 		if isReplacedExit(o) {
@@ -425,7 +435,16 @@ func (m *model) cancel(o *modelOrder) {
 		}
 	case a.Kind == envelope.Place:
 		m.inherit(o)
+		left, isKnown := m.leftOf(x.Account, o.Replaces)
 		code := m.cancelReplaced(x, c)
+		if o.options.Has(envelope.OnlyWhatIsLeft) {
+			if !isKnown {
+				code = refusal.OrderClosed
+			} else if left < o.Size {
+				o.Size = left
+				m.seen["held to what is left"]++
+			}
+		}
 		if code == refusal.None && c == throttled {
 			code = refusal.RateLimited
 		}
@@ -439,6 +458,14 @@ func (m *model) cancel(o *modelOrder) {
 	case a.Kind == envelope.Cancel:
 		if code := m.cancelOrder(x.Account, a.Target, refusal.None); code != refusal.None && c.fresh() {
 			m.answer(x, code)
+		}
+	case a.Kind == envelope.Shrink:
+		if code := m.shrink(x, c); c.fresh() {
+			m.answer(x, code)
+		}
+	case a.Kind == envelope.WithOptions:
+		if c.fresh() {
+			m.answer(x, refusal.None)
 		}
 	case a.Kind == envelope.Noop:
 		if c.fresh() {
@@ -601,6 +628,10 @@ func (m *model) precheck() {
 		goesOn := m.useID(o)
 		if !goesOn {
 			continue
+		}
+		if held := m.heldSize(o); held < o.Size && !o.isProtected() && o.TimeInForce != envelope.FOK {
+			o.Size = held
+			m.seen["shrunk on its way"]++
 		}
 		passed = append(passed, o)
 		if roomForAll[o.x.Account] && m.mayApprove(o) {
@@ -889,6 +920,17 @@ func (m *model) trade(o *modelOrder, makers []*modelOrder) (met int, stop refusa
 		if o.armed && !m.triggerStep(o) {
 			return met, refusal.BlockFull
 		}
+		if removes, stops := m.selfTrade(maker, o); removes || stops {
+			if removes {
+				m.settle(maker, block.Dropped, refusal.SelfTrade)
+				steps += cost
+				met++
+			}
+			if stops {
+				return met, refusal.SelfTrade
+			}
+			continue
+		}
 		if m.evict(maker, o.x.Account) {
 			steps += cost
 			met++
@@ -963,7 +1005,7 @@ func (m *model) evict(maker *modelOrder, taker unit.Address) bool {
 func (m *model) fill(maker *modelOrder, size unit.Lots, whole bool) {
 	m.poorer[maker.x.Account] = true
 	asked := maker.x.Action.Order.Size
-	if maker.filled += size; maker.filled == maker.Size && (maker.Size == asked || asked == envelope.WholePosition) {
+	if maker.filled += size; maker.filled == maker.Size && (maker.Size == asked || asked == envelope.WholePosition || !maker.ReduceOnly) {
 		m.settle(maker, block.Filled, refusal.None)
 	} else if whole {
 		m.settle(maker, block.Dropped, refusal.NothingToReduce)
@@ -1074,7 +1116,7 @@ func (m *model) openOrders(a unit.Address) (open []OpenOrder) {
 			Armed: o.armed && !o.waiting, Waiting: o.waiting, Bracket: o.bracket,
 		})
 		open[len(open)-1].Order.Replaces = 0
-		if signed := o.x.Action.Order.Size; signed != envelope.WholePosition {
+		if signed := o.x.Action.Order.Size; signed != envelope.WholePosition && o.ReduceOnly {
 			open[len(open)-1].Cut = signed - o.Size
 		}
 	}

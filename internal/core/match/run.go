@@ -184,6 +184,7 @@ func (r *run) prepare(in Input) {
 	}
 	r.sweeper.chooseSweeps()
 	r.byShard(r.prepareAt)
+	r.cancels.cutShrunk()
 }
 
 // prepareAt does the last of that for one desk's accounts.

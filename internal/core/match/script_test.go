@@ -166,10 +166,15 @@ func (s *script) sign(words []string) *envelope.Envelope {
 	parts := strings.Split(strings.Join(words, " "), " + ")
 	f := strings.Fields(parts[0])
 	trader, key, delegated := strings.Cut(f[1], "/")
-	if !delegated {
-		key = trader
+	owner, number, isSubaccount := strings.Cut(trader, ".")
+	address := testkit.Address(owner)
+	if isSubaccount {
+		address = address.Subaccount(uint16(s.number(number)))
 	}
-	s.traders[testkit.Address(trader)] = trader
+	if !delegated {
+		key = owner
+	}
+	s.traders[address] = trader
 	if target := slices.IndexFunc(f, func(w string) bool { return strings.HasPrefix(w, "replaces=") }); target >= 0 {
 		s.id(strings.TrimPrefix(f[target], "replaces="))
 	}
@@ -188,7 +193,7 @@ func (s *script) sign(words []string) *envelope.Envelope {
 	if !shadows {
 		rival = label
 	}
-	e := testkit.SignFor(testkit.Key(key), testkit.Address(trader), s.id(rival), actions...)
+	e := testkit.SignFor(testkit.Key(key), address, s.id(rival), actions...)
 	s.sent[label] = e
 	s.sources[e.Fingerprint] = label
 	return e
@@ -208,6 +213,16 @@ func (s *script) action(verb string, f []string) envelope.Action {
 		return testkit.Place(s.order(verb, f))
 	case "cancel":
 		return envelope.Action{Kind: envelope.Cancel, Target: s.id(f[0])}
+	case "shrink":
+		return envelope.Action{Kind: envelope.Shrink, Target: s.id(f[0]), Order: envelope.Order{Size: unit.Lots(s.number(f[1]))}}
+	case "with":
+		a := envelope.Action{Kind: envelope.WithOptions}
+		for _, name := range f {
+			a.Options |= 1 << slices.Index([]string{"only-what-is-left", "cancel-taker", "cancel-both", "across-owner"}, name)
+		}
+		return a
+	case "subaccount":
+		return account(envelope.OpenSubaccount, envelope.AccountAction{Number: uint64(s.number(f[0])), Amount: unit.Micros(s.number(f[1])) * unit.USD})
 	case "cancel-name":
 		return envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: clientID(f[0])}}
 	case "cancel-market":

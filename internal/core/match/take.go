@@ -22,6 +22,8 @@ type walker struct {
 	evicted int     // resting orders that takers have removed without a fill
 	met     int     // resting orders that the present walk has met
 	taker   arrival // the present one, kept here to spare an allocation
+
+	options envelope.Options // of the present one, if it is a placement
 }
 
 // A taker trades against resting orders: it is an order or a liquidation.
@@ -143,8 +145,8 @@ func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 		return step{maker: h, owner: r.trader(owner.Address()), status: block.Expired}
 	case r.sweeper.isDead(h):
 		return step{maker: h, owner: r.trader(owner.Address()), status: block.Cancelled}
-	case owner.Address() == account:
-		return step{maker: h, owner: r.trader(account), status: block.Dropped, reason: refusal.SelfTrade}
+	case r.isOwn(account, owner.Address()):
+		return r.meetOwn(account, h, r.trader(owner.Address()))
 	}
 	m := r.forecaster.maker(h)
 	s := step{maker: h, owner: m.trader, status: block.Dropped}
@@ -298,9 +300,13 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	if allOrNothing {
 		mark = r.draft.Mark()
 	}
+	if p.fired == nil {
+		r.options = p.OptionsOf(p.index)
+	}
 	if !r.walk(k, t.Address(), o.Market, o.Side) {
 		k.stopped = refusal.MatchLimit
 	}
+	r.options = 0
 	if k.metCap && k.left > 0 {
 		k.stopped = cmp.Or(k.stopped, refusal.OpenInterestCap)
 	}

@@ -35,6 +35,7 @@ type traffic struct {
 	sent      []*envelope.Envelope // recently, or held back
 	deposits  uint64
 	wallets   bool // some of it is EIP-712 requests
+	desks     bool // it has the actions of protocol 2
 	signed    bool // or else the signatures are only the right size, which is much faster
 }
 
@@ -115,6 +116,9 @@ func (t *traffic) envelope() *envelope.Envelope {
 	actions := make([]envelope.Action, []int{1, 1, 1, 1, 2, 2, 3, 9}[t.IntN(8)])
 	for i := range actions {
 		actions[i] = t.action(account)
+	}
+	if t.desks {
+		actions = t.withDeskActions(account, actions)
 	}
 	for t.oneIn(8) {
 		actions = append(actions, t.bracket(account)...)

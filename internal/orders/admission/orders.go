@@ -160,6 +160,10 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 		return byID(a.Order.Replaces)
 	case envelope.Cancel:
 		return byID(a.Target)
+	case envelope.Shrink: // It leaves its order open, so its claim must stand for no cancel.
+		t := byID(a.Target)
+		t.claim = orderKey(t.claim, a.Target)
+		return t
 	case envelope.CancelByClientID:
 		return wide(o.nameKey(account, a.Order.ClientID), a.Kind, 0)
 	default:

@@ -7,7 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// kinds is every kind of action. A test fails if the protocol has one that is not here.
+// kinds and deskKinds are every kind of action. A test fails if the protocol has one that is in neither.
 var kinds = []envelope.Kind{
 	envelope.Place, envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll,
 	envelope.CancelAfter, envelope.Noop, envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,

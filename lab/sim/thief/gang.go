@@ -45,6 +45,8 @@ const (
 	firstSeedWithDecrees = 120_000_000
 	// A test replays this game, which was drawn from the clock and has no decrees. They would make it another game.
 	seedOfTheWaitingStop = 1799410000168
+	// These, but for that one, have a market maker's actions.
+	firstSeedWithDesks = 140_000_000
 )
 
 func newGang(g *game, seed uint64) *gang {
@@ -101,6 +103,9 @@ func newGang(g *game, seed uint64) *gang {
 	}
 	if g.hasWalls {
 		known = append(known, t.closeAtALoss)
+	}
+	if seed >= firstSeedWithDesks && seed != seedOfTheWaitingStop {
+		known = append(known, t.actAsDesk, t.actAsDesk)
 	}
 	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {

@@ -132,6 +132,12 @@ func TestGamesWithDecrees(t *testing.T) {
 	}
 }
 
+func TestGamesWithDesks(t *testing.T) {
+	if seen := playGames(t, firstSeedWithDesks, 8); seen["action of a desk"] == 0 {
+		t.Error("no game had an action of a desk")
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		if envelope.Kind(number) == envelope.Decree {
@@ -139,7 +145,7 @@ func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 		}
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
 		inProtocol := onlyInRequests(envelope.Kind(number)) || err == nil || !strings.Contains(err.Error(), "unknown action")
-		if played := slices.Contains(kinds, envelope.Kind(number)); played != inProtocol {
+		if played := slices.Contains(slices.Concat(kinds, deskKinds), envelope.Kind(number)); played != inProtocol {
 			t.Errorf("kind %d: in the protocol %t, played by the gang %t", number, inProtocol, played)
 		}
 	}

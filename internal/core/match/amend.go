@@ -1,0 +1,127 @@
+package match
+
+// An amendment gives an order less than the size that it was signed with. Its evidence stays as signed, so a voter checks
+// its fills as it does any others. As for a cancel, the witnesses vouch for the rest.
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// shrink holds an order to a size, of which what has filled is part. That is safe to repeat, and to do in any order.
+func (r *canceller) shrink(t *trader, target unit.ID, size unit.Lots, c claim) refusal.Code {
+	h := t.Find(target)
+	if h == 0 {
+		return r.shrinkAhead(t, target, size, c)
+	}
+	o, _ := r.book.Order(h)
+	switch left := size - o.Filled(); {
+	case r.sweeper.isDead(h):
+		r.sweeper.endDead(t, h)
+		return refusal.OrderClosed
+	case tagged(o.Tag).isGuard():
+		return refusal.BadRequest
+	case size >= r.heldSize(t, target, o.Size):
+	case left <= 0 || r.isBelowMinimum(&o, left):
+		r.end(t, h, block.Cancelled, refusal.None)
+	default:
+		r.holdSize(t, target, size)
+		t.desk.shrunk = append(t.desk.shrunk, subject{t, target})
+	}
+	return refusal.None
+}
+
+// isBelowMinimum reports whether so many lots of an order would be too few to place.
+func (r *frame) isBelowMinimum(o *book.Order, lots unit.Lots) bool {
+	value, fits := r.genesis.Markets[o.Market].Notional(o.Price, lots)
+	return fits && value < r.genesis.Rules.MinOrderValue
+}
+
+// shrinkAhead is shrink for an order that is not in the book. The message rate bounds the sizes that the book
+// remembers for orders on their way. Beyond it the order is cancelled, since it must not fill more than was asked.
+func (r *canceller) shrinkAhead(t *trader, target unit.ID, size unit.Lots, c claim) refusal.Code {
+	_, isListed := t.desk.replacing[subject{t, target}]
+	switch {
+	case !isListed && r.ids.pastClaim(t, target) != granted:
+		return refusal.OrderClosed
+	case c != granted && r.book.Memo(t.Account, book.Shrunk, target) == 0:
+		return r.cancelOrder(t, target, refusal.None)
+	}
+	r.holdSize(t, target, r.heldSize(t, target, size))
+	return refusal.None
+}
+
+func (r *canceller) holdSize(t *trader, id unit.ID, size unit.Lots) {
+	r.book.SetMemo(t.Account, book.Shrunk, id, int64(size), id)
+	r.ids.mark(t, book.Latest, id)
+}
+
+// heldSize is size, or the less that a shrink has left the order with that ID.
+func (r *frame) heldSize(t *trader, id unit.ID, size unit.Lots) unit.Lots {
+	if held := unit.Lots(r.book.Memo(t.Account, book.Shrunk, id)); held != 0 {
+		return min(size, held)
+	}
+	return size
+}
+
+// shrinkOnArrival applies the shrinks that have overtaken an order. A voter holds a fill-or-kill to its signed size.
+func (r *frame) shrinkOnArrival(p *placement) {
+	if p.id <= p.trader.marked && !TermsOf(&p.order).isGuard() && p.order.TimeInForce != envelope.FOK {
+		p.order.Size = r.heldSize(p.trader, p.id, p.order.Size)
+	}
+}
+
+// cutShrunk cuts the open orders that the block has shrunk. That changes ladders, so the desks cannot do it side by side.
+func (r *canceller) cutShrunk() {
+	for i := range r.desks {
+		for _, s := range r.desks[i].shrunk {
+			if h := s.trader.Find(s.id); h != 0 {
+				o, _ := r.book.Order(h)
+				if excess := o.Size - r.heldSize(s.trader, s.id, o.Size); excess > 0 {
+					r.book.Cut(h, excess)
+				}
+			}
+		}
+	}
+}
+
+// replaceWithWhatIsLeft ends replace for an order with that option. If the book cannot tell what is left, the
+// new order is dropped: the old one may itself be a replacement, of an order that has filled.
+func (r *canceller) replaceWithWhatIsLeft(p placement, c claim) {
+	left, isKnown := r.leftOf(p.trader, p.order.Replaces)
+	code := r.cancelOrder(p.trader, p.order.Replaces, refusal.Replaced)
+	if isKnown {
+		p.order.Size = min(p.order.Size, left)
+		r.listReplacement(p, c, code)
+	} else if c.fresh() {
+		r.conclude(&p, block.Dropped, refusal.OrderClosed)
+	}
+}
+
+// leftOf is how much an order could still fill, if it is open or this block is about to place it.
+func (r *canceller) leftOf(t *trader, id unit.ID) (left unit.Lots, isKnown bool) {
+	if h := t.Find(id); h != 0 {
+		o, _ := r.book.Order(h)
+		if tagged(o.Tag).isGuard() {
+			return o.Left, true
+		}
+		return r.heldSize(t, id, o.Size) - o.Filled(), true
+	}
+	if i, isListed := t.desk.replacing[subject{t, id}]; isListed {
+		return r.heldSize(t, id, t.desk.placements[i].order.Size), true
+	}
+	if o := r.arrivalsAt(t.desk).byID[subject{t, id}]; o != nil && o.Replaces == 0 && r.ids.pastClaim(t, id) == granted {
+		return r.heldSize(t, id, o.Size), true
+	}
+	return 0, false
+}
+
+// acknowledgeOptions answers an action that has an order's options. They apply whatever has become of its ID.
+func (r *canceller) acknowledgeOptions(t *trader, e *envelope.Envelope, i int) {
+	if r.ids.claim(t, e.ID(i)).fresh() {
+		r.answer(t, e, e.ID(i), refusal.None)
+	}
+}

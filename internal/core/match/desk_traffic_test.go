@@ -1,0 +1,54 @@
+package match
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// TestDeskActionsAgreeWithModel is TestAgreesWithModel for traffic that has the actions of protocol 2.
+func TestDeskActionsAgreeWithModel(t *testing.T) {
+	actions := 60_000
+	if raceDetector || testing.Short() {
+		actions /= 3
+	}
+	for seed := uint64(100); seed < 104; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newComparison(t, seed, false)
+			c.traffic.desks = true
+			for c.seen["actions"] < actions {
+				c.traffic.signed = c.seen["actions"] < actions/5
+				c.block()
+			}
+			for _, what := range []string{
+				"shrunk in place", "shrunk on its way", "held to what is left", "stopped at its own order",
+			} {
+				if c.seen[what] == 0 {
+					t.Errorf("the traffic never caused %q", what)
+				}
+			}
+		})
+	}
+}
+
+func (t *traffic) withDeskActions(account int, actions []envelope.Action) (more []envelope.Action) {
+	for _, a := range actions {
+		o := &a.Order
+		switch {
+		case a.Kind == envelope.Cancel && t.oneIn(2):
+			a.Kind, o.Size = envelope.Shrink, unit.Lots(1+t.IntN(1<<t.IntN(6)))
+		case a.Kind == envelope.Place && o.Trigger == envelope.NoTrigger && t.oneIn(3):
+			options := []envelope.Options{0, envelope.CancelTaker, envelope.CancelBoth, envelope.AcrossOwner}[t.IntN(4)]
+			if !o.ReduceOnly && o.TimeInForce != envelope.FOK && t.oneIn(2) {
+				o.Replaces = t.target(account)
+				options |= envelope.OnlyWhatIsLeft
+			}
+			more = append(more, envelope.Action{Kind: envelope.WithOptions, Options: options})
+		}
+		more = append(more, a)
+	}
+	return more
+}

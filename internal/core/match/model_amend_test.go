@@ -1,0 +1,104 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (o *modelOrder) isProtected() bool {
+	return o.Trigger != envelope.NoTrigger || o.ReduceOnly || o.bracket != 0
+}
+
+// claimedAmong finds an account's order among those of a list that have used their IDs, or gives nil.
+func claimedAmong(orders []*modelOrder, a unit.Address, id unit.ID) *modelOrder {
+	if i := slices.IndexFunc(orders, func(o *modelOrder) bool { return o.claimed && o.x.Account == a && o.x.ID() == id }); i >= 0 {
+		return orders[i]
+	}
+	return nil
+}
+
+func (m *model) isUnused(a unit.Address, id unit.ID) bool {
+	p := m.person(a)
+	return id >= m.horizon && id > p.throttle && !slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
+}
+
+func (m *model) heldSize(o *modelOrder) unit.Lots {
+	if held, isHeld := m.person(o.x.Account).shrunk[o.x.ID()]; isHeld {
+		return min(o.Size, held)
+	}
+	return o.Size
+}
+
+func (m *model) shrink(x *signed, c claim) refusal.Code {
+	p, target, size := m.person(x.Account), x.Action.Target, x.Action.Order.Size
+	held, isHeld := p.shrunk[target]
+	switch o := claimedAmong(m.orders, x.Account, target); {
+	case o == nil && claimedAmong(m.queue, x.Account, target) == nil && !m.isUnused(x.Account, target):
+		return refusal.OrderClosed
+	case o == nil && c != granted && !isHeld:
+		return m.cancelOrder(x.Account, target, refusal.None)
+	case o == nil:
+	case o.isProtected():
+		return refusal.BadRequest
+	case size >= m.heldSize(o):
+		return refusal.None
+	case unit.Micros(o.Price)*unit.Micros(size-o.filled)*m.genesis.Markets[o.Market].StepValue() < m.genesis.Rules.MinOrderValue:
+		m.seen["shrunk to nothing"]++
+		m.settle(o, block.Cancelled, refusal.None)
+		return refusal.None
+	}
+	if p.shrunk == nil {
+		p.shrunk = map[unit.ID]unit.Lots{}
+	}
+	if !isHeld || size < held {
+		p.shrunk[target] = size
+	}
+	return refusal.None
+}
+
+func (m *model) cutShrunk() {
+	for _, o := range m.orders {
+		if held := m.heldSize(o); held < o.Size && !o.isProtected() {
+			o.Size = held
+			m.seen["shrunk in place"]++
+		}
+	}
+}
+
+func (m *model) leftOf(a unit.Address, id unit.ID) (left unit.Lots, isKnown bool) {
+	if o := claimedAmong(m.orders, a, id); o != nil && o.isProtected() {
+		return o.Size - o.filled, true
+	}
+	if o := claimedAmong(slices.Concat(m.orders, m.queue), a, id); o != nil {
+		return m.heldSize(o) - o.filled, true
+	}
+	for _, o := range slices.Backward(m.incoming) {
+		if o.x.Account == a && o.x.ID() == id && o.x.Action.Kind == envelope.Place && m.authorised(&o.x) {
+			return m.heldSize(o), o.Replaces == 0 && m.isUnused(a, id)
+		}
+	}
+	return 0, false
+}
+
+// selfTrade says what a taker's options do to a maker and to the taker. It does nothing if they leave that to evict.
+func (m *model) selfTrade(maker, taker *modelOrder) (removes, stops bool) {
+	if taker.options == 0 || m.expired(maker) {
+		return false, false
+	}
+	owner, makersFunds := m.draft.Trader(taker.x.Account).Owner(), m.draft.Trader(maker.x.Account)
+	switch {
+	case maker.x.Account == taker.x.Account:
+	case !taker.options.Has(envelope.AcrossOwner) || makersFunds == nil || makersFunds.Owner() != owner:
+		return false, false
+	case taker.x.Signer != owner:
+		return false, true
+	}
+	if taker.options.Has(envelope.CancelTaker | envelope.CancelBoth) {
+		m.seen["stopped at its own order"]++
+	}
+	return !taker.options.Has(envelope.CancelTaker), taker.options.Has(envelope.CancelTaker | envelope.CancelBoth)
+}

@@ -1,0 +1,28 @@
+package thief
+
+import (
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// deskKinds are the kinds that only actAsDesk plays, since the games of lower seeds do not know them.
+var deskKinds = []envelope.Kind{envelope.Shrink, envelope.WithOptions}
+
+func (t *gang) actAsDesk(member player) {
+	t.report.Seen["action of a desk"]++
+	switch kind := pick(t.dice, deskKinds...); kind {
+	case envelope.Shrink:
+		size := pick(t.dice, 1, unit.Lots(t.between(1, 1e6)), envelope.WholePosition)
+		t.send(member, envelope.Action{Kind: kind, Target: t.someOpenOrder(member), Order: envelope.Order{Size: size}})
+	case envelope.WithOptions:
+		order := t.someOrder(member)
+		order.Trigger, order.TriggerPrice = envelope.NoTrigger, 0
+		options := pick(t.dice, 0, envelope.CancelTaker, envelope.CancelBoth) | pick(t.dice, 0, envelope.AcrossOwner)
+		if !order.ReduceOnly && order.TimeInForce != envelope.FOK && t.oneIn(2) {
+			order.Replaces = t.someOpenOrder(member)
+			options |= envelope.OnlyWhatIsLeft
+		}
+		t.send(member, envelope.Action{Kind: kind, Options: options}, testkit.Place(order))
+	}
+}

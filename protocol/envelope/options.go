@@ -1,0 +1,49 @@
+package envelope
+
+import "errors"
+
+// Options change how the book treats one order. They are an action of their own, just before that order. A block
+// carries the orders that fill, so a new field in an order would make it unreadable to clients of protocol 1.
+type Options uint8
+
+// The options. An order that meets one of its own account's removes that order and goes on, unless they say otherwise.
+const (
+	OnlyWhatIsLeft Options = 1 << iota // a replacement is no larger than what is left of its old order
+	CancelTaker                        // the order stops at one of its own, which stays
+	CancelBoth                         // the order stops at one of its own, which is removed
+	AcrossOwner                        // the orders of an owner and all its subaccounts count as its own
+
+	allOptions Options = 1<<iota - 1
+)
+
+// Has reports whether any of those options is set.
+func (o Options) Has(options Options) bool { return o&options != 0 }
+
+// OptionsOf is the options of the order in action i.
+func (e *Envelope) OptionsOf(i int) Options {
+	if i == 0 {
+		return 0
+	}
+	return e.Actions[i-1].Options
+}
+
+// checkOptions says what is wrong with the options among an envelope's actions, if anything is.
+func checkOptions(actions []Action) error {
+	for i := range actions {
+		if actions[i].Kind != WithOptions {
+			continue
+		}
+		if i+1 == len(actions) || actions[i+1].Kind != Place {
+			return errors.New("options must be followed by their order")
+		}
+		switch options, o := actions[i].Options, &actions[i+1].Order; {
+		case o.Trigger != NoTrigger:
+			return errors.New("an order with a trigger takes no options")
+		case options.Has(CancelTaker) && options.Has(CancelBoth):
+			return errors.New("an order has one rule for self-trades")
+		case options.Has(OnlyWhatIsLeft) && (o.Replaces == 0 || o.ReduceOnly || o.TimeInForce == FOK):
+			return errors.New("only a replacement that is neither reduce-only nor fill-or-kill can be held to what is left")
+		}
+	}
+	return nil
+}
