@@ -63,6 +63,8 @@ func groupLen(actions []envelope.Action) int {
 	switch first := &actions[0]; {
 	case first.Kind == envelope.WithOptions && len(actions) > 1 && actions[1].Kind == envelope.Place:
 		return 1 + groupLen(actions[1:])
+	case first.Kind == envelope.Quote:
+		return min(1+len(envelope.LadderAfter(actions)), envelope.MaxActions)
 	case first.Order.Link == envelope.Entry || first.Order.Link == envelope.PositionExit:
 		return envelope.BracketLen(actions)
 	}

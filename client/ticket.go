@@ -97,7 +97,7 @@ func (t *Ticket) mayRest() bool {
 // cancels reports whether the action removes orders now. The dead-man switch does not.
 func (t *Ticket) cancels() bool {
 	switch t.Action.Kind {
-	case envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll, envelope.Shrink:
+	case envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll, envelope.Shrink, envelope.Quote:
 		return true
 	}
 	return false
@@ -328,7 +328,7 @@ func reaches(cancel *envelope.Action, order *envelope.Order) bool {
 	switch cancel.Kind {
 	case envelope.CancelByClientID:
 		return cancel.Order.ClientID == order.ClientID
-	case envelope.CancelMarket:
+	case envelope.CancelMarket, envelope.Quote:
 		return cancel.Order.Market == order.Market
 	}
 	return true

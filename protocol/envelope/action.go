@@ -12,14 +12,17 @@ type Kind uint8
 
 // Actions on the book, which never enter a block unless they fill.
 const (
-	Place            Kind = iota + 1 // Order
-	Cancel                           // the order Target
-	CancelByClientID                 // earlier orders with Order.ClientID
-	CancelMarket                     // earlier orders in Order.Market
-	CancelAll                        // all earlier orders
-	CancelAfter                      // the dead-man switch: all orders from before Deadline, at Deadline; 0 disarms
-	Noop                             // voids its signer's other requests with its nonce; only a Request can say it
-	Shrink                           // the order Target may fill at most Order.Size in all, and keeps its place
+	Place             Kind = iota + 1 // Order
+	Cancel                            // the order Target
+	CancelByClientID                  // earlier orders with Order.ClientID
+	CancelMarket                      // earlier orders in Order.Market
+	CancelAll                         // all earlier orders
+	CancelAfter                       // the dead-man switch: all orders from before Deadline, at Deadline; 0 disarms
+	Noop                              // voids its signer's other requests with its nonce; only a Request can say it
+	Shrink                            // the order Target may fill at most Order.Size in all, and keeps its place
+	Quote                             // earlier quotes in Order.Market; the ladder that follows it takes their place
+	CancelQuotesAfter                 // CancelAfter for quotes alone
+	Protect                           // see Protection
 
 	WithOptions Kind = 15 // Options, for the order that follows it
 )
@@ -40,7 +43,7 @@ const (
 )
 
 // IsCancel reports whether k can only remove orders or make them smaller, or keep them from being placed.
-func (k Kind) IsCancel() bool { return k >= Cancel && k <= Shrink }
+func (k Kind) IsCancel() bool { return k >= Cancel && k <= Protect }
 
 // needsProtocol2 reports whether k is one of the actions on the book that protocol 1 could not read.
 func (k Kind) needsProtocol2() bool { return k > Noop && k <= WithOptions }
@@ -72,14 +75,16 @@ func (a *Action) Append(b []byte) []byte {
 		return wire.AppendUint(b, a.Target)
 	case CancelByClientID:
 		return append(b, a.Order.ClientID[:]...)
-	case CancelMarket:
+	case CancelMarket, Quote:
 		return wire.AppendUint(b, a.Order.Market)
 	case CancelAll:
 		return b
-	case CancelAfter:
+	case CancelAfter, CancelQuotesAfter:
 		return wire.AppendInt(b, a.Deadline)
 	case Shrink:
 		return wire.AppendUint(wire.AppendUint(b, a.Target), uint64(a.Order.Size))
+	case Protect:
+		return a.Protection().append(b)
 	case WithOptions:
 		return wire.AppendUint(b, a.Options)
 	}
@@ -98,16 +103,18 @@ func (a *Action) Read(r *wire.Reader) {
 		a.Target = wire.UpTo(r, unit.MaxID)
 	case CancelByClientID:
 		a.Order.ClientID = readClientID(r)
-	case CancelMarket:
+	case CancelMarket, Quote:
 		a.Order.Market = wire.Uint[unit.Market](r)
 	case CancelAll:
-	case CancelAfter:
+	case CancelAfter, CancelQuotesAfter:
 		a.Deadline = wire.Int[unit.Time](r)
 	case Shrink:
 		a.Target = wire.UpTo(r, unit.MaxID)
 		if a.Order.Size = unit.Lots(wire.UpTo[uint64](r, math.MaxInt64)); a.Order.Size == 0 || a.Target == 0 {
 			r.Fail("a shrink needs an order's ID and a size above zero")
 		}
+	case Protect:
+		*a = readProtection(r).Action()
 	case WithOptions:
 		a.Options = wire.UpTo(r, allOptions)
 	default:

@@ -70,14 +70,22 @@ func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
 		r.Fail("cut short")
 	}
 	e.Actions = take(&d.actions, count)
+	var ladder ladderReader
 	e.Tree = merkle.BuildIn(take(&d.nodes, merkle.Size(count)), count, func(i int) unit.Hash {
+		if i < ladder.end {
+			return ladder.readLevel(r, e.Actions, i)
+		}
 		before := r.Rest()
 		e.Actions[i].Read(r)
 		e.NeedsProtocol2 = e.NeedsProtocol2 || e.Actions[i].Kind.needsProtocol2()
 		if e.Actions[i].Kind == Decree && count > 1 {
 			r.Fail("a decree must be alone in its envelope")
 		}
-		return merkle.Leaf(before[:len(before)-len(r.Rest())])
+		leaf := merkle.Leaf(before[:len(before)-len(r.Rest())])
+		if e.NeedsProtocol2 {
+			ladder.follow(r, e.Actions, i)
+		}
+		return leaf
 	})
 	if err := checkBrackets(e.Actions); err != nil {
 		r.Fail("%v", err)

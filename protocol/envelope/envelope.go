@@ -137,8 +137,12 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 	seal := Seal{Key: public, Signer: public.Address(), Account: account, Nonce: nonce, Count: uint8(len(actions))}
 	seal.Signature = signature.Sign(key, seal.Message(chainID, merkle.Of(actions).Root()))
 	raw := seal.append(make([]byte, 0, 128+24*len(actions)))
-	for i := range actions {
-		raw = actions[i].Append(raw)
+	for i := 0; i < len(actions); i++ {
+		if raw = actions[i].Append(raw); actions[i].Kind == Quote {
+			levels := LadderAfter(actions[i:])
+			raw = appendLadder(raw, levels)
+			i += len(levels)
+		}
 	}
 	return Decode(raw)
 }

@@ -91,9 +91,13 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "the account is over its rate, or has sent too many noops since its oldest open order; this one voids nothing, so cancel the order itself"
 	case is(envelope.Shrink, refusal.BadRequest):
 		return "an order that has a trigger, is reduce-only or is in a bracket cannot be shrunk; replace it"
-	case is(envelope.CancelAfter, refusal.BadRequest):
+	case is(envelope.CancelAfter, refusal.BadRequest), is(envelope.CancelQuotesAfter, refusal.BadRequest):
 		return "a deadline cannot be negative; send 0 to disarm the switch"
-	case is(envelope.CancelAfter, refusal.Replaced):
+	case is(envelope.Protect, refusal.BadRequest):
+		return fmt.Sprintf("a protection needs a limit and a window above 0, and a window and a pause of at most %v; send all three as 0 to switch it off", envelope.MaxProtectionTime.Duration())
+	case is(envelope.Protect, refusal.Replaced):
+		return "a later protection overtook this one, and stands"
+	case is(envelope.CancelAfter, refusal.Replaced), is(envelope.CancelQuotesAfter, refusal.Replaced):
 		return "a later setting of the dead-man switch overtook this one, and stands"
 	case is(envelope.Decree, refusal.Replayed):
 		return "the decree has been enacted already; list the charters"
@@ -184,6 +188,7 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.OrderClosed:       "that order has ended, or is too old ever to arrive; list the open orders",
 	refusal.Replaced:          "another order replaced it",
 	refusal.DeadMan:           "the dead-man switch went off; renew it sooner, or disarm it",
+	refusal.Protection:        "the account's quotes filled its own limit, so they were all pulled; quote again after its pause",
 	refusal.StalePrices:       "index prices are stale, so positions can only be reduced and no money can leave; try again when they are fresh",
 	refusal.InsufficientFunds: "that is more than the account can spare beyond its positions' margin; move less, or close a position",
 	refusal.BookReset:         "the book was reset, and every earlier order with it; what had filled stands, so sign again only what is left",

@@ -67,6 +67,7 @@ const (
 	CancelOnly
 	PlacementsShed
 	UnknownOutcome // not a no: the node cannot say whether the envelope will reach a block
+	Protection
 )
 
 var names = [...]string{
@@ -88,6 +89,7 @@ var names = [...]string{
 	OpenInterestCap: "open_interest_cap", WithdrawalsPaused: "withdrawals_paused",
 	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
 	CancelOnly: "cancel_only", PlacementsShed: "placements_shed", UnknownOutcome: "unknown_outcome",
+	Protection: "protection",
 }
 
 func (c Code) String() string {

@@ -98,6 +98,12 @@ export type Action =
   | { kind: "cancel_after"; deadline: Time }
   /** Lets an order fill at most `size` in all, counting what it has filled. It keeps its place in the queue. */
   | { kind: "shrink"; order: ID; size: Lots }
+  /** Cancels the earlier quotes in a market. `massQuote` puts new ones after it. */
+  | { kind: "quote"; market: number }
+  /** A second dead-man switch, which cancels quotes alone. */
+  | { kind: "cancel_quotes_after"; deadline: Time }
+  /** Pulls all quotes once they have filled `limit` within one `window`, and takes none for `pause`. Zeros switch it off. */
+  | { kind: "protect"; limit: Micros; window: Time; pause: Time }
   | Options
   | { kind: "deposit"; number: number; to: Address; amount: Micros; attestations: Attestation[] }
   | { kind: "withdraw"; amount: Micros; destination: string }
@@ -128,7 +134,8 @@ export const hasExpired = ({ expiry = Infinity }: Order, height: number, time: T
   expiry < (expiry >= FIRST_DEADLINE ? time : height);
 
 /** Whether an action is one of the cancels, which are never too old to act. */
-export const isCancel = ({ kind }: Action) => kind.startsWith("cancel") || kind === "shrink";
+export const isCancel = ({ kind }: Action) =>
+  kind.startsWith("cancel") || kind === "shrink" || kind === "quote" || kind === "protect";
 
 export const encodeAction = (action: Action): Uint8Array => write(new Writer(), action).finish();
 
@@ -149,6 +156,12 @@ function write(w: Writer, a: Action): Writer {
     case "shrink":
       if (a.size <= 0n) throw malformed("a shrink needs a size above zero");
       return w.uint(8).uint(a.order).uint(a.size, MAX_INT64);
+    case "quote":
+      return w.uint(9).uint(a.market, MAX_UINT16);
+    case "cancel_quotes_after":
+      return w.uint(10).int(a.deadline);
+    case "protect":
+      return w.uint(11).int(a.limit).int(a.window).int(a.pause);
     case "options": {
       const selfTrade = numberOf(a.selfTrade ?? "cancel_maker", SELF_TRADE_RULES);
       return w.uint(15).uint((a.onlyWhatIsLeft ? 1 : 0) | (selfTrade << 1) | (a.acrossOwner ? 8 : 0));

@@ -19,6 +19,7 @@ import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 import { type Address, type ID, parseAddress } from "./unit.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 import { signWithWallet, type Wallet, type WalletAction } from "./wallet.js";
+import { sleep } from "./wait.js";
 
 const DEFAULT_PATIENCE_MS = 2000;
 const DEFAULT_LIFETIME_MS = 3_600_000;
@@ -204,6 +205,31 @@ export class Client {
       return await Promise.race([ticket.first, ticket.receipt.then(() => ticket.first)]);
     } catch (cause) {
       throw new UnknownOutcome(ticket, cause);
+    }
+  }
+
+  /**
+   * Renews the switch for quotes three times in each timeout, which must be a second or more. So the quotes are cancelled
+   * within the timeout of when this program, or its way to every validator, fails. It resolves when the signal ends, rejects
+   * if the client ends or a block refuses a renewal, and leaves the switch set.
+   */
+  async keepQuotesAlive(timeoutMs: number, { signal = new AbortController().signal }: Abortable = {}): Promise<void> {
+    if (!(timeoutMs >= 1000)) throw new HalyardError("bad_request", "the timeout must be a second or more");
+    const sender = this.#acting();
+    let refused = "";
+    while (!signal.aborted) {
+      if (refused) throw new HalyardError(refused, "a block refused to set the switch for quotes");
+      const deadline = this.#pool.now() + Math.round(timeoutMs * 1000);
+      try {
+        const [ticket] = await sender.send([{ kind: "cancel_quotes_after", deadline }]);
+        ticket!.first.then(
+          ({ reason, inferred }) => (refused ||= inferred || reason === "replaced" ? "" : reason),
+          () => {}, // The next renewal makes up for one that is in doubt.
+        );
+      } catch (error) {
+        if (!(error instanceof HalyardError) || error.code !== "unreachable") throw error;
+      }
+      await sleep(timeoutMs / 3, signal);
     }
   }
 

@@ -53,6 +53,7 @@ export const REASONS: readonly string[] = [
   "cancel_only",
   "placements_shed",
   "unknown_outcome",
+  "protection",
 ];
 
 const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "unknown_outcome"];

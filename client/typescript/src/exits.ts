@@ -1,6 +1,7 @@
 // Stop-losses and take-profits that belong to an order or to a position. docs/trading/stops.md has their rules.
 
 import { type Action, marketOrder, type Order } from "./action.js";
+import { ladderAfter } from "./quotes.js";
 import type { Lots, Side } from "./unit.js";
 
 /** The size of an exit that closes the position, whatever that is when the exit fires. */
@@ -47,7 +48,7 @@ function attach(exit: Exit, link: Order["link"], market: number, side: Side, siz
 export function splitIntoEnvelopes(actions: Action[], most: number): Action[][] {
   const runs: Action[][] = [];
   for (let next = 0; next < actions.length;) {
-    const together = actions.slice(next, next + groupLength(actions, next));
+    const together = actions.slice(next, next + Math.min(groupLength(actions, next), most));
     const last = runs.at(-1);
     if (last && last.length + together.length <= most) last.push(...together);
     else runs.push(together);
@@ -58,6 +59,7 @@ export function splitIntoEnvelopes(actions: Action[], most: number): Action[][] 
 
 /** How many of the actions, from that one on, must be signed together. */
 function groupLength(actions: Action[], first: number): number {
+  if (actions[first]!.kind === "quote") return 1 + ladderAfter(actions, first).length;
   if (actions[first]!.kind === "options" && actions[first + 1]?.kind === "place") return 1 + groupLength(actions, first + 1);
   return bracketLength(actions.slice(first, first + 3));
 }

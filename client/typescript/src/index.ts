@@ -33,6 +33,7 @@ export { pages } from "./history.js";
 export { INSURANCE_ADDRESS, parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";
 export type { Queries } from "./query.js";
+export { massQuote, type QuoteLevel } from "./quotes.js";
 export { MAX_SEND } from "./sender.js";
 export { attest, type Envelope, Key, Signer } from "./signer.js";
 export { type OpenSocket, openWebSocket, type SessionSocket } from "./socket.js";

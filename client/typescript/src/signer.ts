@@ -4,6 +4,7 @@ import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Action, type Attestation, encodeAction } from "./action.js";
 import { HalyardError, malformed } from "./errors.js";
 import { merkleRoot } from "./merkle.js";
+import { ladderAfter, writeLadder } from "./quotes.js";
 import { type Address, addressOf, type ID, type Micros, parseAddress, type Time, timeOf } from "./unit.js";
 import { Writer } from "./wire.js";
 
@@ -133,7 +134,13 @@ export class Signer {
     if (account === this.#key.address) w.uint(1).raw(this.#key.publicKey);
     else w.uint(2).raw(this.#key.publicKey).address(account);
     w.uint(nonce).uint(actions.length).raw(signature);
-    for (const action of encoded) w.raw(action);
+    for (let i = 0; i < actions.length; i++) {
+      w.raw(encoded[i]!);
+      if (actions[i]!.kind !== "quote") continue;
+      const levels = ladderAfter(actions, i);
+      writeLadder(w, levels);
+      i += levels.length;
+    }
     const bytes = w.finish();
     if (bytes.length > MAX_ENVELOPE_BYTES)
       throw new HalyardError("too_large", `an envelope holds at most ${MAX_ENVELOPE_BYTES} bytes`);
@@ -147,7 +154,7 @@ export class Signer {
  */
 function withPlainNumbers(action: Action): Action {
   if (action.kind === "cancel") return { ...action, order: Number(action.order) };
-  if (action.kind === "cancel_market") return { ...action, market: Number(action.market) };
+  if (action.kind === "cancel_market" || action.kind === "quote") return { ...action, market: Number(action.market) };
   if (action.kind !== "place") return action;
   const order = { ...action, market: Number(action.market) };
   if (order.replaces !== undefined) order.replaces = Number(order.replaces);

@@ -101,7 +101,8 @@ export function ticketOf({ id, action, receipt, first, final }: Entry): Ticket {
 
 export const places = ({ action }: Entry) => action.kind === "place";
 /** Whether the action removes orders now. The dead-man switch does not. */
-export const cancels = ({ action }: { action: Action }) => isCancel(action) && action.kind !== "cancel_after";
+export const cancels = ({ action }: { action: Action }) =>
+  isCancel(action) && !["cancel_after", "cancel_quotes_after", "protect"].includes(action.kind);
 /** Whether the action is a replacement whose cancel may be carried out alone. */
 export const replaces = (entry: Entry) => places(entry) && entry.target !== undefined;
 
@@ -112,7 +113,7 @@ function targetOf(action: Action): ID | undefined {
 
 /** Whether a cancel that names no single order would remove this one, were its ID higher. */
 function reaches(cancel: Action, order: Order): boolean {
-  if (cancel.kind === "cancel_market") return cancel.market === order.market;
+  if (cancel.kind === "cancel_market" || cancel.kind === "quote") return cancel.market === order.market;
   if (cancel.kind === "cancel_by_client_id") return cancel.clientId.toLowerCase() === order.clientId?.toLowerCase();
   return true;
 }

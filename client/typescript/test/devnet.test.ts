@@ -15,6 +15,7 @@ import {
   Key,
   marketExit,
   marketOrder,
+  massQuote,
   move,
   openWebSocket,
   type Order,
@@ -27,7 +28,7 @@ import {
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, tamperingSessions, through } from "./devnet.js";
 
-const keys = Array.from({ length: 28 }, () => Key.generate());
+const keys = Array.from({ length: 30 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -121,6 +122,27 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
       [client.genesis.markets[bid.market]!.formatSize(bid.size)],
     );
     await client.do({ kind: "cancel_all" });
+  });
+
+  test("a mass quote replaces the last, and its switch and its protection pull it", async (t) => {
+    const [maker, taker] = [connect(t), connect(t)];
+    const { market, price, size } = await orderIn(maker, 12, "buy");
+    const bid = { side: "buy", price, size } as const;
+    const quote = async () => (await maker.send(...massQuote(market, [bid, { side: "sell", price: price + 9n, size }]))).slice(1);
+    const alive = new AbortController();
+    const renewing = maker.keepQuotesAlive(6000, alive);
+    const [old, levels] = [await quote(), await quote()];
+    assert.equal((await old[0]!.final).reason, "replaced");
+    assert.equal((await levels[1]!.first).status, "resting");
+    alive.abort();
+    await renewing;
+    assert.equal((await levels[1]!.final).reason, "dead_man");
+
+    assert.equal((await maker.do({ kind: "protect", limit: 1n, window: 1_000_000, pause: 0 })).status, "done");
+    const last = await quote();
+    await last[0]!.first;
+    await taker.do({ kind: "place", market, side: "sell", price, size, timeInForce: "ioc" });
+    assert.equal((await last[1]!.final).reason, "protection");
   });
 
   test("a maker and a taker on different validators trade, and both can prove it", async (t) => {

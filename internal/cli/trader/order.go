@@ -527,22 +527,3 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 	failures = append(failures, s.report(map[string]any{"outcomes": views}, "%s", strings.Join(lines, "\n")))
 	return doneInPart(errors.Join(failures...))
 }
-
-func deadManCommand() *cobra.Command {
-	return define(&cobra.Command{
-		Use:     "deadman DURATION|off",
-		Short:   "Cancel all your orders after a time, unless you run this again",
-		Example: "  halyard deadman 30s\n  halyard deadman off",
-		Args:    usage.Arguments(1, 1),
-	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
-		if args[0] == "off" {
-			return s.announce(ctx, client.CancelAfter(time.Time{}), "The dead-man switch is off")
-		}
-		wait, err := time.ParseDuration(args[0])
-		if err != nil || wait <= 0 {
-			return fmt.Errorf("%w: %q is neither off nor a time such as 30s or 5m", usage.Err, args[0])
-		}
-		deadline := time.Now().Add(wait)
-		return s.announce(ctx, client.CancelAfter(deadline), "All your orders will be cancelled at %s, unless you renew this", clock(unit.TimeOf(deadline)))
-	})
-}

@@ -12,7 +12,10 @@ import (
 
 // OrderCommands change orders and positions.
 func OrderCommands() []*cobra.Command {
-	return []*cobra.Command{orderCommand(), twapCommand(), shrinkCommand(), cancelCommand(), deadManCommand(), leverageCommand(), marginCommand()}
+	return []*cobra.Command{
+		orderCommand(), twapCommand(), quoteCommand(), shrinkCommand(), cancelCommand(), deadManCommand(), protectCommand(),
+		leverageCommand(), marginCommand(),
+	}
 }
 
 // QueryCommands only look.

@@ -34,6 +34,11 @@ var (
 	Unswept    = Scope{kind: 16} // only deferred: one more than the account's dead orders, when they were last counted
 	OlderNoops = Scope{kind: 20} // only lasting, and set only by protocol 1: the highest ID voided by a noop that has lost its own mark
 	LastExcess = Scope{kind: 30} // the highest ID that has a mark in an Excess scope
+
+	QuoteSwitch  = Scope{kind: 40} // DeadMan, for the switch that reaches quotes alone
+	QuoteRenewal = Scope{kind: 41} // the last setting of that switch
+	Protected    = Scope{kind: 42} // the last setting of the account's protection
+	Pulled       = Scope{kind: 43} // the ID below which that protection has pulled its quotes
 )
 
 const (
@@ -45,10 +50,17 @@ const (
 	cappedKind  = 19
 	noopKind    = 21
 	excessKind  = 31
+	quotesKind  = 44
 )
 
 // InMarket is the scope of a cancel of one market.
 func InMarket(m unit.Market) Scope { return Scope{kind: 4, market: m} }
+
+// QuotesIn is the scope of a mass quote.
+func QuotesIn(m unit.Market) Scope { return Scope{kind: quotesKind, market: m} }
+
+// IsOfQuotes reports whether s reaches quotes alone.
+func (s Scope) IsOfQuotes() bool { return s == QuoteSwitch || s == Pulled || s.kind == quotesKind }
 
 // Named is the scope of a cancel by client ID.
 func Named(name unit.ClientID) Scope { return Scope{kind: namedKind, name: name} }
@@ -269,7 +281,7 @@ func (b *Book) MarkedLasting(a *Account, scope Scope, span unit.Time) unit.ID {
 // Marked returns an account's mark in a scope, or zero.
 func (b *Book) Marked(a *Account, scope Scope) unit.ID { return b.marks.get(a.address, scope) }
 
-// SetDeadline replaces an account's deadline in the scope DeadMan or KeyExpiry. Zero removes it.
+// SetDeadline replaces an account's deadline in the scope DeadMan, QuoteSwitch or KeyExpiry. Zero removes it.
 func (b *Book) SetDeadline(a *Account, scope Scope, deadline unit.Time) {
 	n := note{account: a.address, scope: scope, id: unit.ID(deadline)}
 	b.deadlines.set(n)

@@ -15,7 +15,8 @@ type Topic uint8
 
 // The topics.
 const (
-	Shrunk Topic = iota + 1 // by an order's ID: the most that it may fill
+	Shrunk     Topic = iota + 1 // by an order's ID: the most that it may fill
+	Protection                  // the parts of an account's protection, and of its tally
 )
 
 func memoNote(a *Account, topic Topic, key unit.ID, value int64) note {

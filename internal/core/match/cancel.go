@@ -14,10 +14,11 @@ import (
 // A canceller carries out a block's cancels, with those of its replacements, and lists its placements.
 type canceller struct {
 	*frame
-	ids      *idKeeper
-	sweeper  *sweeper
-	switches *switchKeeper
-	accounts *accountActor
+	ids       *idKeeper
+	sweeper   *sweeper
+	switches  *switchKeeper
+	accounts  *accountActor
+	protector *protector
 }
 
 // cancelAt carries out the cancels in a desk's inbox, and lists its placements.
@@ -95,12 +96,22 @@ func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	case envelope.CancelByClientID:
 		r.cancelNamed(t, a.Order.ClientID, id, c, refusal.None)
 	case envelope.CancelMarket:
-		code = r.cancelMarket(t, a.Order.Market, id)
+		code = r.cancelMarket(t, a.Order.Market, book.InMarket, id)
+	case envelope.Quote:
+		code = r.cancelMarket(t, a.Order.Market, book.QuotesIn, id)
 	case envelope.CancelAll:
 		r.cancelWide(t, book.Everything, id)
 	case envelope.CancelAfter:
 		if c.fresh() { // a replay must not turn the switch back
 			code = r.switches.setDeadline(t, id, a.Deadline)
+		}
+	case envelope.CancelQuotesAfter:
+		if c.fresh() {
+			code = r.switches.setQuoteDeadline(t, id, a.Deadline)
+		}
+	case envelope.Protect:
+		if c.fresh() {
+			code = r.protector.protect(t, id, a.Protection())
 		}
 	case envelope.Shrink:
 		code = r.shrink(t, a.Target, a.Order.Size, c)
@@ -343,11 +354,11 @@ func (r *canceller) markUnderUsedID(t *trader, name unit.ClientID, id unit.ID) {
 	}
 }
 
-func (r *canceller) cancelMarket(t *trader, market unit.Market, id unit.ID) refusal.Code {
+func (r *canceller) cancelMarket(t *trader, market unit.Market, scopeOf func(unit.Market) book.Scope, id unit.ID) refusal.Code {
 	if int(market) >= len(r.genesis.Markets) {
 		return refusal.UnknownMarket
 	}
-	r.cancelWide(t, book.InMarket(market), id)
+	r.cancelWide(t, scopeOf(market), id)
 	return refusal.None
 }
 
@@ -368,7 +379,8 @@ func (r *canceller) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason 
 	if r.book.Marked(t.Account, book.DeadMan) > max(id, all) {
 		return refusal.DeadMan, true
 	}
-	return refusal.None, id < all ||
-		id < r.book.Marked(t.Account, book.InMarket(o.Market)) ||
-		id < r.book.Marked(t.Account, book.Named(o.ClientID))
+	if id < all || id < r.book.Marked(t.Account, book.InMarket(o.Market)) || id < r.book.Marked(t.Account, book.Named(o.ClientID)) {
+		return refusal.None, true
+	}
+	return r.quoteOvertaken(t, id, o)
 }

@@ -61,20 +61,28 @@ func (r *switchKeeper) rationSwitches(envelopes []*envelope.Envelope) {
 
 // setDeadline sets the dead-man switch, unless a later setting overtook this one.
 func (r *switchKeeper) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
-	rules := &r.genesis.Rules
-	switch {
-	case deadline < 0:
-		return refusal.BadRequest
-	case deadline > r.time+rules.MaxSpan():
-		return refusal.ExpiryTooFar
-	case id < r.book.Marked(t.Account, book.Renewal):
-		return refusal.Replaced
-	case r.switchesLeftOut[t.Address()]:
+	if code := r.checkDeadline(t, book.Renewal, id, deadline); code != refusal.None {
+		return code
+	}
+	if r.switchesLeftOut[t.Address()] {
 		return refusal.BlockFull
 	}
 	t.setSwitch = true
 	r.book.Mark(t.Account, book.Renewal, id)
 	r.book.SetDeadline(t.Account, book.DeadMan, deadline)
+	return refusal.None
+}
+
+// checkDeadline says why a switch cannot be set. The last setting of that switch has its mark in the scope renewal.
+func (r *switchKeeper) checkDeadline(t *trader, renewal book.Scope, id unit.ID, deadline unit.Time) refusal.Code {
+	switch {
+	case deadline < 0:
+		return refusal.BadRequest
+	case deadline > r.time+r.genesis.Rules.MaxSpan():
+		return refusal.ExpiryTooFar
+	case id < r.book.Marked(t.Account, renewal):
+		return refusal.Replaced
+	}
 	return refusal.None
 }
 

@@ -2,6 +2,7 @@ package match
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -25,6 +26,7 @@ func TestDeskActionsAgreeWithModel(t *testing.T) {
 			}
 			for _, what := range []string{
 				"shrunk in place", "shrunk on its way", "held to what is left", "stopped at its own order",
+				"quote overtaken", "quote switch", "cancelled protection",
 			} {
 				if c.seen[what] == 0 {
 					t.Errorf("the traffic never caused %q", what)
@@ -50,5 +52,27 @@ func (t *traffic) withDeskActions(account int, actions []envelope.Action) (more 
 		}
 		more = append(more, a)
 	}
+	switch t.IntN(40) {
+	case 0:
+		deadlines := []unit.Time{0, -1, math.MaxInt64, t.time + unit.Time(t.IntN(9_000_000)) - unit.Second}
+		more = append(more, envelope.Action{Kind: envelope.CancelQuotesAfter, Deadline: deadlines[min(t.IntN(8), 3)]})
+	case 1:
+		p := envelope.Protection{Limit: unit.Micros(t.IntN(12)) * 40 * unit.USD, Window: unit.Time(t.IntN(4_000_000)), Pause: unit.Time(t.IntN(2_000_000))}
+		more = append(more, []envelope.Protection{{}, p}[min(t.IntN(4), 1)].Action())
+	case 2, 3, 4:
+		more = append(more, t.massQuote(account)...)
+	}
 	return more
+}
+
+func (t *traffic) massQuote(account int) []envelope.Action {
+	market := unit.Market(t.IntN(randomMarkets*8+1) / 8)
+	actions := []envelope.Action{{Kind: envelope.Quote, Order: envelope.Order{Market: market}}}
+	for range t.IntN(12) {
+		if o := t.order(account); o.Market == market {
+			level := envelope.Order{Market: market, Side: o.Side, TimeInForce: envelope.PostOnly, Price: o.Price, Size: o.Size, Expiry: t.height + 15}
+			actions = append(actions, envelope.Action{Kind: envelope.Place, Order: level})
+		}
+	}
+	return actions
 }

@@ -78,11 +78,14 @@ func (r *switchKeeper) fireDeadlines(d *desk) {
 			return
 		case scope == book.KeyExpiry:
 			r.expireKey(account)
+		case scope == book.QuoteSwitch:
+			r.fireQuoteSwitch(account)
 		default:
 			r.fire(r.trader(account), deadline)
 		}
 	}
 	r.fireForSenders(d, r.time)
+	r.fireOtherQuoteSwitches(d)
 	var expired []unit.Address
 	for account := range r.book.Deadlines(d.shard, book.KeyExpiry, r.lastTime, r.time) {
 		expired = append(expired, account)

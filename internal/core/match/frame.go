@@ -98,6 +98,7 @@ type desk struct {
 	unsweptReviews []dueReview    // which must wait for a sweep
 	emptied        []*trader      // see isNewlyEmptied
 	switches       []block.Switch // for recordSwitches
+	lateQuoters    []unit.Address // for fireOtherQuoteSwitches
 	lostKeys       []*trader      // those that have lost a key in this block, and whose review must wait
 	dying          []book.Handle  // for markDead
 	examined       int            // orders that have been tested for being dead

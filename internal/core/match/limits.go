@@ -24,7 +24,7 @@ type limits struct {
 	// blocks, or when a taker meets them; none can fill.
 	expiries int
 	// sweeps is how many orders are swept out after wide cancels and dead-man switches, and tied how
-	// many with the positions that the block closes. The account that uses up either room is
+	// many with the positions that the block closes or the quotes that it pulls. The account that uses up either room is
 	// swept too. Any others stay in the book, dead: see sweep.go.
 	sweeps, tied int
 	// sweepsEach is how many of one account's orders a sweep removes in a block, since one goroutine does

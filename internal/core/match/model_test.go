@@ -44,6 +44,8 @@ type model struct {
 
 	replacements []*modelOrder // all that have joined the queue
 	incoming     []*modelOrder // all of the block's actions
+	quoteFills   []quoteFill   // of the present taker
+	isTrial      bool
 	beyondRate   []*modelOrder // that have passed all the same
 
 	completed []*modelOrder  // orders in brackets whose fill settleExits has yet to follow
@@ -106,6 +108,7 @@ type person struct {
 	renewed    bool // in this block
 	deadline   unit.Time
 	shrunk     map[unit.ID]unit.Lots // the most that each order may fill
+	quoter
 }
 
 type wideCancel struct {
@@ -459,6 +462,14 @@ func (m *model) cancel(o *modelOrder) {
 		if code := m.cancelOrder(x.Account, a.Target, refusal.None); code != refusal.None && c.fresh() {
 			m.answer(x, code)
 		}
+	case a.Kind == envelope.Quote:
+		if code := m.quote(x); c.fresh() {
+			m.answer(x, code)
+		}
+	case a.Kind == envelope.CancelQuotesAfter || a.Kind == envelope.Protect:
+		if c.fresh() {
+			m.answer(x, m.setForQuotes(x))
+		}
 	case a.Kind == envelope.Shrink:
 		if code := m.shrink(x, c); c.fresh() {
 			m.answer(x, code)
@@ -579,6 +590,7 @@ func (m *model) renew(x *signed) refusal.Code {
 
 func (m *model) sweep() {
 	for a, p := range m.people {
+		m.fireQuoteSwitch(a)
 		if p.deadline != 0 && p.deadline <= m.Time {
 			m.cancelWide(wideCancel{a, unit.ID(p.deadline), envelope.Action{Kind: envelope.CancelAll}, refusal.DeadMan}, granted)
 			p.deadline = 0
@@ -589,6 +601,8 @@ func (m *model) sweep() {
 		for _, o := range m.ordersOf(swept.account) {
 			if i := slices.IndexFunc(m.sweeps, func(w wideCancel) bool { return w.reaches(o) }); i >= 0 {
 				m.settle(o, block.Cancelled, m.sweeps[i].reason)
+			} else if reason := m.quoteEnd(o); reason != refusal.None {
+				m.settle(o, block.Cancelled, reason)
 			}
 		}
 	}
@@ -687,6 +701,9 @@ func (m *model) useID(o *modelOrder) (goesOn bool) {
 		m.settle(o, block.Cancelled, refusal.DeadMan)
 	case len(reaching) > 0:
 		m.settle(o, block.Cancelled, refusal.None)
+	case m.quoteEnd(o) != refusal.None:
+		m.seen["quote overtaken"]++
+		m.settle(o, block.Cancelled, m.quoteEnd(o))
 	case c == throttled && !m.passesBeyondRate(o):
 		m.settle(o, block.Dropped, refusal.RateLimited)
 	case m.meetsLateCancel(o):
@@ -739,6 +756,12 @@ func (m *model) placeFirst(isOfKind func(*modelOrder) bool) {
 
 func (m *model) place(o *modelOrder) {
 	o.claimed = true
+	if m.quoteEnd(o) != refusal.None {
+		m.seen["pulled before its turn"]++
+		m.approved = slices.DeleteFunc(m.approved, func(other *modelOrder) bool { return other == o })
+		m.settle(o, block.Cancelled, refusal.Protection)
+		return
+	}
 	if i := slices.Index(m.approved, o); i >= 0 {
 		m.approved = slices.Delete(m.approved, i, i+1)
 		if len(m.crossing(o.Market, o.Side, o.Price)) == 0 {
@@ -892,6 +915,7 @@ func (m *model) take(o *modelOrder) refusal.Code {
 	}
 	// Try it on a copy of everything, and then for real if it worked.
 	trial, taker, mark := *m, *o, m.draft.Mark()
+	trial.isTrial = true
 	trial.orders, trial.outcomes, trial.poorer = nil, map[unit.Address][]block.Outcome{}, map[unit.Address]bool{}
 	trial.crumbs, trial.crumbsDropped = maps.Clone(m.crumbs), 0
 	trial.reserves, trial.takersReserves = maps.Clone(m.reserves), maps.Clone(m.takersReserves)
@@ -912,6 +936,7 @@ func (m *model) take(o *modelOrder) refusal.Code {
 }
 
 func (m *model) trade(o *modelOrder, makers []*modelOrder) (met int, stop refusal.Code) {
+	defer m.protect()
 	steps := 0
 	for maker, cost := range m.inTheWay(o, makers, &steps) {
 		if steps+cost > m.room.steps && !o.armed {
@@ -1003,6 +1028,7 @@ func (m *model) evict(maker *modelOrder, taker unit.Address) bool {
 }
 
 func (m *model) fill(maker *modelOrder, size unit.Lots, whole bool) {
+	m.quoteFills = append(m.quoteFills, quoteFill{maker, size})
 	m.poorer[maker.x.Account] = true
 	asked := maker.x.Action.Order.Size
 	if maker.filled += size; maker.filled == maker.Size && (maker.Size == asked || asked == envelope.WholePosition || !maker.ReduceOnly) {
@@ -1017,6 +1043,7 @@ func (m *model) liquidate(l *ledger.Liquidation) {
 		return
 	}
 	defer m.settleExits()
+	defer m.protect()
 	m.poorer[l.Account] = true
 	for steps, maker := range m.side(l.Market, l.Side.Opposite()) {
 		if steps == m.room.steps || !l.Wants() || !l.Side.Accepts(l.Limit, maker.Price) { // each fill sets a new limit

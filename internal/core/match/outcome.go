@@ -158,6 +158,10 @@ func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead 
 		return death{block.Dropped, refusal.PositionClosed}, true
 	case s.wasEmptied && unit.ID(r.book.Arrival(h)) < s.limits[book.Emptied]:
 		return death{block.Dropped, refusal.TooManyOrders}, true
+	case s.hasQuotes:
+		if reason, dead := r.quoteDeath(s, h, o); dead {
+			return death{block.Cancelled, reason}, true
+		}
 	}
 	return death{}, false
 }

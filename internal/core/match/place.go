@@ -13,9 +13,10 @@ import (
 // A placer lets orders meet the book, and rests what is left of them.
 type placer struct {
 	*frame
-	capacity *capacity
-	exits    *exitKeeper
-	walker   *walker
+	capacity  *capacity
+	exits     *exitKeeper
+	walker    *walker
+	protector *protector
 }
 
 // A placement is an order in an envelope, waiting for the cancels to finish. It has a copy
@@ -60,16 +61,21 @@ func (p *placement) excerpt(s *scratch) envelope.Excerpt {
 func (r *placer) takeTurn(q queuedTurn) {
 	d, t := r.turnOf(q)
 	staged := &t.staged
-	if t.approved() && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
+	p := &d.placements[t.placement]
+	wasPulled := r.protector.wasPulled(p)
+	if t.approved() && !wasPulled && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
 		r.book.Arrive(staged)
 		d.rested = grow.Append(d.rested, t.placement)
 		return
 	}
-	p := &d.placements[t.placement]
 	if t.approved() { // it was approved only to rest, so it starts again like any other
 		r.book.Unstage(staged)
 		p.trader.discountOutcome()
 		*staged = book.Staged{}
+	}
+	if wasPulled {
+		r.conclude(p, block.Cancelled, refusal.Protection)
+		return
 	}
 	r.settle(p, r.enter(p))
 	if r.exits.unsettled {

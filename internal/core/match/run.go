@@ -20,6 +20,7 @@ type run struct {
 	capacity   *capacity
 	sweeper    *sweeper
 	switches   *switchKeeper
+	protector  *protector
 	impact     *impactMeter
 	forecaster *forecaster
 	accounts   *accountActor
@@ -58,14 +59,15 @@ func newRun(f *frame) *run {
 	r.capacity = &capacity{frame: f}
 	r.sweeper = &sweeper{frame: f}
 	r.switches = &switchKeeper{frame: f, ids: r.ids, sweeper: r.sweeper}
+	r.protector = &protector{frame: f, ids: r.ids, sweeper: r.sweeper}
 	r.impact = &impactMeter{frame: f, sweeper: r.sweeper}
 	r.forecaster = &forecaster{frame: f}
 	r.accounts = &accountActor{frame: f, ids: r.ids}
 	r.exits = &exitKeeper{frame: f, sweeper: r.sweeper}
-	r.cancels = &canceller{frame: f, ids: r.ids, sweeper: r.sweeper, switches: r.switches, accounts: r.accounts}
+	r.cancels = &canceller{frame: f, ids: r.ids, sweeper: r.sweeper, switches: r.switches, accounts: r.accounts, protector: r.protector}
 	r.prechecks = &prechecker{frame: f, ids: r.ids, forecaster: r.forecaster, cancels: r.cancels}
-	r.walker = &walker{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits}
-	r.placer = &placer{frame: f, capacity: r.capacity, exits: r.exits, walker: r.walker}
+	r.walker = &walker{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits, protector: r.protector}
+	r.placer = &placer{frame: f, capacity: r.capacity, exits: r.exits, walker: r.walker, protector: r.protector}
 	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
 	r.liquidator = &liquidator{frame: f, exits: r.exits, walker: r.walker}
 	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches}

@@ -95,7 +95,7 @@ func (s *script) start(d *datadriven.TestData) {
 	l := &s.matcher.limits
 	for name, field := range map[string]*int{"trades": &l.trades, "steps": &l.steps, "wasted": &l.wasted, "expiries": &l.expiries, "stranded": &l.stranded,
 		"trigger-steps": &l.triggerSteps, "slice-steps": &l.sliceSteps, "actions": &l.actions, "strangers": &l.strangers,
-		"crumbs": &l.crumbs, "room-to-clear": &l.roomToClear, "sweeps": &l.sweeps, "reviews": &l.reviews} {
+		"crumbs": &l.crumbs, "room-to-clear": &l.roomToClear, "sweeps": &l.sweeps, "tied": &l.tied, "firings": &l.firings, "reviews": &l.reviews} {
 		d.MaybeScanArgs(s.t, name, field)
 	}
 }
@@ -215,6 +215,12 @@ func (s *script) action(verb string, f []string) envelope.Action {
 		return envelope.Action{Kind: envelope.Cancel, Target: s.id(f[0])}
 	case "shrink":
 		return envelope.Action{Kind: envelope.Shrink, Target: s.id(f[0]), Order: envelope.Order{Size: unit.Lots(s.number(f[1]))}}
+	case "quote":
+		return envelope.Action{Kind: envelope.Quote, Order: envelope.Order{Market: unit.Market(s.number(f[0]))}}
+	case "cancel-quotes-after":
+		return envelope.Action{Kind: envelope.CancelQuotesAfter, Deadline: s.now() + unit.Time(s.number(f[0]))*unit.Second}
+	case "protect":
+		return envelope.Protection{Limit: unit.Micros(s.number(f[0])) * unit.USD, Window: unit.Time(s.number(f[1])) * unit.Second}.Action()
 	case "with":
 		a := envelope.Action{Kind: envelope.WithOptions}
 		for _, name := range f {

@@ -43,6 +43,7 @@ type sweep struct {
 	highest                unit.ID      // no order from this ID on is dead
 	hasNames, hasPositions bool
 	wasEmptied             bool
+	hasQuotes              bool
 
 	orders      int  // how many were dead when they were last counted
 	hasNewCause bool // this block has raised a limit
@@ -88,6 +89,8 @@ func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 		s.all, s.reason = limit, refusal.None
 	case scope == book.DeadMan && limit > s.all:
 		s.all, s.reason = limit, refusal.DeadMan
+	case scope.IsOfQuotes():
+		s.hasQuotes = true
 	case scope.IsNamed():
 		s.hasNames = true
 	case scope.IsClosed():
@@ -136,6 +139,7 @@ func (r *sweeper) carriedSweepOver(h book.Handle) *sweep {
 	s := newSweep()
 	for _, scope := range []book.Scope{
 		book.Everything, book.DeadMan, book.InMarket(o.Market), book.Named(r.book.ClientID(h)), book.Closed(o.Market, o.TiedTo), book.Emptied,
+		book.Pulled, book.QuoteSwitch, book.QuotesIn(o.Market),
 	} {
 		if limit := r.book.SweepNote(owner, scope); limit != 0 {
 			s.raise(scope, limit)

@@ -18,6 +18,7 @@ type walker struct {
 	sweeper    *sweeper
 	forecaster *forecaster
 	exits      *exitKeeper
+	protector  *protector
 
 	evicted int     // resting orders that takers have removed without a fill
 	met     int     // resting orders that the present walk has met
@@ -178,6 +179,7 @@ func (r *walker) applySteps() {
 		t := s.owner
 		if s.size > 0 {
 			t.mayBePoorer = true
+			r.protector.noteFill(t, s.maker, s.size)
 		} else {
 			r.evicted++
 		}
@@ -188,6 +190,7 @@ func (r *walker) applySteps() {
 			r.end(t, s.maker, s.status, s.reason)
 		}
 	}
+	r.protector.pullTripped()
 }
 
 // An arrival is an order that takes.

@@ -26,6 +26,7 @@ type trader struct {
 	hasApproved bool   // one of them has been approved
 	setSwitch   bool   // it has set its dead-man switch
 	mayBePoorer bool   // it has had a fill of any kind, or has sent money
+	isTripped   bool   // the present taker has brought it to the limit of its protection
 
 	takes      bool  // one of its placements is likely to trade
 	tradeShare share // of the placements' room for trades

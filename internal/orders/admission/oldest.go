@@ -86,7 +86,7 @@ func (o *openOrders) hasOlderOrder(t target) bool {
 		}
 		id, isInUse := o.named[t.orders]
 		return isInUse && id < t.id
-	case envelope.CancelMarket, envelope.CancelAll:
+	case envelope.CancelMarket, envelope.Quote, envelope.CancelAll:
 		markets := o.byMarket[t.account].filed()
 		for i := range markets {
 			isReached := t.kind == envelope.CancelAll || markets[i].market == t.market

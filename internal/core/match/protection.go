@@ -1,0 +1,110 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A protector counts the fills of the quotes of accounts that have asked for that, and pulls the quotes of those that reach their limit.
+type protector struct {
+	*frame
+	ids     *idKeeper
+	sweeper *sweeper
+
+	tripped   []*trader // by the present taker
+	hasPulled bool      // in this block
+}
+
+// The keys of an account's memos of protection.
+const (
+	limitKey unit.ID = iota
+	windowKey
+	pauseKey
+	windowEndKey
+	tallyKey
+)
+
+func (r *protector) memo(t *trader, key unit.ID) int64 {
+	return r.book.Memo(t.Account, book.Protection, key)
+}
+
+// protect sets a trader's protection, unless a later setting overtook this one. It lasts as long as an order can,
+// and not for ever, or one deposit that was passed from account to account could leave one in each.
+func (r *protector) protect(t *trader, id unit.ID, p envelope.Protection) refusal.Code {
+	switch {
+	case !p.IsValid():
+		return refusal.BadRequest
+	case id < r.book.Marked(t.Account, book.Protected):
+		return refusal.Replaced
+	}
+	r.book.Mark(t.Account, book.Protected, id)
+	until := id + unit.ID(r.genesis.Rules.MaxSpan())
+	r.book.SetMemo(t.Account, book.Protection, limitKey, int64(p.Limit), until)
+	r.book.SetMemo(t.Account, book.Protection, windowKey, int64(p.Window), until)
+	r.book.SetMemo(t.Account, book.Protection, pauseKey, int64(p.Pause), until)
+	return refusal.None
+}
+
+// noteFill counts a fill of a resting order. A window begins with the first fill after the last window's end.
+func (r *protector) noteFill(t *trader, h book.Handle, size unit.Lots) {
+	limit := r.memo(t, limitKey)
+	if limit == 0 {
+		return
+	}
+	o, _ := r.book.Order(h)
+	if !tagged(o.Tag).isQuote() || t.isTripped {
+		return
+	}
+	end, tally := r.memo(t, windowEndKey), r.memo(t, tallyKey)
+	if int64(r.time) >= end {
+		end, tally = int64(r.time)+r.memo(t, windowKey), 0
+	}
+	value, _ := r.genesis.Markets[o.Market].Notional(o.Price, size) // which fits, as its whole order did
+	if tally += int64(value); tally >= limit {
+		t.isTripped = true
+		r.tripped = append(r.tripped, t)
+		end, tally = 0, 0
+	}
+	r.book.SetMemo(t.Account, book.Protection, windowEndKey, end, unit.ID(end))
+	r.book.SetMemo(t.Account, book.Protection, tallyKey, tally, unit.ID(end))
+}
+
+// pullTripped ends the quotes of the accounts that the last taker has brought to their limits.
+func (r *protector) pullTripped() {
+	for _, t := range r.tripped {
+		t.isTripped = false
+		r.pull(t)
+	}
+	r.tripped = r.tripped[:0]
+}
+
+// pull reaches every ID that a block could have taken so far. If the block has no more room, the quotes are dead until they are swept.
+func (r *protector) pull(t *trader) {
+	r.hasPulled = true
+	limit := max(r.newest, unit.ID(r.time)+unit.ID(r.memo(t, pauseKey))) + 1
+	r.ids.mark(t, book.Pulled, limit)
+	if r.room.tied <= 0 {
+		t.kill(book.Pulled, limit)
+		r.sweeper.mayHoldDeadOrders = true
+		return
+	}
+	r.room.tied -= t.OpenCount()
+	for h := range t.Before(limit) {
+		// An approved order that has yet to arrive is left for its turn.
+		if o, _ := r.book.Order(h); tagged(o.Tag).isQuote() && r.book.Arrival(h) <= r.book.Arrivals() {
+			r.end(t, h, block.Cancelled, refusal.Protection)
+		}
+	}
+}
+
+// wasPulled reports whether a placement is a quote that has been pulled while it waited for its turn.
+func (r *protector) wasPulled(p *placement) bool {
+	if !r.hasPulled {
+		return false
+	}
+	_, isEnded := r.quoteOvertaken(p.trader, p.id, &p.order)
+	return isEnded
+}

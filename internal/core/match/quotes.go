@@ -1,0 +1,77 @@
+package match
+
+// A quote is a post-only order that is no guard. A mass quote, a switch and a protection each end quotes alone,
+// so none of them can take a position's stops away. Like any wide cancel they reach the orders below an ID.
+
+import (
+	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (t Terms) isQuote() bool { return t.TimeInForce == envelope.PostOnly && !t.isGuard() }
+
+// quoteEnd says whether a quote with that ID has been ended, and why, given the limit in each scope.
+func quoteEnd(id unit.ID, market unit.Market, limitIn func(book.Scope) unit.ID) (reason refusal.Code, isEnded bool) {
+	switch {
+	case id < limitIn(book.Pulled):
+		return refusal.Protection, true
+	case id < limitIn(book.QuoteSwitch):
+		return refusal.DeadMan, true
+	case id < limitIn(book.QuotesIn(market)):
+		return refusal.Replaced, true
+	}
+	return refusal.None, false
+}
+
+// quoteOvertaken is quoteEnd for an order on its way.
+func (r *frame) quoteOvertaken(t *trader, id unit.ID, o *envelope.Order) (reason refusal.Code, isEnded bool) {
+	if !TermsOf(o).isQuote() {
+		return refusal.None, false
+	}
+	return quoteEnd(id, o.Market, func(scope book.Scope) unit.ID { return r.book.Marked(t.Account, scope) })
+}
+
+// quoteDeath is quoteEnd for an order in the book, by its account's sweep.
+func (r *frame) quoteDeath(s *sweep, h book.Handle, listed book.Listing) (reason refusal.Code, isEnded bool) {
+	if reason, isEnded = quoteEnd(listed.ID, listed.Market, func(scope book.Scope) unit.ID { return s.limits[scope] }); !isEnded {
+		return refusal.None, false
+	}
+	o, _ := r.book.Order(h)
+	return reason, tagged(o.Tag).isQuote()
+}
+
+// setQuoteDeadline is setDeadline for the switch that reaches quotes alone. Only the book keeps it.
+func (r *switchKeeper) setQuoteDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
+	if code := r.checkDeadline(t, book.QuoteRenewal, id, deadline); code != refusal.None {
+		return code
+	}
+	r.book.Mark(t.Account, book.QuoteRenewal, id)
+	r.book.SetDeadline(t.Account, book.QuoteSwitch, deadline)
+	if deadline != 0 && deadline <= r.time {
+		t.desk.lateQuoters = append(t.desk.lateQuoters, t.Address())
+	}
+	return refusal.None
+}
+
+// fireQuoteSwitch fires an account's switch for quotes, if it is due.
+func (r *switchKeeper) fireQuoteSwitch(account unit.Address) {
+	t := r.trader(account)
+	if deadline := r.book.Deadline(t.Account, book.QuoteSwitch); deadline != 0 && deadline <= r.time {
+		r.book.SetDeadline(t.Account, book.QuoteSwitch, 0)
+		r.ids.mark(t, book.QuoteSwitch, unit.ID(deadline))
+		t.kill(book.QuoteSwitch, unit.ID(deadline))
+	}
+}
+
+// fireOtherQuoteSwitches fires those that are due after the block's room for switches has run out. None is left to lapse.
+func (r *switchKeeper) fireOtherQuoteSwitches(d *desk) {
+	due := d.lateQuoters // whose deadlines may be from before the last block
+	for account := range r.book.Deadlines(d.shard, book.QuoteSwitch, r.lastTime, r.time) {
+		due = append(due, account)
+	}
+	for _, account := range due {
+		r.fireQuoteSwitch(account)
+	}
+}
