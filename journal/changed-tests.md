@@ -872,3 +872,7 @@ No older workload changed its seed or timing. Three name new lies for those whos
 | The thief's TWAP in a settled market; its recorded game without decrees | Narrow. The seed and the game are as they were |
 | The stand-in release's second patch | It sets the same fees again. The assertions are unchanged |
 | A flood past the throttled IDs; spent credit; held stops; the largest block; the storm's snapshot | They follow new rules, or are stricter |
+| The matcher's model and the thief, for amendments and mass quotes (read, not run) | They learn the new actions under seeds of their own. Old traffic is unchanged, and only a reduce-only order could be smaller than signed in it |
+| The tests of the guides, the alerts, the map and the open bugs; the matcher under the race detector (read, not run) | They follow moved pages, or run at another moment. The list of open bugs is checked more strictly |
+
+That reviewer's own restorations have been checked by nobody else.
