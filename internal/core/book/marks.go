@@ -35,10 +35,11 @@ var (
 	OlderNoops = Scope{kind: 20} // only lasting, and set only by protocol 1: the highest ID voided by a noop that has lost its own mark
 	LastExcess = Scope{kind: 30} // the highest ID that has a mark in an Excess scope
 
-	QuoteSwitch  = Scope{kind: 40} // DeadMan, for the switch that reaches quotes alone
-	QuoteRenewal = Scope{kind: 41} // the last setting of that switch
-	Protected    = Scope{kind: 42} // the last setting of the account's protection
-	Pulled       = Scope{kind: 43} // the ID below which that protection has pulled its quotes
+	QuoteSwitch    = Scope{kind: 40} // DeadMan, for the switch that reaches quotes alone
+	QuoteRenewal   = Scope{kind: 41} // the last setting of that switch
+	Protected      = Scope{kind: 42} // the last setting of the account's protection
+	Pulled         = Scope{kind: 43} // the ID below which that protection has pulled its quotes
+	LatestOfQuotes = Scope{kind: 45} // the highest of its marks that reach quotes alone
 )
 
 const (

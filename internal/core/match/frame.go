@@ -70,6 +70,7 @@ type desk struct {
 	turns       []turn
 	turnsQueued int
 	prechecked  bool
+	clearance   clearance             // the last that isClear has worked out
 	passedOver  marketSets            // where the present pass has left an order of each trader
 	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
 	demands     []demand              // by demandIndex

@@ -123,4 +123,8 @@ func (r *idKeeper) markExcess(t *trader) {
 func (r *idKeeper) mark(t *trader, scope book.Scope, id unit.ID) {
 	r.book.Mark(t.Account, scope, id)
 	t.marked = max(t.marked, id)
+	if scope.IsOfQuotes() {
+		r.book.Mark(t.Account, book.LatestOfQuotes, id)
+		t.quotesMarked = max(t.quotesMarked, id)
+	}
 }

@@ -99,6 +99,9 @@ func (r *prechecker) useID(p *placement) {
 	if !p.claimed {
 		c = r.ids.claim(p.trader, p.id)
 	}
+	if c == granted && r.isClear(p) {
+		return
+	}
 	switch reason, overtaken := r.cancels.overtaken(p.trader, p.id, &p.order); {
 	case !c.fresh():
 		p.concluded = true

@@ -27,10 +27,39 @@ func quoteEnd(id unit.ID, market unit.Market, limitIn func(book.Scope) unit.ID) 
 
 // quoteOvertaken is quoteEnd for an order on its way.
 func (r *frame) quoteOvertaken(t *trader, id unit.ID, o *envelope.Order) (reason refusal.Code, isEnded bool) {
-	if !TermsOf(o).isQuote() {
+	if id >= t.quotesMarked || !TermsOf(o).isQuote() {
 		return refusal.None, false
 	}
 	return quoteEnd(id, o.Market, func(scope book.Scope) unit.ID { return r.book.Marked(t.Account, scope) })
+}
+
+// A clearance says from which ID on no mark reaches one trader's orders in one market, unless they have a client ID.
+type clearance struct {
+	trader *trader
+	market unit.Market
+	from   unit.ID
+}
+
+// isClear reports whether no cancel can have overtaken a placement, as far as is cheap to tell. The levels of a mass quote
+// lie below the marks of their account's later ones, and would each look up the same marks. It is for after the cancels.
+func (r *prechecker) isClear(p *placement) bool {
+	t, o := p.trader, &p.order
+	if p.id >= t.quotesMarked || p.Request != nil || o.ClientID != (unit.ClientID{}) {
+		return false
+	}
+	c := &t.desk.clearance
+	if c.trader != t || c.market != o.Market {
+		*c = clearance{trader: t, market: o.Market}
+		for _, scope := range [...]book.Scope{
+			book.Everything, book.DeadMan, book.InMarket(o.Market), book.Named(o.ClientID), book.Pulled, book.QuoteSwitch, book.QuotesIn(o.Market),
+		} {
+			c.from = max(c.from, r.book.Marked(t.Account, scope))
+		}
+		if r.book.CountAwaited(t.Account) > 0 {
+			c.from = unit.MaxID + 1
+		}
+	}
+	return p.id >= c.from
 }
 
 // quoteDeath is quoteEnd for an order in the book, by its account's sweep.

@@ -11,15 +11,16 @@ import (
 // A trader is an account for the length of one run.
 type trader struct {
 	*book.Account
-	desk       *desk
-	funds      *ledger.Trader // nil until asked for, or if the ledger has no such account
-	number     uint32         // in the desk's roster
-	outcomes   uint32
-	marked     unit.ID   // its highest mark: no ID above it needs to look at the others
-	throttle   unit.ID   // IDs up to it count as used
-	lastExcess unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
-	overflow   []unit.ID // the IDs used beyond its rate in this block
-	sweep      *sweep    // nil unless some of its orders may be dead
+	desk         *desk
+	funds        *ledger.Trader // nil until asked for, or if the ledger has no such account
+	number       uint32         // in the desk's roster
+	outcomes     uint32
+	marked       unit.ID   // its highest mark: no ID above it needs to look at the others
+	quotesMarked unit.ID   // likewise, of those that reach quotes alone
+	throttle     unit.ID   // IDs up to it count as used
+	lastExcess   unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
+	overflow     []unit.ID // the IDs used beyond its rate in this block
+	sweep        *sweep    // nil unless some of its orders may be dead
 
 	placing     uint32 // the weight of its placements, until the first is checked
 	roomForAll  bool   // its limit of open orders would allow them all
@@ -51,6 +52,7 @@ func (r *frame) trader(address unit.Address) *trader {
 		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
 			t.throttle = r.book.Marked(t.Account, book.Throttle)
 			t.lastExcess = r.book.Marked(t.Account, book.LastExcess)
+			t.quotesMarked = r.book.Marked(t.Account, book.LatestOfQuotes)
 		}
 		d.traders[address], d.roster = t, append(d.roster, t)
 		r.resumeSweep(t)
