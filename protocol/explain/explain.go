@@ -89,6 +89,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return fmt.Sprintf("an account may name %d subaccounts, each differently; choose another name, or rename one", eip712.MaxSubaccounts)
 	case is(envelope.Noop, refusal.RateLimited):
 		return "the account is over its rate, or has sent too many noops since its oldest open order; this one voids nothing, so cancel the order itself"
+	case is(envelope.Place, refusal.SelfTrade) && !a.Order.TimeInForce.Rests():
+		return "it stopped at an order of your own, as its options asked"
 	case is(envelope.Shrink, refusal.BadRequest):
 		return "an order that has a trigger, is reduce-only or is in a bracket cannot be shrunk; replace it"
 	case is(envelope.CancelAfter, refusal.BadRequest), is(envelope.CancelQuotesAfter, refusal.BadRequest):
@@ -183,7 +185,7 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.WouldCross:        "it is post-only and would have traded at once; price it behind the other side's best",
 	refusal.NoLiquidity:       "too little was on offer within its price; allow a worse price, or let it rest",
 	refusal.NothingToReduce:   "it is reduce-only, and there is no position left for it to reduce; check its side, or send it without reduce-only",
-	refusal.SelfTrade:         "it would have traded with another order of yours; keep your bids below your asks",
+	refusal.SelfTrade:         "a newer order of the same account would have traded with it; keep your bids below your asks",
 	refusal.BlockFull:         "the block was full; sign it again",
 	refusal.OrderClosed:       "that order has ended, or is too old ever to arrive; list the open orders",
 	refusal.Replaced:          "another order replaced it",
