@@ -5,8 +5,10 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -70,7 +72,19 @@ func (r *frame) heldSize(t *trader, id unit.ID, size unit.Lots) unit.Lots {
 // shrinkOnArrival applies the shrinks that have overtaken an order. A voter holds a fill-or-kill to its signed size.
 func (r *frame) shrinkOnArrival(p *placement) {
 	if p.id <= p.trader.marked && !TermsOf(&p.order).isGuard() && p.order.TimeInForce != envelope.FOK {
-		p.order.Size = r.heldSize(p.trader, p.id, p.order.Size)
+		r.lowerSize(p, r.heldSize(p.trader, p.id, p.order.Size))
+	}
+}
+
+// lowerSize amends an order that has yet to be placed. One that was signed too large keeps its size, and so
+// is dropped: a voter would refuse its every fill, so it could stand in the book at no risk.
+func (r *frame) lowerSize(p *placement, size unit.Lots) {
+	o := &p.order
+	if size >= o.Size || o.Size > ledger.MaxOrderLots || int(o.Market) >= len(r.genesis.Markets) {
+		return
+	}
+	if value, fits := r.genesis.Markets[o.Market].Notional(o.Price, o.Size); fits && value <= genesis.MaxMoney {
+		o.Size = size
 	}
 }
 
@@ -94,7 +108,7 @@ func (r *canceller) replaceWithWhatIsLeft(p placement, c claim) {
 	left, isKnown := r.leftOf(p.trader, p.order.Replaces)
 	code := r.cancelOrder(p.trader, p.order.Replaces, refusal.Replaced)
 	if isKnown {
-		p.order.Size = min(p.order.Size, left)
+		r.lowerSize(&p, left)
 		r.listReplacement(p, c, code)
 	} else if c.fresh() {
 		r.conclude(&p, block.Dropped, refusal.OrderClosed)

@@ -33,6 +33,11 @@ func (m *model) heldSize(o *modelOrder) unit.Lots {
 	return o.Size
 }
 
+func (m *model) hasGoodSize(o *modelOrder) bool {
+	code := m.draft.CheckOrder(m.draft.Trader(o.x.Account), o.x.ID(), &o.Order)
+	return code != refusal.BadSize && code != refusal.BadPrice && code != refusal.UnknownMarket
+}
+
 func (m *model) shrink(x *signed, c claim) refusal.Code {
 	p, target, size := m.person(x.Account), x.Action.Target, x.Action.Order.Size
 	held, isHeld := p.shrunk[target]

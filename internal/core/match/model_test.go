@@ -443,7 +443,7 @@ func (m *model) cancel(o *modelOrder) {
 		if o.options.Has(envelope.OnlyWhatIsLeft) {
 			if !isKnown {
 				code = refusal.OrderClosed
-			} else if left < o.Size {
+			} else if left < o.Size && m.hasGoodSize(o) {
 				o.Size = left
 				m.seen["held to what is left"]++
 			}
@@ -643,7 +643,7 @@ func (m *model) precheck() {
 		if !goesOn {
 			continue
 		}
-		if held := m.heldSize(o); held < o.Size && !o.isProtected() && o.TimeInForce != envelope.FOK {
+		if held := m.heldSize(o); held < o.Size && !o.isProtected() && o.TimeInForce != envelope.FOK && m.hasGoodSize(o) {
 			o.Size = held
 			m.seen["shrunk on its way"]++
 		}
