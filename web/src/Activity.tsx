@@ -1,5 +1,5 @@
 import { useState } from "react";
-import { activity } from "./data/activity";
+import { activity, type Entry } from "./data/activity";
 import { link } from "./data/route";
 import { useStore } from "./data/store";
 import { fixed } from "./parts/format";
@@ -7,7 +7,10 @@ import { fixed } from "./parts/format";
 /** What this tab has sent. Where there is no room for the list, each change shows for a few seconds as a toast. */
 export function Activity({ toasts = false }: { toasts?: boolean }) {
   const [opened] = useState(() => performance.now());
-  const entries = useStore(activity).filter((entry) => !toasts || entry.since > opened);
+  const [hidden, setHidden] = useState<Entry[]>([]);
+  const all = useStore(activity);
+  // An entry that changes is another object, and so shows again.
+  const entries = all.filter((entry) => !toasts || (entry.since > opened && !hidden.includes(entry)));
   return (
     <ol className={toasts ? "activity toasts" : "activity"} aria-label="Activity" aria-live="polite">
       {entries.map(({ key, what, stage, tone, detail, height }) => (
@@ -23,6 +26,11 @@ export function Activity({ toasts = false }: { toasts?: boolean }) {
               </a>
             )}
           </small>
+          {toasts && (
+            <button className="quiet" aria-label="Hide these notices" onClick={() => setHidden(all)}>
+              ✕
+            </button>
+          )}
         </li>
       ))}
     </ol>

@@ -24,6 +24,7 @@ import { NetworkPage } from "./network/NetworkPage";
 import { OpenDialog } from "./parts/Dialog";
 import { Guard } from "./parts/Guard";
 import { TradePage } from "./trade/TradePage";
+import { ReceiptPage } from "./wallet/Receipt";
 
 export function App({ site }: { site: Site }) {
   const [{ login, client }, setUser] = useState(() => userOf(site, savedLogin(site.genesis)));
@@ -71,12 +72,13 @@ const isTradePage = (page: string) => page === "trade" || page === "chart";
 
 function pageAt(page: string, [first = "", second = ""]: string[]) {
   const isNumber = (text: string) => /^\d{1,15}$/.test(text);
+  const isCount = isNumber(first) && Number(first) > 0;
   if (isTradePage(page)) return <TradePage name={first} chartFirst={page === "chart"} />;
   if (page === "portfolio") return <PortfolioPage />;
   if (page === "network") return <NetworkPage />;
-  if (page === "block" && isNumber(first)) return <BlockPage key={first} height={Number(first)} />;
-  if (page === "fill" && isNumber(first) && isNumber(second))
-    return <FillPage height={Number(first)} sequence={Number(second)} />;
+  if (page === "block" && isCount) return <BlockPage key={first} height={Number(first)} />;
+  if (page === "fill" && isCount && isNumber(second)) return <FillPage height={Number(first)} sequence={Number(second)} />;
+  if (page === "receipt" && isCount) return <ReceiptPage number={BigInt(first)} />;
   if (page === "account") return <AccountPage address={first.toLowerCase()} />;
   return <p className="notice">There is no such page.</p>;
 }

@@ -7,6 +7,7 @@ import { usePhone } from "./data/phone";
 import type { Answer } from "./data/poll";
 import { link, search } from "./data/route";
 import { useSession } from "./data/session";
+import { OwnValidatorBanner } from "./OwnValidator";
 import { fixed } from "./parts/format";
 import { useShortcut } from "./parts/shortcut";
 import sail from "./sail.svg";
@@ -63,6 +64,7 @@ export function Header({ page }: { page: string }) {
           <b>{trouble.title}</b> {trouble.text}
         </p>
       )}
+      {!head.problem && <OwnValidatorBanner />}
       {pause && (
         <p className="banner mild" role="status">
           <b>{pause.title}</b> {pause.text}
@@ -102,7 +104,9 @@ function Search() {
     event.preventDefault();
     const field = input.current!;
     const page = search(field.value.trim());
-    field.setCustomValidity(page ? "" : "Give a block (120), a fill (120.3) or an address (0x…).");
+    field.setCustomValidity(
+      page ? "" : "Give a block from 1 up (120), a fill (120.3), a receipt (receipt 7) or an address (0x…).",
+    );
     if (!field.reportValidity()) return;
     location.hash = page!;
     field.value = "";

@@ -1,7 +1,7 @@
 // Slips of the hand that would cost money.
 
 import { Key } from "@halyard-exchange/client";
-import { expect, type Page } from "@playwright/test";
+import { expect, type Locator, type Page } from "@playwright/test";
 import { type Devnet, draft, fact, fund, newest, place, rows, showTable, test } from "./devnet";
 
 test.use({ bots: false });
@@ -66,7 +66,7 @@ test("slips in orders", async ({ page, devnet }) => {
     await expect(rows(page, "open orders")).toHaveCount(3);
     // Both clicks are dated now, however long this machine takes to remove the first row.
     const clicks = await page.evaluateHandle(() => [1, 1].map((detail) => new MouseEvent("click", { bubbles: true, detail })));
-    const cancels = rows(page, "open orders").getByRole("button");
+    const cancels = rows(page, "open orders").getByRole("button", { name: "Cancel" });
     await cancels.first().evaluate((button, [click]) => button.dispatchEvent(click!), clicks);
     await expect(rows(page, "open orders")).toHaveCount(2);
     await cancels.first().evaluate((button, [, click]) => button.dispatchEvent(click!), clicks);
@@ -102,6 +102,38 @@ test("slips in orders", async ({ page, devnet }) => {
     await field(page, "Size").fill("0.01");
     await expect(page.getByText("Limit cannot be 0.")).toBeVisible();
     await expect(buy).toBeDisabled();
+  });
+
+  await test.step("a reduce-only stop beyond the liquidation price is not blamed on margin", async () => {
+    await page.getByRole("radio", { name: "Sell" }).check();
+    await page.getByRole("checkbox", { name: "Reduce only" }).check();
+    await field(page, "Trigger").fill("10000");
+    await field(page, "Limit").fill("");
+    await expect(page.getByText("Liquidation would come before this trigger.")).toBeVisible();
+  });
+
+  await test.step("Margin and Reduce, opened again, show what is on its way and send no more", async () => {
+    const margin = page.getByRole("button", { name: /^Adjust the margin of BTC/ });
+    const reduce = page.getByRole("button", { name: "Reduce BTC" });
+    const before = Number((await margin.innerText()).replace(/[$,]/g, ""));
+    const sendAndReopen = async (opener: Locator, what: string) => {
+      await primary(page).click();
+      await dialog.getByRole("button", { name: "Dismiss" }).click();
+      await opener.click();
+      await expect(dialog).toContainText(`Still on its way: ${what}`);
+      await expect(primary(page)).toBeDisabled();
+      await dialog.getByRole("button", { name: "Dismiss" }).click();
+    };
+    await margin.click();
+    await field(page, "Amount").fill("100");
+    await inHalt(devnet, async () => {
+      await sendAndReopen(margin, "Add $100.00 of BTC margin");
+      await reduce.click();
+      await dialog.getByRole("radio", { name: "Limit" }).check();
+      await field(page, "Size").fill("0.001");
+      await sendAndReopen(reduce, "Close 0.00100 BTC");
+    });
+    await expect(margin).toHaveText(`$${(before + 100).toFixed(2)}`);
   });
 });
 

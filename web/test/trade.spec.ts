@@ -63,6 +63,12 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
     await expect(newest(page)).toContainText(/Close BTC.*Filled.*✓ Block/);
     await expect(page.getByText("No open positions.")).toBeVisible();
   });
+
+  await test.step("the page warns against a reload, and names the other validators", async () => {
+    await expect(page.getByText("Do not reload.")).toBeVisible();
+    await page.getByRole("button", { name: "Other addresses" }).click();
+    await expect(page.getByRole("list", { name: "Other validators" }).getByRole("link")).toHaveText([1, 2, 3].map(devnet.url));
+  });
   // Chromium itself logs each request to the dead one, and no page can prevent that.
   expect(complaints.filter((line) => !(line.startsWith(devnet.url(0)) && line.includes("net::ERR_")))).toEqual([]);
 });

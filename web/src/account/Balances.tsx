@@ -1,6 +1,6 @@
-import type { api } from "@halyard-exchange/client";
+import { type api, parseMicros } from "@halyard-exchange/client";
 import { Fact, Facts } from "../parts/Facts";
-import { percent, usd } from "../parts/format";
+import { available, percent, usd } from "../parts/format";
 
 const WORRYING_RATIO = 0.7;
 
@@ -10,7 +10,7 @@ export function Balances({ account, layout }: { account: api.GetAccountResponse;
   return (
     <Facts layout={layout}>
       <Fact label="Equity">{usd(account.equity)}</Fact>
-      <Fact label="Available to trade">{usd(Number(account.free) > 0 ? account.free : 0)}</Fact>
+      <Fact label="Available to trade">{available(Number(account.free) > 0 ? parseMicros(account.free) : 0n)}</Fact>
       <Fact
         label="Cross margin ratio"
         hint="Maintenance margin over equity. Liquidation starts at 100%"

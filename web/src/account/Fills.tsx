@@ -1,31 +1,46 @@
 import type { Address, api } from "@halyard-exchange/client";
 import { memo } from "react";
-import { type Answer, narrow, ONCE, STEADY, usePoll } from "../data/poll";
+import { type Answer, ONCE, STEADY, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
-import { dateTime, priceOf, signed, sizeOf, tone, usd, words } from "../parts/format";
-import { Table } from "../parts/Table";
+import { asText } from "../parts/files";
+import { dateTime, isoTime, priceOf, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { isFinal, textOf } from "./finality";
-import { Gaps, LATEST } from "./History";
+import { type History, Paged } from "./Paged";
+
+const FILLS: History<api.AccountFill> = {
+  what: "fills",
+  empty: "No fills yet.",
+  headings: ["<Market", "<Side", "Price", "Size", "Fee", "Closed P&L", "<Role", "<Time", "Proof"],
+  periodMs: STEADY,
+  list: async (client, request, options) => {
+    const { fills, coverage } = await client.query.listAccountFills(request, options);
+    // A true fill that is listed twice must not count twice.
+    return { items: [...new Map(fills.map((fill) => [textOf(fill), fill])).values()], coverage };
+  },
+  columns: {
+    time: (fill) => isoTime(fill.time),
+    block: (fill) => fill.height,
+    sequence: (fill) => fill.sequence,
+    kind: (fill) => fill.kind,
+    market: (fill) => fill.market,
+    side: (fill) => fill.side,
+    role: (fill) => (fill.taker ? "taker" : "maker"),
+    price: (fill) => fill.price,
+    size: (fill) => fill.size,
+    fee: (fill) => fill.fee,
+    haircut: (fill) => fill.haircut,
+    closed_pnl: (fill) => fill.closedPnl,
+    order_id: (fill) => asText(fill.orderId),
+    client_id: (fill) => asText(fill.clientId),
+  },
+};
 
 export const Fills = memo(function Fills({ address }: { address: Address }) {
-  const page = usePoll(STEADY, (client, options) => client.query.listAccountFills({ account: address, range: LATEST }, options), [
-    address,
-  ]);
-  // A true fill that is listed twice must not count twice.
-  const fills = narrow(page, ({ fills }) => [...new Map(fills.map((fill) => [textOf(fill), fill])).values()]);
   return (
-    <>
-      <Table
-        what="fills"
-        answer={fills}
-        empty="No fills yet."
-        headings={["<Market", "<Side", "Price", "Size", "Fee", "Closed P&L", "<Role", "<Time", "Proof"]}
-      >
-        {(fill) => <Row key={textOf(fill)} address={address} fill={fill} />}
-      </Table>
-      <Gaps coverage={page.data?.coverage} />
-    </>
+    <Paged history={FILLS} address={address}>
+      {(fill) => <Row key={textOf(fill)} address={address} fill={fill} />}
+    </Paged>
   );
 });
 

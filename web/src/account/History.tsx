@@ -1,121 +1,162 @@
+// An account's past orders, funding and transfers.
+
 import type { Address, api } from "@halyard-exchange/client";
-import { narrow, SLOW, STEADY, usePoll } from "../data/poll";
+import { useState } from "react";
+import { SLOW, STEADY } from "../data/poll";
 import { explain } from "../data/problem";
 import { useSession } from "../data/session";
 import { AccountLink } from "../parts/AccountLink";
 import { openDialog } from "../parts/Dialog";
-import { dateTime, percent, signed, sizeOf, tone, usd, words } from "../parts/format";
-import { Table } from "../parts/Table";
-import { ReceiptDialog } from "../wallet/Money";
+import { Check } from "../parts/Field";
+import { asText } from "../parts/files";
+import { dateTime, isoTime, percent, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { ReceiptDialog } from "../wallet/Receipt";
 import { ORDER_HEADINGS, OrderCells } from "./OpenOrders";
+import { type History, MAX_PAGE_ROWS, Paged } from "./Paged";
 
-/** The newest entries of a history. */
-export const LATEST = { limit: 50 };
-
-const GAPS: Record<string, string> = {
-  missed: "This validator missed some blocks, so entries may be missing.",
-  trailing: "This validator's history is behind, so the newest entries may be missing.",
-  pruned: "This validator does not keep older entries.",
-  unfilled_pruned: "This validator does not keep older orders that never filled.",
-  book_reset: "The book was reset. Orders that were open then are not listed.",
+const ORDERS: History<api.Order> = {
+  what: "past orders",
+  empty: "No order has ended yet.",
+  headings: [...ORDER_HEADINGS, "Outcome"],
+  periodMs: STEADY,
+  list: async (client, request, options) => {
+    const { orders, coverage } = await client.query.listOrders(request, options);
+    // An order that its cancel overtook has no terms to show.
+    return { items: orders.filter((order) => order.market), coverage };
+  },
+  columns: {
+    time: (order) => isoTime(order.time),
+    block: (order) => order.height,
+    order_id: (order) => asText(order.id),
+    client_id: (order) => asText(order.clientId),
+    market: (order) => order.market,
+    side: (order) => order.side,
+    price: (order) => order.price,
+    size: (order) => order.size,
+    filled: (order) => order.filled,
+    type: (order) => (order.schedule ? "twap" : order.timeInForce),
+    reduce_only: (order) => order.reduceOnly,
+    trigger: (order) => order.trigger,
+    trigger_price: (order) => order.triggerPrice,
+    status: (order) => order.status,
+    reason: (order) => order.reason,
+  },
 };
-
-/** Whether a page lacks blocks that the validator should have, so that its sums and its newest entries may be wrong. */
-export const lacksBlocks = (coverage?: api.Coverage) =>
-  coverage?.gaps.some(({ cause }) => cause === "missed" || cause === "trailing") ?? false;
-
-/** Says what a page of history is known to lack. */
-export function Gaps({ coverage }: { coverage?: api.Coverage }) {
-  const notes = new Set([
-    ...(coverage?.gaps ?? []).map((gap) => GAPS[gap.cause]),
-    coverage?.next.length ? "Only the newest are shown." : undefined,
-  ]);
-  const text = [...notes].filter(Boolean).join(" ");
-  return text && <p className="note gaps">{text}</p>;
-}
 
 export function OrderHistory({ address }: { address: Address }) {
   const { client } = useSession();
-  const page = usePoll(STEADY, (client, options) => client.query.listOrders({ account: address, range: LATEST }, options), [
-    address,
-  ]);
-  // An order that its cancel overtook has no terms to show.
-  const orders = narrow(page, ({ orders }) => orders.filter((order) => order.market));
   return (
-    <>
-      <Table what="past orders" answer={orders} empty="No order has ended yet." headings={[...ORDER_HEADINGS, "Outcome"]}>
-        {(order) => (
-          <tr key={order.id}>
-            <OrderCells market={client.market(order.market)} order={order} />
-            <td title={order.reason && explain(order.reason)}>
-              {words(order.status)} <small>{order.reason.replaceAll("_", " ")}</small>
-            </td>
-          </tr>
-        )}
-      </Table>
-      <Gaps coverage={page.data?.coverage} />
-    </>
+    <Paged history={ORDERS} address={address}>
+      {(order) => (
+        <tr key={order.id}>
+          <OrderCells market={client.market(order.market)} order={order} />
+          <td title={order.reason && explain(order.reason)}>
+            {words(order.status)} <small>{order.reason.replaceAll("_", " ")}</small>
+          </td>
+        </tr>
+      )}
+    </Paged>
   );
 }
+
+const FUNDING: History<api.Funding> = {
+  what: "funding payments",
+  empty: "No funding has been paid or received yet.",
+  headings: ["<Market", "<Time", "Position", "Rate", "Payment"],
+  periodMs: SLOW,
+  list: async (client, request, options) => {
+    const { funding, coverage } = await client.query.listFunding(request, options);
+    return { items: funding, coverage };
+  },
+  columns: {
+    time: (payment) => isoTime(payment.time),
+    block: (payment) => payment.height,
+    market: (payment) => payment.market,
+    position: (payment) => payment.position,
+    index_price: (payment) => payment.indexPrice,
+    rate: (payment) => payment.rate,
+    amount: (payment) => payment.amount,
+  },
+};
 
 export function Funding({ address }: { address: Address }) {
   const { client } = useSession();
-  const page = usePoll(SLOW, (client, options) => client.query.listFunding({ account: address, range: LATEST }, options), [
-    address,
-  ]);
   return (
-    <>
-      <Table
-        what="funding payments"
-        answer={narrow(page, ({ funding }) => funding)}
-        empty="No funding has been paid or received yet."
-        headings={["<Market", "<Time", "Position", "Rate", "Payment"]}
-      >
-        {(payment) => (
-          <tr key={`${payment.height} ${payment.market}`}>
-            <td className="left">{payment.market}</td>
-            <td className="left">{dateTime(payment.time)}</td>
-            <td>{sizeOf(client.market(payment.market), payment.position)}</td>
-            <td>{percent(payment.rate, 4)}</td>
-            <td className={tone(payment.amount)}>{signed(usd(payment.amount, 4))}</td>
-          </tr>
-        )}
-      </Table>
-      <Gaps coverage={page.data?.coverage} />
-    </>
+    <Paged history={FUNDING} address={address}>
+      {(payment) => (
+        <tr key={`${payment.height} ${payment.market}`}>
+          <td className="left">{payment.market}</td>
+          <td className="left">{dateTime(payment.time)}</td>
+          <td>{sizeOf(client.market(payment.market), payment.position)}</td>
+          <td>{percent(payment.rate, 4)}</td>
+          <td className={tone(payment.amount)}>{signed(usd(payment.amount, 4))}</td>
+        </tr>
+      )}
+    </Paged>
   );
 }
 
+/** What the account gained by it. */
+const gainOf = ({ to, amount }: api.Transfer, account: Address) => (to === account ? amount : `-${amount}`);
+
+/** The API leaves out the zero address, which a transfer can name all the same. */
+const otherOf = ({ kind, from, to }: api.Transfer, account: Address) =>
+  (to === account ? from : to) || (kind === "transfer" ? `0x${"0".repeat(40)}` : "");
+
+const isWithdrawal = ({ kind }: api.Transfer) => kind === "withdrawal";
+
+const TRANSFERS: History<api.Transfer> = {
+  what: "transfers",
+  empty: "No money has moved yet.",
+  headings: ["<Kind", "Amount", "<From or to", "<Time", ""],
+  periodMs: SLOW,
+  list: async (client, request, options) => {
+    const { transfers, coverage } = await client.query.listTransfers(request, options);
+    return { items: transfers, coverage };
+  },
+  columns: {
+    time: (transfer) => isoTime(transfer.time),
+    block: (transfer) => transfer.height,
+    kind: (transfer) => transfer.kind,
+    amount: gainOf,
+    other_account: otherOf,
+    destination: (transfer) => asText(transfer.destination),
+    receipt: (transfer) => (isWithdrawal(transfer) ? transfer.number : ""),
+  },
+};
+
+/** A validator cannot pick them out, so each page is what is left of its longest page of transfers. */
+const WITHDRAWALS: History<api.Transfer> = {
+  ...TRANSFERS,
+  what: "withdrawals",
+  empty: "No withdrawals yet.",
+  list: async (client, { account, range }, options) => {
+    const { items, coverage } = await TRANSFERS.list(client, { account, range: { ...range, limit: MAX_PAGE_ROWS } }, options);
+    return { items: items.filter(isWithdrawal), coverage };
+  },
+};
+
 export function Transfers({ address }: { address: Address }) {
-  const page = usePoll(SLOW, (client, options) => client.query.listTransfers({ account: address, range: LATEST }, options), [
-    address,
-  ]);
+  const [onlyWithdrawals, setOnlyWithdrawals] = useState(false);
   return (
-    <>
-      <Table
-        what="transfers"
-        answer={narrow(page, ({ transfers }) => transfers)}
-        empty="No money has moved yet."
-        headings={["<Kind", "Amount", "<From or to", "<Time", ""]}
-      >
-        {(transfer) => {
-          const incoming = transfer.to === address;
-          // The API leaves out the zero address, which a transfer can name all the same.
-          const other = (incoming ? transfer.from : transfer.to) || (transfer.kind === "transfer" && `0x${"0".repeat(40)}`);
-          const amount = incoming ? transfer.amount : `-${transfer.amount}`;
-          const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
-          return (
-            <tr key={`${transfer.height} ${transfer.from} ${transfer.id}`}>
-              <td className="left">{words(transfer.kind)}</td>
-              <td className={tone(amount)}>{signed(usd(amount))}</td>
-              <td className="left long">{other ? <AccountLink address={other} /> : transfer.destination || "Custodians"}</td>
-              <td className="left">{dateTime(transfer.time)}</td>
-              <td>{transfer.kind === "withdrawal" && <button onClick={() => openDialog(receipt)}>Receipt</button>}</td>
-            </tr>
-          );
-        }}
-      </Table>
-      <Gaps coverage={page.data?.coverage} />
-    </>
+    <Paged
+      history={onlyWithdrawals ? WITHDRAWALS : TRANSFERS}
+      address={address}
+      tools={<Check label="Only withdrawals" checked={onlyWithdrawals} onChange={setOnlyWithdrawals} />}
+    >
+      {(transfer) => {
+        const [amount, other] = [gainOf(transfer, address), otherOf(transfer, address)];
+        const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
+        return (
+          <tr key={`${transfer.height} ${transfer.from} ${transfer.id}`}>
+            <td className="left">{words(transfer.kind)}</td>
+            <td className={tone(amount)}>{signed(usd(amount))}</td>
+            <td className="left long">{other ? <AccountLink address={other} /> : transfer.destination || "Custodians"}</td>
+            <td className="left">{dateTime(transfer.time)}</td>
+            <td>{isWithdrawal(transfer) && <button onClick={() => openDialog(receipt)}>Receipt {transfer.number}</button>}</td>
+          </tr>
+        );
+      }}
+    </Paged>
   );
 }

@@ -3,9 +3,11 @@ import { memo } from "react";
 import { type Answer, narrow } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
+import { openDialog } from "../parts/Dialog";
 import { dateTime, priceOf, sizeOf, words } from "../parts/format";
 import { Pending, Table } from "../parts/Table";
 import type { OpenOrdersPage } from "./account";
+import { EditOrderDialog, isEditable } from "./EditOrder";
 import { Send } from "./Send";
 
 export const ORDER_HEADINGS = ["<Market", "<Side", "Price", "Size", "Filled", "<Type", "<Signed"];
@@ -87,15 +89,25 @@ export const OpenOrders = memo(function OpenOrders({ address, page }: { address:
     <Table what="open orders" answer={orders} empty="No open orders." headings={[...ORDER_HEADINGS, cancelAll]}>
       {(order) => {
         const market = client.market(order.market);
-        const what = `Cancel ${order.side} ${sizeText(market, order)} ${market.name} at ${order.trigger ? priceOf(market, order.triggerPrice) : priceText(market, order)}`;
+        const name = `${order.side} ${sizeText(market, order)} ${market.name} at ${order.trigger ? priceOf(market, order.triggerPrice) : priceText(market, order)}`;
         return (
           <tr key={order.id}>
             <OrderCells market={market} order={order} />
             <td>
               {own && (
-                <Send what={what} action={() => ({ kind: "cancel", order: Number(order.id) })}>
-                  Cancel
-                </Send>
+                <div className="row actions">
+                  {isEditable(order) && (
+                    <button
+                      aria-label={`Edit ${name}`}
+                      onClick={() => openDialog(<EditOrderDialog market={market} order={order} />)}
+                    >
+                      Edit
+                    </button>
+                  )}
+                  <Send what={`Cancel ${name}`} action={() => ({ kind: "cancel", order: Number(order.id) })}>
+                    Cancel
+                  </Send>
+                </div>
               )}
             </td>
           </tr>

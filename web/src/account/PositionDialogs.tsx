@@ -17,15 +17,15 @@ import { useExchange, useOwnAccount, useIndexCameAt, useIndexIsOld, useProvedInd
 import { type Answer, ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
-import { Dialog, SendForm } from "../parts/Dialog";
+import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
-import { Check, Field, Shares } from "../parts/Field";
-import { money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { Field, Shares } from "../parts/Field";
+import { available, money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { Pending } from "../parts/Table";
 import { attempt, figure } from "../parts/typed";
 import { ExitFields } from "../trade/ExitFields";
-import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit } from "../trade/exits";
-import { isFar } from "../trade/FarPrice";
+import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit, readTrigger } from "../trade/exits";
+import { useFarPriceCheck } from "../trade/FarPrice";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE } from "../trade/exits";
 import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
 import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
@@ -95,11 +95,10 @@ function Reduce({ market, position }: Props) {
   const [type, setType] = useState<"market" | "limit">("market");
   const [sizeText, setSize] = useState(market.formatSize(held));
   const [priceText, setPrice] = useState(position.indexPrice);
-  const [confirmedPrice, setConfirmedPrice] = useState<bigint>();
 
-  const { value: size, mistake: badSize } = attempt(() => figure(sizeText, (text) => market.parseSize(text)));
+  const { value: size, mistake: badSize } = attempt(() => figure("Size", sizeText, (text) => market.parseSize(text)));
   const { value: price, mistake: badPrice } = attempt(() =>
-    figure(type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
+    figure("Price", type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
   );
   const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
   const ready = size && price && index && !tooLarge && !(type === "market" && indexIsOld);
@@ -108,7 +107,7 @@ function Reduce({ market, position }: Props) {
     const atMarket = closeAtMarket(market, position, index!, size);
     return type === "limit" ? { ...atMarket, price: price!, timeInForce: "limit" } : atMarket;
   };
-  const priceIsFar = Boolean(ready && isFar(order(), index));
+  const { isMeant, question } = useFarPriceCheck(ready ? order() : undefined, index);
   const send = () => {
     const action = order();
     const at = type === "limit" ? priceOf(market, price!) : "market";
@@ -118,18 +117,13 @@ function Reduce({ market, position }: Props) {
   return (
     <SendForm
       label={type === "limit" ? "Place the order" : "Close at market"}
-      send={ready && (!priceIsFar || confirmedPrice === price) ? send : undefined}
+      sending={sendingOf(client, `reduce ${market.name}`)}
+      send={ready && isMeant ? send : undefined}
       warning={badSize ?? badPrice ?? tooLarge}
     >
       <Choice label="Type" className="switch" options={["market", "limit"]} value={type} onChange={setType} show={words} />
       {type === "limit" && <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />}
-      {priceIsFar && (
-        <Check
-          label="This price is far worse than the index, and I mean it"
-          checked={confirmedPrice === price}
-          onChange={(checked) => setConfirmedPrice(checked ? price : undefined)}
-        />
-      )}
+      {question}
       <Field label="Size" unit={market.name} value={sizeText} onChange={setSize} />
       <Shares onPick={(share) => setSize(market.formatSize((held * share) / 100n))} />
       <Facts>
@@ -167,7 +161,7 @@ function ExitsForm({ market, position, page, afterSave }: Props & { page: Answer
   const hasOthers = TRIGGER_KINDS.some((kind) => exitsOf(position, orders, kind).length > 1);
   const save = page.data && steps?.length ? () => act(client, ...steps).finally(afterSave) : undefined;
   return (
-    <SendForm label="Save the exits" send={save} warning={mistake}>
+    <SendForm label="Save the exits" sending={sendingOf(client, `exits ${market.name}`)} send={save} warning={mistake}>
       <ExitFields
         market={market}
         holding={holdingOf(market, position)}
@@ -192,7 +186,7 @@ function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder
   for (const kind of TRIGGER_KINDS) {
     const existing = exitsOf(position, orders, kind);
     const [old] = existing;
-    const isUnchanged = prices[kind].trim() === old?.triggerPrice;
+    const isUnchanged = old !== undefined && readTrigger(market, kind, prices[kind]) === market.parsePrice(old.triggerPrice);
     if (isUnchanged && closesAll(market, position, existing)) continue;
     const exit = readExit(market, side, kind, prices[kind], market.parsePrice(position.indexPrice));
     if (exit && old) {
@@ -231,11 +225,16 @@ function Margin({ market, position }: Props) {
       action: { kind: "move_margin", market: market.index, amount: change },
     });
   return (
-    <SendForm label={`${words(way)} margin`} send={amount ? send : undefined} warning={mistake}>
+    <SendForm
+      label={`${words(way)} margin`}
+      sending={sendingOf(client, `margin ${market.name}`)}
+      send={amount ? send : undefined}
+      warning={mistake}
+    >
       <Choice label="Direction" className="switch" options={["add", "remove"]} value={way} onChange={setWay} show={words} />
       <Amount most={most} value={text} onChange={setText} />
       <Facts>
-        <Fact label={`Available to ${way}`}>{money(most)}</Fact>
+        <Fact label={`Available to ${way}`}>{available(most)}</Fact>
         <Fact label="Margin">{`${usd(position.margin)} → ${money(after.margin)}`}</Fact>
         <Fact label="Liquidation after">{liquidation ? priceOf(market, liquidation) : "None"}</Fact>
       </Facts>

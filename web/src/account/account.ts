@@ -34,7 +34,11 @@ export function useOpenOrders(address: Address | undefined): Answer<OpenOrdersPa
 }
 
 /** A list that has all of an account's open orders in a market, or undefined while no such list is to be had. */
-export function useOrdersCovering(market: Market, address: Address, oldest?: OpenOrdersPage): api.OpenOrder[] | undefined {
+export function useOrdersCovering(
+  market: Market,
+  address: Address | undefined,
+  oldest?: OpenOrdersPage,
+): api.OpenOrder[] | undefined {
   const hasMore = Boolean(oldest?.nextAfterId);
   const ofMarket = usePoll(
     STEADY,

@@ -56,7 +56,7 @@ function LatestDeposit() {
       ? progress(contract, client, hash, options).catch((error: unknown): Progress => ({ at: 1, text: messageOf(error) }))
       : undefined;
   const sent = usePoll(STEADY, look, [contract, hash]).data;
-  const { value: amount, mistake } = attempt(() => figure(text, parseMicros));
+  const { value: amount, mistake } = attempt(() => figure("Amount", text, parseMicros));
   if (!wallet || !contract) return <p>To deposit tokens, open this page in a browser that has an Ethereum wallet.</p>;
 
   const submit = async (event: SubmitEvent) => {

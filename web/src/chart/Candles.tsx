@@ -1,6 +1,6 @@
 import type { api, Market } from "@halyard-exchange/client";
 import { type MouseEvent, useEffect, useMemo, useRef, useState } from "react";
-import { lacksBlocks } from "../account/History";
+import { lacksBlocks } from "../account/coverage";
 import { SLOW, STEADY, usePoll } from "../data/poll";
 import { useSaved } from "../data/saved";
 import { Choice } from "../parts/Choice";

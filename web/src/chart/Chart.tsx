@@ -1,6 +1,6 @@
 import type { Market } from "@halyard-exchange/client";
 import { useState } from "react";
-import { lacksBlocks } from "../account/History";
+import { lacksBlocks } from "../account/coverage";
 import { SLOW, usePoll } from "../data/poll";
 import { Choice } from "../parts/Choice";
 import { percent } from "../parts/format";

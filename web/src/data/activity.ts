@@ -23,6 +23,8 @@ const OLD_ORDER_IN_DOUBT = "The order that it was to replace may have been cance
 const FILLED_BEFORE_CANCEL = "Part of the order had filled.";
 
 interface Progress {
+  /** It is certain that the action has changed nothing, and never will. */
+  didNothing?: boolean;
   stage: string;
   tone: "waiting" | "good" | "bad" | "plain";
   detail?: string;
@@ -76,7 +78,7 @@ export async function follow(client: Client, names: string[], stage: string, sen
     const tickets = await send();
     await Promise.all(tickets.map((ticket, i) => track(client, ticket, (progress) => show(i, progress, ticket.id))));
   } catch (error) {
-    for (const i of own.keys()) show(i, { stage: "Not sent", tone: "bad", detail: problemOf(error).text });
+    for (const i of own.keys()) show(i, { stage: "Not sent", tone: "bad", didNothing: true, detail: problemOf(error).text });
   }
   return own;
 }
@@ -91,6 +93,8 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
   const settle = (result: Result) => {
     const progress = describe(result, client.terms.rules, market);
     wasPlaced ||= result.status !== "dropped";
+    const failed = result.status === "dropped" || result.status === "refused";
+    progress.didNothing = failed && result.filled === 0n && !result.mayHaveFilledMore && !mayHaveCancelled(action, result);
     if (!wasPlaced && mayHaveCancelled(action, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
     const cancelledOrder = action.kind === "cancel" && result.status === "cancelled" ? action.order : undefined;
     if (cancelledOrder && result.filled > 0n) progress.detail = `${FILLED_BEFORE_CANCEL} ${progress.detail}`;

@@ -16,12 +16,15 @@ export const link = {
   network: "#/network",
   block: (height: number | bigint | string) => `#/block/${height}`,
   fill: (height: number | bigint | string, sequence: number | string) => `#/fill/${height}/${sequence}`,
+  receipt: (number: string) => `#/receipt/${number}`,
   account: (address: string) => `#/account/${address}`,
 };
 
-/** The page for a block's height, a fill's "height.sequence" or an address. */
+/** The page for a block's height, a fill's "height.sequence", "receipt" and its number, or an address. */
 export function search(text: string): string | undefined {
   if (/^0x[0-9a-f]{40}$/i.test(text)) return link.account(text.toLowerCase());
-  const [, height, sequence] = /^(\d{1,15})(?:[./ ](\d{1,9}))?$/.exec(text.replaceAll(",", "")) ?? [];
+  const [, receipt] = /^receipt\D*([1-9]\d{0,14})$/i.exec(text) ?? [];
+  if (receipt) return link.receipt(receipt);
+  const [, height, sequence] = /^0*([1-9]\d{0,14})(?:[./ ](\d{1,9}))?$/.exec(text.replaceAll(",", "")) ?? [];
   return height && (sequence ? link.fill(height, sequence) : link.block(height));
 }

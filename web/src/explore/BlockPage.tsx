@@ -53,7 +53,7 @@ export function BlockPage({ height }: { height: number }) {
         </section>
       )}
       {header && header.fills.count > 0 && (
-        <section className="card">
+        <section className="card cards">
           <h2>
             Fills <small>as the validator lists them; open one to verify it</small>
           </h2>

@@ -1,4 +1,5 @@
 import { type Fill, formatMicros, splitFee } from "@halyard-exchange/client";
+import { useHead } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -11,17 +12,28 @@ import { Pending } from "../parts/Table";
 export function FillPage({ height, sequence }: { height: number; sequence: number }) {
   const proved = usePoll(
     ONCE,
-    (client, options) => Promise.all([client.fill({ height, sequence }, options), client.block(height, options)]),
+    async (client, options) => {
+      const block = await client.block(height, options);
+      const count = block.header?.fills.count ?? 0;
+      return { time: block.time, count, fill: sequence < count ? await client.fill({ height, sequence }, options) : undefined };
+    },
     [height, sequence],
   );
+  const { fill, time = 0, count } = proved.data ?? {};
+  const newest = useHead().data?.height ?? Infinity;
+  const notYet = !proved.data && height > newest;
   return (
     <main className="page">
       <h1>{`Fill ${height}.${sequence}`}</h1>
-      {proved.data ? (
-        <Proved fill={proved.data[0]} time={proved.data[1].time} />
-      ) : (
-        <Pending answer={proved} what="a proof of this fill" />
+      {fill && <Proved fill={fill} time={time} />}
+      {proved.data && !fill && (
+        <p className="notice">
+          There is no such fill. <a href={link.block(height)}>Block {fixed(height)}</a> has{" "}
+          {count ? `${fixed(count)}, numbered from 0` : "none"}.
+        </p>
       )}
+      {notYet && <p className="notice">There is no such fill. The newest block is {fixed(newest)}.</p>}
+      {!proved.data && !notYet && <Pending answer={proved} what="a proof of this fill" />}
     </main>
   );
 }

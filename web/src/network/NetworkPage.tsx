@@ -120,7 +120,7 @@ function Blocks({ blocks }: { blocks: api.Block[] }) {
   const timed = blocks.slice(1).map((block, i) => ({ block, ms: Math.max(0, Number(block.time - blocks[i]!.time) / 1000) }));
   const longest = Math.max(1, ...timed.map(({ ms }) => ms));
   return (
-    <section className="card">
+    <section className="card cards">
       <h2>
         Block times <small>longest {fixed(longest)} ms</small>
       </h2>

@@ -1,5 +1,6 @@
 // One dialog at a time, in the browser's own <dialog>, which traps the focus and closes on Esc. A phone shows it as a sheet.
 
+import type { Client } from "@halyard-exchange/client";
 import { type ReactNode, type SubmitEvent, useEffect, useRef, useState } from "react";
 import { activity, type Entry } from "../data/activity";
 import { Store, useStore } from "../data/store";
@@ -39,13 +40,22 @@ interface Progress {
 }
 
 /** What a form has sent. If it is kept outside the dialog, the form shows the same when it is opened again. */
-export class Sending extends Store<Progress> {
+class Sending extends Store<Progress> {
   /** Whether a form is showing it. */
   isShown = false;
 
   constructor() {
     super({});
   }
+}
+
+const sendings = new Map<string, Sending>();
+
+/** An action outlives its dialog, so that opening that again does not invite a second one. */
+export function sendingOf({ account }: Client, form: string): Sending {
+  const key = `${account} ${form}`;
+  if (!sendings.has(key)) sendings.set(key, new Sending());
+  return sendings.get(key)!;
 }
 
 interface Props {

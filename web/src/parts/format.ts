@@ -37,13 +37,16 @@ export const tone = (value: string | number) => (Number(value) > 0 ? "buy" : Num
 export const shortHex = (hex: string) => `${hex.slice(0, 6)}…${hex.slice(-4)}`;
 
 const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
-const dayFormat = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric" });
+const dayFormat = new Intl.DateTimeFormat("en-GB", { year: "numeric", month: "short", day: "numeric" });
+const zonedFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "long" });
 
 /** A validator may send any number as a time, and Intl throws on one out of range. */
 const dateOf = (micros: bigint | number) => new Date(Number(micros) / 1000).getTime() || 0;
 
 export const clock = (micros: bigint | number) => timeFormat.format(dateOf(micros));
-export const dateTime = (micros: bigint | number) => `${dayFormat.format(dateOf(micros))} ${clock(micros)}`;
+export const dateTime = (micros: bigint | number) => `${dayFormat.format(dateOf(micros))} ${zonedFormat.format(dateOf(micros))}`;
+/** In UTC, for a file. */
+export const isoTime = (micros: bigint) => new Date(dateOf(micros)).toISOString();
 
 export function countdown(seconds: number): string {
   const left = Math.max(0, Math.round(seconds));
@@ -65,3 +68,6 @@ export const sizeOf = (market: Market, size: bigint | string) =>
 export const cents = (micros: bigint) => formatMicros(micros - (micros % 10_000n));
 
 export const money = (micros: bigint) => usd(formatMicros(micros));
+
+/** An amount that is available. It is rounded down, so that it can be typed as it is shown. */
+export const available = (micros: bigint) => usd(cents(micros));

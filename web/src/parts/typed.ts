@@ -2,17 +2,47 @@
 
 import { problemOf } from "../data/problem";
 
-/** Reads a field with one of the client's exact parsers. An empty field is 0, and a negative figure is a mistake. */
-export function figure(text: string, parse: (text: string) => bigint): bigint {
-  const value = parse(text.trim() || "0");
-  if (value < 0n) throw new Error("Prices, sizes and amounts are positive.");
+/** Digits in groups of three, with one kind of mark between them. */
+const GROUPED = /^[1-9]\d{0,2}([ ',.])\d{3}(\1\d{3})*$/;
+
+/**
+ * Writes a figure as the client's parsers take it. People mark decimals with a point or a comma, and thousands with the
+ * other, a space or an apostrophe. A guess at "1,000" could be out by a factor of a thousand, so that is a mistake.
+ */
+function plain(typed: string): string {
+  const text = typed.normalize("NFKC").replaceAll("’", "'").replace("$", "").trim();
+  if (/^[-−]/.test(text)) throw new Error("It cannot be negative.");
+  if (/^[1-9]\d{0,2},\d{3}$/.test(text))
+    throw new Error(`“${text}” can be read in two ways. For thousands, leave the comma out. For decimals, add a 0.`);
+  const ungroup = (whole: string) => (GROUPED.test(whole) ? whole.replace(/\D/g, "") : whole);
+  const [, whole, mark, fraction] = /^(.*)([.,])(\d*)$/.exec(text) ?? [];
+  const decimal = mark && !whole!.includes(mark) ? `${ungroup(whole!)}.${fraction}` : ungroup(text);
+  if (!/^(\d+\.?\d*|\.\d+)$/.test(decimal)) throw new Error(`“${text.slice(0, 24)}” is not a number such as 1234.5.`);
+  return decimal;
+}
+
+type Parse = (text: string) => bigint;
+
+function read(name: string, text: string, parse: Parse): bigint {
+  try {
+    return parse(plain(text));
+  } catch (error) {
+    throw new Error(`${name}: ${problemOf(error).text}`);
+  }
+}
+
+/** Reads the field of that name with one of the client's exact parsers. It gives 0 only while the field is empty. */
+export function figure(name: string, text: string, parse: Parse): bigint {
+  if (!text.trim()) return 0n;
+  const value = read(name, text, parse);
+  if (value === 0n) throw new Error(`${name} must be more than 0.`);
   return value;
 }
 
-/** Is `figure` for a field that may be left empty. That means something of its own, so a typed 0 is a mistake. */
-export function optionalFigure(name: string, text: string, parse: (text: string) => bigint): bigint | undefined {
+/** Is `figure` for a field that may be left empty, which means something of its own. */
+export function optionalFigure(name: string, text: string, parse: Parse): bigint | undefined {
   if (!text.trim()) return undefined;
-  const value = figure(text, parse);
+  const value = read(name, text, parse);
   if (value === 0n) throw new Error(`${name} cannot be 0. For none, leave it empty.`);
   return value;
 }

@@ -2,7 +2,7 @@ import type { Market, Ticks } from "@halyard-exchange/client";
 import { Field } from "../parts/Field";
 import { money, signed, tone } from "../parts/format";
 import { attempt } from "../parts/typed";
-import { EXIT_NAMES, type ExitPrices, type Holding, profitAt, TRIGGER_KINDS } from "./exits";
+import { EXIT_NAMES, type ExitPrices, type Holding, profitAt, readTrigger, TRIGGER_KINDS } from "./exits";
 
 interface Props {
   market: Market;
@@ -20,7 +20,7 @@ const isPast = ({ size }: Holding, price: Ticks, liquidation: Ticks) => (size > 
 /** Each field says what its price would gain or lose. */
 export function ExitFields({ market, holding, liquidation, prices, onChange }: Props) {
   return TRIGGER_KINDS.map((kind) => {
-    const price = attempt(() => market.parsePrice(prices[kind].trim())).value;
+    const price = attempt(() => readTrigger(market, kind, prices[kind])).value;
     const profit = holding && price ? profitAt(market, holding, price) : undefined;
     const tooLate = holding && price && liquidation ? isPast(holding, price, liquidation) : false;
     return (

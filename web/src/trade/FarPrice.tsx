@@ -1,8 +1,10 @@
 // A limit that is far on the wrong side of the market is likely a slip, and would trade at once. So the screen asks first.
 
 import type { Market, Order, Ticks } from "@halyard-exchange/client";
+import { useState } from "react";
 import type { Step } from "../data/activity";
 import { closeDialog, Dialog } from "../parts/Dialog";
+import { Check } from "../parts/Field";
 import { priceOf } from "../parts/format";
 
 /** It is over the slippage that the screen itself gives any order. */
@@ -11,7 +13,7 @@ const FAR_PERCENT = 11n;
 /** The price at which the order will meet the book. */
 const referenceOf = (order: Order, index: Ticks) => order.trigger?.price ?? index;
 
-export function isFar(order: Order, index: Ticks): boolean {
+function isFar(order: Order, index: Ticks): boolean {
   if (order.schedule || order.timeInForce === "post_only") return false;
   const reference = referenceOf(order, index);
   const excess = order.side === "buy" ? order.price - reference : reference - order.price;
@@ -20,6 +22,21 @@ export function isFar(order: Order, index: Ticks): boolean {
 
 export const findFarOrder = (steps: Step[], index: Ticks): Order | undefined =>
   steps.flatMap(({ action }) => (action.kind === "place" ? [action] : [])).find((order) => isFar(order, index));
+
+/** For a form that is in a dialog already: the question is a box to tick, if there is one to ask. */
+export function useFarPriceCheck(order: Order | undefined, index: Ticks | undefined) {
+  const [meant, setMeant] = useState<Ticks>();
+  if (!order || !index || !isFar(order, index)) return { isMeant: true };
+  const isMeant = meant === order.price;
+  const question = (
+    <Check
+      label="This price is far worse than the index, and I mean it"
+      checked={isMeant}
+      onChange={(checked) => setMeant(checked ? order.price : undefined)}
+    />
+  );
+  return { isMeant, question };
+}
 
 interface Props {
   market: Market;

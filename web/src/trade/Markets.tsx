@@ -1,6 +1,6 @@
 import type { api, Market, Ticks } from "@halyard-exchange/client";
 import { type KeyboardEvent, memo, useMemo, useRef, useState } from "react";
-import { lacksBlocks } from "../account/History";
+import { lacksBlocks } from "../account/coverage";
 import { useExchange } from "../data/live";
 import { type Answer, narrow, SLOW, usePoll } from "../data/poll";
 import { link } from "../data/route";

@@ -1,6 +1,6 @@
 import { formatMicros, type Market, type Side, type TimeInForce } from "@halyard-exchange/client";
-import { type Ref, type SubmitEvent, useImperativeHandle, useRef, useState } from "react";
-import { act } from "../data/activity";
+import { type Ref, type SubmitEvent, useImperativeHandle, useRef } from "react";
+import { act, type Step } from "../data/activity";
 import { useHead } from "../data/live";
 import { orderLifetimeMs, useSession } from "../data/session";
 import { Store, useStore } from "../data/store";
@@ -13,7 +13,7 @@ import { useShortcut } from "../parts/shortcut";
 import { attempt } from "../parts/typed";
 import { NextStep } from "../wallet/Onboarding";
 import { useStanding } from "../wallet/standing";
-import { against } from "./depth";
+import { against, wouldBeDropped } from "./depth";
 import {
   BLANK,
   type Draft,
@@ -39,6 +39,14 @@ const TIMES_IN_FORCE: Record<TimeInForce, string> = { limit: "GTC", post_only: "
 /** The form's side. It is kept outside the form, because a phone's chart page chooses it too. */
 export const chosenSide = new Store<Side>("buy");
 
+const drafts = new Map<string, Store<Draft>>();
+
+/** What is typed outlasts the form, which a phone takes away to show the chart. */
+function draftOf({ name }: Market): Store<Draft> {
+  if (!drafts.has(name)) drafts.set(name, new Store(BLANK));
+  return drafts.get(name)!;
+}
+
 export interface OrderFormHandle {
   setPrice: (price: bigint) => void;
 }
@@ -46,14 +54,18 @@ export interface OrderFormHandle {
 type Edit = (change: Partial<Draft>) => void;
 
 /** Why the order is likely to fail. It can be sent all the same: a block decides, not this estimate. */
-function warningFor(intent: Intent, likely: Estimate | undefined): string | undefined {
+function warningFor({ depth }: Setting, intent: Intent, steps: Step[], likely: Estimate | undefined): string | undefined {
   const timeInForce = intent.limit?.timeInForce ?? "ioc";
   if (!likely) return "There is no position for this order to reduce.";
   if (likely.drainsStalePool) return "This would be refused while you hold a position whose index price is stale.";
+  const orders = steps.flatMap(({ action }) => (action.kind === "place" ? [action] : []));
+  if (!likely.allowed && intent.reduceOnly && orders[0]?.trigger) return "Liquidation would come before this trigger.";
   if (!likely.allowed) return "Not enough margin for this size.";
   if (intent.later) return undefined;
-  if (timeInForce === "post_only" && likely.taken > 0n)
-    return "This price would trade at once, so a post-only order will be dropped.";
+  const dropped = orders.filter((order) => wouldBeDropped(depth, order)).length;
+  if (dropped > 0 && orders[0]!.link === undefined && orders.length > 1)
+    return `${dropped} of these ${orders.length} post-only orders would trade at once, and so be dropped.`;
+  if (dropped > 0) return "This price would trade at once, so a post-only order will be dropped.";
   if ((timeInForce === "ioc" || timeInForce === "fok") && likely.taken < likely.lots)
     return "The book in view is too thin to fill it all.";
   return undefined;
@@ -75,9 +87,10 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
   const canTrade = useStanding().stage === "ready";
   const cancelOnly = useHead().data?.header?.cancelOnly;
   const side = useStore(chosenSide);
-  const [typed, setTyped] = useState(BLANK);
+  const kept = draftOf(market);
+  const typed = useStore(kept);
   const draft = { ...typed, side };
-  const edit: Edit = (change) => setTyped((typed) => ({ ...typed, ...change }));
+  const edit: Edit = (change) => kept.set({ ...kept.get(), ...change });
 
   const sizeField = useRef<HTMLInputElement>(null);
   const begin = (side: Side) => () => {
@@ -89,7 +102,7 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
   useImperativeHandle(ref, () => ({ setPrice: (price) => edit({ type: "limit", price: market.formatPrice(price) }) }));
 
   const { terms, intent, steps, mistake, likely } = read(setting, draft);
-  const warning = mistake ?? (intent && canTrade ? warningFor(intent, likely) : undefined);
+  const warning = mistake ?? (steps && canTrade ? warningFor(setting!, intent!, steps, likely) : undefined);
   const sign = side === "buy" ? 1n : -1n;
 
   const chooseType = (type: Draft["type"]) => {
@@ -104,14 +117,17 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
   const send = (event: SubmitEvent) => {
     event.preventDefault();
     if (!steps || !canTrade) return;
-    const place = () => {
-      void act(client, ...steps);
+    const place = async () => {
+      const sent = act(client, ...steps);
       edit({ size: "", exits: NO_EXITS }); // so that a second press of Enter is not a second order
+      const cleared = kept.get();
+      const failed = (await sent).every((entry) => entry.didNothing);
+      if (failed && kept.get() === cleared && chosenSide.get() === side) kept.set(typed);
     };
     const { index } = setting!;
     const far = findFarOrder(steps, index);
     if (far) openDialog(<FarPriceDialog market={market} order={far} index={index} onConfirm={place} />);
-    else place();
+    else void place();
   };
 
   const unit = (

@@ -1,6 +1,6 @@
 import type { Market } from "@halyard-exchange/client";
 import { memo } from "react";
-import { lacksBlocks } from "../account/History";
+import { lacksBlocks } from "../account/coverage";
 import { STEADY, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { clock, priceOf, sizeOf } from "../parts/format";

@@ -1,6 +1,6 @@
 import type { Market, Side } from "@halyard-exchange/client";
-import { useEffect, useMemo, useRef, useState } from "react";
-import { useOpenOrders } from "../account/account";
+import { useEffect, useMemo, useRef } from "react";
+import { type OpenOrdersPage, useOpenOrders, useOrdersCovering } from "../account/account";
 import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
 import { Activity } from "../Activity";
@@ -10,7 +10,7 @@ import { usePhone } from "../data/phone";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { MoneyButtons } from "../wallet/Money";
-import { Book, levelsFor, useDepth } from "./Book";
+import { Book, useBook } from "./Book";
 import { MarketList, type Quote, takesOrders, Ticker, useQuotes } from "./Markets";
 import { chosenSide, OrderForm, type OrderFormHandle } from "./OrderForm";
 import { stakeOf } from "./plan";
@@ -20,7 +20,9 @@ const LAST_MARKET = "halyard.market";
 /** A desktop shows everything at once. A phone has two pages: the chart, or the form beside the book. */
 export function TradePage({ name, chartFirst }: { name: string; chartFirst: boolean }) {
   const { client, genesis } = useSession();
-  const named = (name: string | null) => genesis.markets.find((market) => encodeURI(market.name) === name);
+  const named = (name: string | null) =>
+    genesis.markets.find((market) => encodeURI(market.name) === name) ??
+    genesis.markets.find((market) => encodeURI(market.name).toLowerCase() === name?.toLowerCase());
   const market = name
     ? named(name)
     : [named(localStorage.getItem(LAST_MARKET)), ...genesis.markets].find((m) => m && takesOrders(m));
@@ -57,7 +59,7 @@ export function TradePage({ name, chartFirst }: { name: string; chartFirst: bool
       <main className="trade charting">
         <Ticker market={market} quote={quote} linkTo={link.chart} />
         {chart}
-        <BookAlone key={`book ${market.name}`} market={market} />
+        <BookAlone key={`book ${market.name}`} market={market} orders={orders.data} />
         <div className="row even sides">
           <SideLink market={market} side="buy" />
           <SideLink market={market} side="sell" />
@@ -70,7 +72,7 @@ export function TradePage({ name, chartFirst }: { name: string; chartFirst: bool
       {!phone && <MarketList quotes={quotes} current={market} />}
       <Ticker market={market} quote={quote} linkTo={link.trade} />
       {!phone && chart}
-      <Desk key={`desk ${market.name}`} market={market} quotes={quotes.data} />
+      <Desk key={`desk ${market.name}`} market={market} quotes={quotes.data} orders={orders.data} />
       <Holdings address={client.account} account={account} orders={orders} />
     </main>
   );
@@ -84,14 +86,21 @@ function SideLink({ market, side }: { market: Market; side: Side }) {
   );
 }
 
-function BookAlone({ market }: { market: Market }) {
-  const [step, setStep] = useState(1n);
-  const depth = useDepth(market, levelsFor(step));
-  return <Book market={market} depth={depth} step={step} onStep={setStep} />;
+interface Props {
+  market: Market;
+  /** The account's oldest. */
+  orders?: OpenOrdersPage;
+}
+
+const useOwnOrders = ({ market, orders }: Props) =>
+  useOrdersCovering(market, useSession().client.account, orders) ?? orders?.orders;
+
+function BookAlone(props: Props) {
+  return <Book market={props.market} book={useBook(props.market)} own={useOwnOrders(props)} />;
 }
 
 /** The book, and the form whose estimates rest on it. */
-function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
+function Desk({ market, orders, quotes }: Props & { quotes?: Quote[] }) {
   const quote = quotes?.[market.index];
   const { rules } = useSession().genesis;
   const phone = usePhone();
@@ -99,9 +108,10 @@ function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
   const index = useProvedIndex(market);
   const indexIsOld = useIndexIsOld();
   const indexCameAt = useIndexCameAt();
-  const [step, setStep] = useState(1n);
   const form = useRef<OrderFormHandle>(null);
-  const depth = useDepth(market, levelsFor(step));
+  const book = useBook(market);
+  const { depth } = book;
+  const own = useOwnOrders({ market, orders });
   const known = account.data !== undefined;
   const stake = useMemo(() => {
     const staleMarkets = (quotes ?? []).filter(({ state }) => state.stale).map(({ market }) => market);
@@ -109,7 +119,7 @@ function Desk({ market, quotes }: { market: Market; quotes?: Quote[] }) {
   }, [market, index, account, quotes]);
   return (
     <>
-      <Book market={market} depth={depth} step={step} onStep={setStep} onPick={(price) => form.current?.setPrice(price)} />
+      <Book market={market} book={book} own={own} onPick={(price) => form.current?.setPrice(price)} />
       <section className="panel side" aria-label="Your orders and account">
         {market.settlementPrice && (
           <p className="notice">

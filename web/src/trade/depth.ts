@@ -1,4 +1,4 @@
-import type { Level, Lots, Side, Ticks } from "@halyard-exchange/client";
+import type { Level, Lots, Order, Side, Ticks } from "@halyard-exchange/client";
 
 /** A market's best levels, best first. */
 export interface Depth {
@@ -21,6 +21,13 @@ export function sweep(depth: Depth, side: Side, limit: Ticks, size: Lots): { lot
   return { lots, steps };
 }
 
+/** Whether an order is post-only and would trade at once. */
+export const wouldBeDropped = (depth: Depth, { timeInForce, side, price, size }: Order) =>
+  timeInForce === "post_only" && sweep(depth, side, price, size).lots > 0n;
+
+/** The price of the row that a price falls in. */
+export const rowOf = (price: Ticks, step: Ticks, side: Side) => ((side === "buy" ? price : price + step - 1n) / step) * step;
+
 export interface Row extends Level {
   /** With all the better rows. */
   total: Lots;
@@ -31,7 +38,7 @@ export function group(levels: Level[], step: Ticks, side: Side, most: number): R
   const rows: Row[] = [];
   let total = 0n;
   for (const level of levels) {
-    const price = ((side === "buy" ? level.price : level.price + step - 1n) / step) * step;
+    const price = rowOf(level.price, step, side);
     if (rows.at(-1)?.price !== price) {
       if (rows.length === most) break;
       rows.push({ price, size: 0n, total });

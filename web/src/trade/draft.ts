@@ -4,11 +4,11 @@ import { bracket, type Exit, type Lots, type Market, marketOrder, type Order, pa
 import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exchange/client";
 import type { Step } from "../data/activity";
 import { INDEX_IS_OLD } from "../data/age";
-import { cents, priceOf, sizeOf, words } from "../parts/format";
+import { cents, priceOf, sizeOf, usd, words } from "../parts/format";
 import { figure, optionalFigure } from "../parts/typed";
 import { type ExitPrices, firesAt, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
-import { type Intent, orderOf, type Setting } from "./plan";
+import { checkSize, type Intent, orderOf, type Setting } from "./plan";
 
 export const TYPES = { market: "Market", limit: "Limit", trigger: "Stop", scale: "Scale", twap: "TWAP" };
 
@@ -60,7 +60,7 @@ export const BLANK: Draft = {
 /** Only a market or limit order that opens a position can be the entry of exits. */
 export const takesExits = ({ type, reduceOnly }: Draft) => (type === "market" || type === "limit") && !reduceOnly;
 
-const readPrice = (market: Market, text: string) => figure(text, (text) => market.parsePrice(text));
+const readPrice = (market: Market, name: string, text: string) => figure(name, text, (text) => market.parsePrice(text));
 
 function readCount(text: string, what: string, least: number, most: number): number {
   const count = Number(text);
@@ -77,16 +77,16 @@ export function readTerms({ market, index }: Setting, draft: Draft): Omit<Intent
     case "twap":
       return { ...terms, later: index };
     case "limit": {
-      const price = readPrice(market, draft.price);
+      const price = readPrice(market, "Price", draft.price);
       return price ? { ...terms, limit: { price, timeInForce: draft.timeInForce } } : undefined;
     }
     case "trigger": {
-      const price = readPrice(market, draft.triggerPrice);
+      const price = readPrice(market, "Trigger", draft.triggerPrice);
       return price ? { ...terms, later: price } : undefined;
     }
     case "scale": {
       // Its orders are of one size and evenly spaced, so it is estimated as one order at their middle.
-      const [first, last] = [readPrice(market, draft.price), readPrice(market, draft.lastPrice)];
+      const [first, last] = [readPrice(market, "From", draft.price), readPrice(market, "To", draft.lastPrice)];
       return first && last ? { ...terms, limit: { price: (first + last) / 2n, timeInForce: draft.timeInForce } } : undefined;
     }
   }
@@ -98,8 +98,11 @@ const lotValue = ({ market, index }: Setting, terms: Omit<Intent, "size"> | unde
 
 /** A size in dollars is rounded down to whole lots. */
 export function readSize(setting: Setting, draft: Draft, terms: Omit<Intent, "size"> | undefined): Lots {
-  if (!draft.inDollars) return figure(draft.size, (text) => setting.market.parseSize(text));
-  return figure(draft.size, parseMicros) / lotValue(setting, terms);
+  if (!draft.inDollars) return figure("Size", draft.size, (text) => setting.market.parseSize(text));
+  const [dollars, lot] = [figure("Size", draft.size, parseMicros), lotValue(setting, terms)];
+  if (dollars > 0n && dollars < lot)
+    throw new Error(`Size: The least is one lot, which is worth ${usd(writeSize(setting, true, terms, 1n))}.`);
+  return dollars / lot;
 }
 
 /** Writes a size as the field takes it. */
@@ -112,6 +115,7 @@ export function stepsOf(setting: Setting, draft: Draft, intent: Intent): Step[] 
   const restsOnIndex = draft.type === "market" || (draft.type === "twap" && draft.inDollars);
   if (restsOnIndex && setting.indexIsOld) throw new Error(INDEX_IS_OLD);
   const steps = stepsOfType(setting, draft, intent);
+  for (const { action } of steps) if (action.kind === "place") checkSize(setting.rules, setting.market, action);
   return restsOnIndex ? steps.map((step) => ({ ...step, indexCameAt: setting.indexCameAt })) : steps;
 }
 
@@ -155,7 +159,7 @@ function triggerStep({ market, stake }: Setting, draft: Draft, intent: Intent): 
 function scaleSteps({ market }: Setting, draft: Draft, { side, size, reduceOnly }: Intent): Step[] {
   const rungs = BigInt(readCount(draft.rungs, "orders", 2, MAX_RUNGS));
   if (size < rungs) throw new Error("The size is too small for so many orders.");
-  const [first, last] = [readPrice(market, draft.price), readPrice(market, draft.lastPrice)];
+  const [first, last] = [readPrice(market, "From", draft.price), readPrice(market, "To", draft.lastPrice)];
   const steps: Step[] = [];
   for (let rung = 0n; rung < rungs; rung++) {
     const price = first + ((last - first) * rung) / (rungs - 1n);

@@ -26,9 +26,12 @@ export const waitsForRise = (side: Side, kind: TriggerKind) => (side === "buy") 
 export const firesAt = (index: Ticks, side: Side, { kind, price }: Exit["trigger"]) =>
   waitsForRise(side, kind) ? index >= price : index <= price;
 
+export const readTrigger = (market: Market, kind: TriggerKind, text: string) =>
+  optionalFigure(EXIT_NAMES[kind], text, (text) => market.parsePrice(text));
+
 /** Reads one exit, whose `side` closes the position. It throws if the exit would fire with the index at `from`. */
 export function readExit(market: Market, side: Side, kind: TriggerKind, text: string, from: Ticks): Exit | undefined {
-  const price = optionalFigure(EXIT_NAMES[kind], text, (text) => market.parsePrice(text));
+  const price = readTrigger(market, kind, text);
   if (price === undefined) return undefined;
   if (firesAt(from, side, { kind, price })) {
     const where = waitsForRise(side, kind) ? "above" : "below";

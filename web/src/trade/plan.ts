@@ -2,12 +2,14 @@
 
 import { type api, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
 import type { Rules, Side, Ticks, TimeInForce } from "@halyard-exchange/client";
+import { money, sizeOf } from "../parts/format";
 import { against, type Depth, sweep } from "./depth";
 import { abs, atIndex, lastWhere, MILLION, type Preview, preview, type Stake, type Terms } from "./margin";
 
 /** How far past the best price a market order may trade, in millionths. */
 export const SLIPPAGE = 10_000n;
 const MAX_ORDER_LOTS = 500_000_000_000n;
+const MAX_ORDER_VALUE = 1_000_000_000_000n * MILLION;
 
 /** All that an estimate rests on. It is one validator's word, and a block old. */
 export interface Setting {
@@ -109,6 +111,16 @@ export function orderOf(setting: Setting, { side, size, limit, reduceOnly }: Int
   if (limit) return { kind: "place", market: market.index, side, size, ...limit, reduceOnly };
   const reference = referenceOf(setting, side);
   return { ...marketOrder({ market: market.index, side, size, reference, slippage: SLIPPAGE }), reduceOnly };
+}
+
+/** Throws if no block could take an order of this size. A TWAP's price says nothing of its value. */
+export function checkSize(rules: Rules, market: Market, { price, size, reduceOnly, schedule }: Order) {
+  const value = market.notional(price, size);
+  if (size > MAX_ORDER_LOTS) throw new Error(`Size: An order is for at most ${sizeOf(market, MAX_ORDER_LOTS)} ${market.name}.`);
+  if (schedule) return;
+  if (value > MAX_ORDER_VALUE) throw new Error(`Size: An order may be worth at most ${money(MAX_ORDER_VALUE)}.`);
+  if (value < rules.minOrderValue && !reduceOnly)
+    throw new Error(`Size: An order must be worth at least ${money(rules.minOrderValue)}.`);
 }
 
 /** How much of the position an order on this side would close. */

@@ -16,14 +16,17 @@ export function AccountButton() {
     );
   }
   return (
-    <button title="Your account" onClick={() => openDialog(<AccountDialog />)}>
+    <button title="Your account" onClick={openAccountDialog}>
       {shortHex(account)}
     </button>
   );
 }
 
+export const openAccountDialog = () => openDialog(<AccountDialog />);
+
 function AccountDialog() {
-  const { client, login, logIn } = useSession();
+  const { client, login, logIn, endpoints } = useSession();
+  const others = endpoints.filter((url) => url !== location.origin);
   const [shown, setShown] = useState(false);
   const holdsTheMoney = !login?.account;
   const leave = () => {
@@ -48,6 +51,19 @@ function AccountDialog() {
           {holdsTheMoney && <button onClick={() => setShown(!shown)}>{shown ? "Hide" : "Show"} the secret</button>}
           <button onClick={leave}>{holdsTheMoney ? "Forget the key" : "Disconnect"}</button>
         </div>
+        <p className="note">
+          The key is kept for {location.host} alone. If that validator is down, open another that you trust, and{" "}
+          {login?.wallet ? "connect your wallet there" : "give it the key's secret under Connect"}.
+        </p>
+        <ul className="addresses" aria-label="Other validators">
+          {others.map((url) => (
+            <li key={url}>
+              <a href={url} target="_blank" rel="noreferrer">
+                {url}
+              </a>
+            </li>
+          ))}
+        </ul>
       </div>
     </Dialog>
   );

@@ -1,6 +1,6 @@
 // Money comes in through the network's custodians, or their bridge. On a devnet the faucet is the one custodian.
 
-import { type Address, type Client, Key } from "@halyard-exchange/client";
+import { type Address, type Client, formatMicros, Key, parseMicros } from "@halyard-exchange/client";
 import { type SubmitEvent, useState } from "react";
 import { BridgeDeposit } from "../bridge/BridgeDeposit";
 import { refresh } from "../data/poll";
@@ -10,6 +10,7 @@ import { Copy } from "../parts/Copy";
 import { closeDialog, Dialog } from "../parts/Dialog";
 import { Field, Warning } from "../parts/Field";
 import { money, usd } from "../parts/format";
+import { attempt, figure } from "../parts/typed";
 
 const GRANT_USD = "10000";
 const GRANT_POLL_MS = 100;
@@ -65,20 +66,21 @@ export function TestAccount() {
 
 export function Deposit({ onDone }: { onDone?: () => void }) {
   const { client, genesis, faucet, bridge } = useSession();
-  const [amount, setAmount] = useState(GRANT_USD);
+  const [text, setText] = useState(GRANT_USD);
+  const { value: amount, mistake } = attempt(() => figure("Amount", text, parseMicros));
   const { busy, failure, ask } = useFaucet();
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    void ask(client.account!, amount.trim(), onDone);
+    if (amount) void ask(client.account!, formatMicros(amount), onDone);
   };
   if (bridge) return <BridgeDeposit />;
   if (faucet) {
     return (
       <form className="stack" onSubmit={submit} autoComplete="off">
         <p>This is a devnet, so its faucet deposits as much test money as you ask for.</p>
-        <Field label="Amount" unit="USD" value={amount} onChange={setAmount} />
-        <Warning>{failure}</Warning>
-        <button className="primary" disabled={busy}>
+        <Field label="Amount" unit="USD" value={text} onChange={setText} />
+        <Warning>{mistake ?? failure}</Warning>
+        <button className="primary" disabled={busy || !amount}>
           {busy ? "Depositing…" : "Get test money"}
         </button>
       </form>

@@ -1,21 +1,18 @@
 // Withdrawals and transfers, which only the account's owner can sign.
 
-import { type Address, formatMicros, type ID, parseMicros } from "@halyard-exchange/client";
+import { type Address, formatMicros, parseMicros } from "@halyard-exchange/client";
 import { useState } from "react";
 import { useAccount } from "../account/account";
-import { Payment } from "../bridge/Payment";
 import { useExchange, useOwnAccount } from "../data/live";
-import { ONCE, usePoll } from "../data/poll";
-import { link } from "../data/route";
 import { useSession } from "../data/session";
-import { closeDialog, Dialog, openDialog, SendForm, Sending } from "../parts/Dialog";
+import { Dialog, openDialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Check, Field, Shares } from "../parts/Field";
-import { cents, fixed, money, shortHex } from "../parts/format";
-import { Pending } from "../parts/Table";
+import { available, cents, money, shortHex } from "../parts/format";
 import { attempt, figure } from "../parts/typed";
 import { DepositDialog } from "./Deposit";
 import { readBridgePayee, readDestination, readPayee } from "./payee";
+import { ReceiptDialog } from "./Receipt";
 import { useOwner, useStanding, whyMoneyWaits } from "./standing";
 
 export function MoneyButtons() {
@@ -47,17 +44,13 @@ export function Amount({ most, value, onChange }: { most: bigint; value: string;
 }
 
 export function readAmount(text: string, most: bigint): bigint {
-  const amount = figure(text, parseMicros);
-  if (amount > most) throw new Error(`At most ${money(most)} is available.`);
+  const amount = figure("Amount", text, parseMicros);
+  if (amount > most) throw new Error(`At most ${available(most)} is available.`);
   return amount;
 }
 
 /** This amount takes all that may leave when its block comes, so a stranger's gift cannot spoil it. */
 const ALL_WITHDRAWABLE = 2n ** 63n - 1n;
-
-// A payment outlives its dialog, so that opening that again does not invite a second one.
-const withdrawing = new Sending();
-const transferring = new Sending();
 
 function WithdrawDialog() {
   const { client, login, clock, bridge } = useSession();
@@ -87,7 +80,7 @@ function WithdrawDialog() {
       <SendForm
         label="Withdraw"
         busyLabel={busyLabel}
-        sending={withdrawing}
+        sending={sendingOf(client, "withdraw")}
         send={amount && payee ? withdraw : undefined}
         onDone={([entry]) => openDialog(<ReceiptDialog account={client.account!} id={entry!.id!} />)}
         warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee)}
@@ -100,7 +93,7 @@ function WithdrawDialog() {
           onChange={setDestination}
         />
         <Facts>
-          <Fact label="Available to withdraw">{money(most)}</Fact>
+          <Fact label="Available to withdraw">{available(most)}</Fact>
           <Fact label="Paid to">
             <code>{destination.trim() || "–"}</code>
           </Fact>
@@ -134,14 +127,14 @@ function TransferDialog() {
       <SendForm
         label="Transfer"
         busyLabel={busyLabel}
-        sending={transferring}
+        sending={sendingOf(client, "transfer")}
         send={amount && isPayable ? transfer : undefined}
         warning={badAmount ?? badAddress}
       >
         <Amount most={most} value={text} onChange={setText} />
         <Field label="To" placeholder="0x…" value={payee} onChange={setPayee} />
         <Facts>
-          <Fact label="Available to transfer">{money(most)}</Fact>
+          <Fact label="Available to transfer">{available(most)}</Fact>
           <Fact label="Paid to">
             <code>{to || "–"}</code>
           </Fact>
@@ -163,50 +156,6 @@ function TransferDialog() {
         )}
         <p className="note">It goes to another Halyard account in the next block, and cannot be taken back.</p>
       </SendForm>
-    </Dialog>
-  );
-}
-
-function download(name: string, text: string) {
-  const anchor = document.createElement("a");
-  anchor.href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
-  anchor.download = name;
-  anchor.click();
-  URL.revokeObjectURL(anchor.href);
-}
-
-/** All that this shows is read from the receipt's proof. */
-export function ReceiptDialog({ account, id }: { account: Address; id: ID }) {
-  const proved = usePoll(ONCE, (client, options) => client.withdrawalReceipt(account, id, options), [account, id]);
-  const { bridge } = useSession();
-  const { receipt, withdrawal } = proved.data ?? {};
-  return (
-    <Dialog title="Withdrawal receipt">
-      {!withdrawal && <Pending answer={proved} what="the receipt" />}
-      {withdrawal && (
-        <div className="stack">
-          <Facts>
-            <Fact label="Receipt">No. {withdrawal.number}</Fact>
-            <Fact label="Amount">{money(withdrawal.amount)}</Fact>
-            <Fact label="Pay to">
-              <code>{withdrawal.destination}</code>
-            </Fact>
-            <Fact label="Verified">
-              <a href={link.block(withdrawal.height)} onClick={closeDialog}>
-                ✓ Block {fixed(withdrawal.height)}
-              </a>
-            </Fact>
-          </Facts>
-          {bridge ? (
-            <Payment number={BigInt(withdrawal.number)} />
-          ) : (
-            <p className="note">Give this file to a custodian to be paid. You can get it again from the Transfers table.</p>
-          )}
-          <button className="primary" onClick={() => download(`receipt-${withdrawal.number}.json`, JSON.stringify(receipt))}>
-            Download the receipt
-          </button>
-        </div>
-      )}
     </Dialog>
   );
 }

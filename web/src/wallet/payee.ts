@@ -14,8 +14,13 @@ export function readPayee(text: string, account: Address | undefined, keys: read
 /** Some chains' addresses are 32 bytes long, and have no checksum. */
 const LONG_ADDRESS = /^0x[0-9a-f]{64}$/i;
 
+const MAX_DESTINATION_BYTES = 128;
+
 /** A withdrawal may name any text that the custodians understand. What looks like an address must be one. */
 export function readDestination(text: string): string {
+  const bytes = new TextEncoder().encode(text).length;
+  if (bytes > MAX_DESTINATION_BYTES)
+    throw new Error(`Pay to: It may be ${MAX_DESTINATION_BYTES} bytes long, and is ${bytes}. A plain letter is one byte.`);
   if (/^0x\w*$/i.test(text) && !LONG_ADDRESS.test(text)) parsePayee(text);
   return text;
 }
