@@ -35,6 +35,7 @@ type creditSpender struct {
 	orders *mesh.Mesh
 	last   block.Tip
 	sealed map[block.Tip]lane.Work // the work of each batch and those before it
+	given  []*lane.Batch           // to every honest validator
 }
 
 func newCreditSpender(t *testing.T, cfg Config, self int) *creditSpender {
@@ -70,7 +71,17 @@ func (l *creditSpender) extend(c *lane.Contents, to []int) {
 	b := l.sealAfter(l.last, c)
 	l.sealed[b.Tip()] = l.sealed[l.last] + b.Work()
 	l.last = b.Tip()
+	l.given = append(l.given, b)
 	l.push(b, to)
+}
+
+// pushAgain repeats what the cut has not read of its incarnation. A burst can overflow a queue, and this liar answers no pull.
+func (l *creditSpender) pushAgain(read block.Tip, to []int) {
+	for _, b := range l.given {
+		if tip := b.Tip(); tip.Incarnation == read.Incarnation && tip.Number > read.Number {
+			l.push(b, to)
+		}
+	}
 }
 
 // claimDemand reports more demand than the network has room for. Every other lane is then left with its floor.
@@ -147,6 +158,9 @@ func spendCredit(t *testing.T, split bool) {
 			if time.Since(claimed) > time.Second {
 				claimed = time.Now()
 				claimant.claimDemand(honest)
+				for _, l := range spenders {
+					l.pushAgain(h.State.Cut()[l.self], honest)
+				}
 			}
 			return done(h)
 		}) {
