@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // bundle does what offload would, with the index stopped so that the two do not meet.
@@ -116,12 +117,15 @@ func TestSegmentsThatAreStoredAsTablesSurviveAPowerCut(t *testing.T) {
 	c := newChain(t, 5, 20*unit.Second)
 	v := c.validator(forever).run()
 	for _, kept := range []int{0, 50, 100} {
+		before := c.height()
 		c.grow(50)
 		v.follow().whole(Page{})
+		var stored progress
+		stored.Read(wire.NewReader(must(v.get(metaKey(v.fills.name)))))
 		v.disk = v.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: c.random})
 		v.boot(forever)
-		if v.fills.height+25 < c.height() {
-			t.Fatalf("after a power cut the index is at block %d of %d", v.fills.height, c.height())
+		if v.fills.height != stored.height || stored.height <= before {
+			t.Fatalf("of blocks %d to %d, those up to %d were stored, and after a power cut the index is at %d", before+1, c.height(), stored.height, v.fills.height)
 		}
 		v.run().follow().wholeInAnySpan()
 	}
