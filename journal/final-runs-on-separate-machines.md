@@ -1,0 +1,4 @@
+# The new design on separate machines
+
+**Question.** Does the new code meet its targets on separate machines, at full scale and with default settings?
+One machine of 32 cores cannot say. It gives the full peak to at most nine validators, with relays for distance, and the targets are for validators of 4 cores each in five regions.
