@@ -17,7 +17,7 @@ Seed and schedule were new, but for rehearsals with 13 validators. Twelve guests
 and could demand exact depth, balances and priority. They made 51,115 calls and 4,897 fills, over 754 blocks.
 
 A last reader, who wrote none of the code, listed the promises afresh, judged the record again with the same result, and read the validators' logs.
-See [the checker's output](../docs/results/second-audit.txt) and [the lab's report](../docs/results/second-audit.json). The record itself, of 44 MB, is not in the repository.
+See [the checker's output](results/second-audit.txt) and [the lab's report](results/second-audit.json). The record itself, of 44 MB, is not in the repository.
 
 ## The promises that it checks
 
@@ -165,7 +165,7 @@ Both used [outside.toml](../workloads/audit/outside.toml), seed 80417, at the fu
 | Run | Commit | The audit | The lab's own checker | Longest wait for a block that trades, outside the halt | Phases sustained |
 |---|---|---|---|---|---|
 | First | 8641db9 | **`history`, `live` and `halts` broken** | **3 violations** in 536,159 fills | 38.1 s | **None** of 7 |
-| [Second](../docs/results/outside.json) | 46dfa9b | All kept | 0 in 678,907 | 8.5 s | **2** of 7 |
+| [Second](results/outside.json) | 46dfa9b | All kept | 0 in 678,907 | 8.5 s | **2** of 7 |
 
 In the first, the machines were slow and the power was cut and restored late. That explains `halts` and two of the three under `live`; the third was the stall, and `history` was the bug in `GetOrder`.
 The second met a p99 of 4 s in one phase with faults, took 45 to 60 s to get books back, and only missed the stall by its timing. **Seven kinds of lie were never attempted in either**:

@@ -26,7 +26,7 @@ gossip that had not committed, and their first block took quotes whose cancels t
 in 12.9 s (12.8 to 14.4), and the first fill came in 18.6 s (17.5 to 21.1). Nothing was lost. The target for stale fills, 0.1%, was **missed** in the minute after, with 2.14% (0.38 to 4.06), and the cause was not traced.
 With 2.3 million orders and one core for each validator, a checkpoint takes 2 s, and the gap between cuts was 18 s, which is over the lab's 15 s.
 
-With no fault, [all the fixes together](../docs/performance.md#what-the-fixes-cost) (af213d3 against c18674b) raise a validator's data from 770 MiB (769 to 774) to 1,998 (1,992 to 2,012),
+With no fault, [all the fixes together](performance-before-the-rota.md#what-the-fixes-cost) (af213d3 against c18674b) raise a validator's data from 770 MiB (769 to 774) to 1,998 (1,992 to 2,012),
 and its memory from 2,513 MiB (2,501 to 2,516) to 3,094 (3,058 to 3,122). This fix's share was not measured apart. The data folder's format changed.
 
 ## Tests

@@ -43,7 +43,7 @@ No format changes. The figures in this list are by arithmetic.
 - Twice as many adverts: each validator of 60 sends 200 a second instead of 100.
 - A held-back lane is read once its batch has been here for 750 ms instead of a second, since witnesses insist sooner.
 
-On [60 validators at a hundredth of the peak](../docs/performance.md#the-later-fixes-on-60-validators), this fix and the others between 8a411e6 and 0eef154 together take what a validator sends, before any crash or lie,
+On [60 validators at a hundredth of the peak](performance-before-the-rota.md#the-later-fixes-on-60-validators), this fix and the others between 8a411e6 and 0eef154 together take what a validator sends, before any crash or lie,
 from 0.40 to 0.94 MB/s, with fills no slower then. This fix's share was not measured apart, and no lane there was busy enough to use relays.
 
 A lane with more than its quota uncommitted is outside the promise, as before, and a relay can still delay its cancels by a pull. A link that takes over 250 ms with the seal adds the excess.

@@ -57,7 +57,7 @@ filling it after its committed cancel. Applying the block's fills does not help,
 - If only f+1 witness a block, it waits 100 ms and a fetch longer. If no other validator can get its batches, it does not commit. Among four, that takes one validator down and another cut off from gossip, which used to trade.
   In general, f down and a third lagging leave f+2 only if the number of validators is a multiple of three, as 60 and 150 are. With any other, trading then goes at the laggards' pace:
   orders and cancels commit later by the lag, and each change to that pace costs a failed round and an empty block. A lag near the life of a price report, 10 s by default, would leave no index to trade by.
-- At the peak on four validators, [all the fixes together](../docs/performance.md#what-the-fixes-cost) (af213d3 against c18674b, three runs each) take fill p50
+- At the peak on four validators, [all the fixes together](performance-before-the-rota.md#what-the-fixes-cost) (af213d3 against c18674b, three runs each) take fill p50
   from 456 ms (455 to 464) to 475 (468 to 499), and p99 from 656 (656 to 667) to 676 (669 to 718). The peak is sustained. This wait was not measured apart, nor among 60.
 - If both holders stay away, trading stays stopped until the key of each is started on some machine. That takes f liars and two more faults.
 - A validator with about a third of the power or more may be the only honest member of a quorum. Its disk is then not covered.

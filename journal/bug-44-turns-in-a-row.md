@@ -67,7 +67,7 @@ From the third turn of a row, honest proposers get no longer for there being val
 Adverts have a new field, and are about 4 KB for 60 lanes where they were 1 KB. Proofs of forks have a third form. Validators of older versions cannot join in.
 For two minutes after a warning, and during a row, a validator of 60 sends 600 adverts a second and not 200, and the warned proposer's blocks leave about half a second of orders to the next. A batch that has to be chased may come up to about 2f times.
 Each liar can waste one turn in two minutes without a penalty, if that turn is one of the first two of a row.
-On [60 validators at a hundredth of the peak](../docs/performance.md#the-later-fixes-on-60-validators), this fix and the others between 8a411e6 and 0eef154 together cost 5% more processor time, and while 19 lie they take
+On [60 validators at a hundredth of the peak](performance-before-the-rota.md#the-later-fixes-on-60-validators), this fix and the others between 8a411e6 and 0eef154 together cost 5% more processor time, and while 19 lie they take
 what a validator sends from 0.44 to 1.86 MB/s and fill p99 from 1,749 ms (1,740 to 1,989) to 1,978 (1,978 to 2,052). This fix's share was not measured apart.
 
 ## Tests

@@ -30,7 +30,7 @@ What is left is the loss of every copy: each honest witness loses its whole arch
 One synced write between the match and the signature, for each block that has an outcome. Alone, on a busy machine, it took a median of 1 ms for one outcome,
 and 7 ms (at most 23) for 30,000, which is a block of the peak. Outcomes are written to the disk twice. The archive has one more kind of key, and no message changed.
 
-At the peak on four validators, [all the fixes together](../docs/performance.md#what-the-fixes-cost) (af213d3 against c18674b, three runs each) take fill p50
+At the peak on four validators, [all the fixes together](performance-before-the-rota.md#what-the-fixes-cost) (af213d3 against c18674b, three runs each) take fill p50
 from 456 ms (455 to 464) to 475 (468 to 499), and p99 from 656 (656 to 667) to 676 (669 to 718). The peak is sustained. On a network this write was not measured apart.
 
 ## Tests

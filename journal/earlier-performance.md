@@ -16,7 +16,7 @@ One validator on each virtual machine of 4 AMD EPYC vCPUs and 16 GiB, twelve in 
 `workloads/peak.toml` between regions and about 1 ms within one. One 8-core load machine in each region. Scale 1.0, the default config,
 every signature and fill checked, durable writes on. Traffic goes through tunnels that use the machines' own cores and have a large MTU,
 bandwidth is not capped, and machines differ in speed by up to a factor of two. "Cores" and "MiB" are those of the worst validator that no
-fault touched. Times are in ms. Each report is in [results/](../docs/results), under the name in the first column.
+fault touched. Times are in ms. Each report is in [results/](results), under the name in the first column.
 
 **Without faults, the machines matter more than the commit.** They were rented several times, and their hosts are shared. On the *fast* sets a witness
 matched a block in about 85 ms; on the *slow* ones it took 160 to 200, and a few machines could not keep up at all. The last code had a set that seems fast, but no older

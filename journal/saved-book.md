@@ -29,7 +29,7 @@ together with the cut between, and had synced the block's batches. It keeps them
 
 ## Cost
 
-[Performance](../docs/performance.md#what-the-fixes-cost) has the cost of all the fixes together at the peak, with no fault.
+[Performance](performance-before-the-rota.md#what-the-fixes-cost) has the cost of all the fixes together at the peak, with no fault.
 
 ### All killed at the peak
 
