@@ -1,6 +1,6 @@
 # Bug 320: under faults at the peak, rounds can fail one after another
 
-**Status: partly fixed.** Its causes in consensus are gone, but the runs that showed it could not be repeated on 60 machines.
+**Status: partly fixed.** On 60 machines the longest wait for a fill is now 2.4 s with 19 down and 20 lagging, but [still 10 s with stalling liars](final-runs-on-separate-machines.md).
 
 ## How it showed
 
