@@ -1,11 +1,12 @@
 package offheap
 
 import (
+	"os"
 	"runtime"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 )
 
 func TestPagesAreZeroAndApartAndOutliveCollections(t *testing.T) {
@@ -35,10 +36,33 @@ func TestPagesAreZeroAndApartAndOutliveCollections(t *testing.T) {
 	runtime.KeepAlive(&kept)
 }
 
+// Something else may be mapped at the same addresses afterwards, so the test looks for the pool's own contents at both ends.
 func TestADroppedPoolIsUnmapped(t *testing.T) {
-	memory := Make[byte](&Pool{onHeap: heapBytes}, regionBytes)
-	// Advice on a range fails if any of it is unmapped, and touches none of it.
-	for start := time.Now(); syscall.Madvise(memory, syscall.MADV_NORMAL) == nil; runtime.GC() {
+	const mark = "this is the pool's memory"
+	self, err := os.Open("/proc/self/mem") // Reading through it fails, and does not crash, where nothing is mapped.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer self.Close()
+	isMarked := func(address int64) bool {
+		found := make([]byte, len(mark))
+		_, err := self.ReadAt(found, address)
+		return err == nil && string(found) == mark
+	}
+
+	pool := &Pool{onHeap: heapBytes}
+	memory := Make[byte](pool, regionBytes)
+	var ends []int64
+	for _, at := range []int{0, regionBytes - len(mark)} {
+		copy(memory[at:], mark)
+		ends = append(ends, int64(uintptr(unsafe.Pointer(&memory[at]))))
+	}
+	if !isMarked(ends[0]) || !isMarked(ends[1]) {
+		t.Fatal("the marks cannot be read while the pool is kept")
+	}
+	runtime.KeepAlive(pool)
+
+	for start := time.Now(); slices.ContainsFunc(ends, isMarked); runtime.GC() {
 		if time.Since(start) > time.Minute {
 			t.Fatal("the memory is still mapped")
 		}
