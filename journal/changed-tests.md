@@ -876,3 +876,20 @@ No older workload changed its seed or timing. Three name new lies for those whos
 | The tests of the guides, the alerts, the map and the open bugs; the matcher under the race detector (read, not run) | They follow moved pages, or run at another moment. The list of open bugs is checked more strictly |
 
 That reviewer's own restorations have been checked by nobody else.
+
+## A market maker's actions, the last flaky tests, and those restorations
+
+A reviewer who wrote none of them read every changed test, checker, model and rig from 9e03a45d to e28d296b, and the restorations in ad0b7635 and 10b9403e. It ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `TestSegmentsThatAreStoredAsTablesSurviveAPowerCut` | The bound of 25 blocks was wrong, since segments end with the minute. It is now stricter about what a power cut keeps. **It is weaker about how much is stored:** one block of 50 would do. It should require every block before the newest one's minute |
+| `TestADroppedPoolIsUnmapped` | It has gained a control, and checks both ends. Memory that was zeroed but left mapped would now pass. That addresses were reused is inferred, and was not shown |
+| `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | As strict. The liars repeat only what every validator was sent, and never the batch that splits them. As before, nothing asserts that this batch arrived |
+| The restored test of a kept cut | Sound, and it now fails unless the cut is offered. Its 6 s run from the keeping and its 5 s from the cancels, so it proves nothing if those take over a second to send |
+| The restored rows and slow networks of the rota | The same 15 s, sizes and f+7 turns. Liars that play dead do so throughout, and no longer until their turns |
+| The thief's rebate; the adversary's scattered batches | The first is stricter. The second is the same where powers are equal |
+| The matcher's model, scripts and traffic; the thief's desks | They follow the new rules. Old seeds draw the same numbers, and old orders are judged as before |
+| The storm's snapshot; the list of open bugs | Stricter |
+| The guides, the alerts, the map and the matcher's race test | The same checks, on moved pages or at another moment |
+| The screen's double click; the TypeScript client's devnet | The same clicks and assertions. The rest only adds steps |
