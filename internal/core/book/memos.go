@@ -57,3 +57,12 @@ func (b *Book) SetMemo(a *Account, topic Topic, key unit.ID, value int64, until 
 	b.memos.set(n)
 	b.remember(a, n.mix())
 }
+
+// ForgetMemo removes an account's memo, if it has one.
+func (b *Book) ForgetMemo(a *Account, topic Topic, key unit.ID) {
+	if old := b.findMemo(a, topic, key); old.id != 0 {
+		gone := note{account: old.account, scope: old.scope}
+		b.memos.set(gone)
+		b.remember(a, gone.mix())
+	}
+}

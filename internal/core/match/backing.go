@@ -356,12 +356,18 @@ func (r *reviewer) excessOrders(t *trader) int {
 	return r.placesOf(t) - t.funds.MaxOpenOrders()
 }
 
-// disarmIfEmptied takes the dead-man switch from an account that has paid or traded all its equity away.
-// Otherwise one deposit, passed from account to account, could leave a switch in each.
+// disarmIfEmptied takes both dead-man switches and the protection from an account that has paid or traded all its equity away.
+// Otherwise one deposit, passed from account to account, could leave them in each.
 func (r *reviewer) disarmIfEmptied(t *trader) {
 	if t.mayBePoorer && r.funds(t) != nil && t.funds.Equity() == 0 {
 		r.switches.fireIfLapsed(t)
 		r.book.SetDeadline(t.Account, book.DeadMan, 0)
+		if r.book.Deadline(t.Account, book.QuoteSwitch) != 0 { // A book of protocol 1 has none, and its digest must not change.
+			r.book.SetDeadline(t.Account, book.QuoteSwitch, 0)
+		}
+		for key := range protectionKeys {
+			r.book.ForgetMemo(t.Account, book.Protection, key)
+		}
 	}
 }
 

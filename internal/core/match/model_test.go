@@ -1079,7 +1079,8 @@ func (m *model) closeBlock() {
 	}
 	for a := range m.poorer {
 		if m.draft.Trader(a).Equity() == 0 {
-			m.person(a).deadline = 0
+			p := m.person(a)
+			p.deadline, p.quoteDeadline, p.protection, p.windowEnd = 0, 0, envelope.Protection{}, 0
 		}
 		open := m.ordersOf(a)
 		armed := slices.DeleteFunc(slices.Clone(open), func(o *modelOrder) bool { return !o.armed })

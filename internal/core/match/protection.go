@@ -25,6 +25,7 @@ const (
 	pauseKey
 	windowEndKey
 	tallyKey
+	protectionKeys // how many there are
 )
 
 func (r *protector) memo(t *trader, key unit.ID) int64 {
@@ -32,7 +33,7 @@ func (r *protector) memo(t *trader, key unit.ID) int64 {
 }
 
 // protect sets a trader's protection, unless a later setting overtook this one. It lasts as long as an order can,
-// and not for ever, or one deposit that was passed from account to account could leave one in each.
+// or until the account is emptied.
 func (r *protector) protect(t *trader, id unit.ID, p envelope.Protection) refusal.Code {
 	switch {
 	case !p.IsValid():

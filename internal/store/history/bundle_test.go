@@ -127,6 +127,15 @@ func TestSegmentsThatAreStoredAsTablesSurviveAPowerCut(t *testing.T) {
 		if v.fills.height != stored.height || stored.height <= before {
 			t.Fatalf("of blocks %d to %d, those up to %d were stored, and after a power cut the index is at %d", before+1, c.height(), stored.height, v.fills.height)
 		}
+		unstoredMinutes := map[unit.Time]bool{}
+		for _, b := range c.blocks[stored.height+1:] {
+			if b.book != nil {
+				unstoredMinutes[b.book.State.Time()/minute] = true
+			}
+		}
+		if len(unstoredMinutes) > 1 {
+			t.Fatalf("the blocks of %d minutes were not stored", len(unstoredMinutes))
+		}
 		v.run().follow().wholeInAnySpan()
 	}
 }
