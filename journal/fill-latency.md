@@ -94,7 +94,7 @@ A line paused for up to 20 ms after each submission of 250 envelopes, however ma
 was 18 s late. It now pauses only when its queue is empty. It also built a map of all 20,000 accounts twice a block, under the lock that every send needs.
 
 **One machine still sends only 390,000 messages a second** (`BenchmarkOneMachine`, asked for 600,000, with 7.4 of 32 cores busy). By an earlier profile the player's lock and the generator are each about half full at 316,000.
-Machines that share the accounts have a lock each, but each runs the whole generator. `half-a-million.toml` has not been played.
+Machines that share the accounts have a lock each, but each runs the whole generator. Ten machines [did send `half-a-million.toml`](final-runs-on-separate-machines.md).
 
 ## The ways in
 
