@@ -893,3 +893,6 @@ A reviewer who wrote none of them read every changed test, checker, model and ri
 | The storm's snapshot; the list of open bugs | Stricter |
 | The guides, the alerts, the map and the matcher's race test | The same checks, on moved pages or at another moment |
 | The screen's double click; the TypeScript client's devnet | The same clicks and assertions. The rest only adds steps |
+
+After that check, the test of history's power cut also got the rule that the reviewer asked for: at most one minute's blocks are unstored. The matcher's model now ends an emptied account's
+protection and switch for quotes, as the matcher does, which the same reviewer found by reading. Nobody else has read those two changes.
