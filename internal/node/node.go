@@ -48,6 +48,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -110,8 +111,10 @@ type node struct {
 	outcomes *outcomes.Service
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
-	awaited  atomic.Pointer[engine.Turn] // the turn whose block is awaited
-	census   *census.Census
+
+	handovers *handover.History
+	awaited   atomic.Pointer[engine.Turn] // the turn whose block is awaited
+	census    *census.Census
 
 	readIndex *readindex.Poller
 

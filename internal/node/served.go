@@ -22,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -80,6 +81,8 @@ var _ gate.Restarter = served{}
 func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 
 func (s shared) Evidence() *conduct.Evidence { return s.evidence }
+
+func (s shared) Handovers() *handover.History { return s.handovers }
 
 func (s shared) History() *history.Index { return s.history }
 

@@ -19,7 +19,7 @@ const (
 	MaxMoney        = 1_000_000_000_000 * unit.USD // all that may be deposited at one time
 	MaxLotValue     = 10_000_000 * unit.USD        // of one lot, at any price
 	MaxOpenInterest = unit.Lots(1e15)              // the sum of a market's long positions
-	maxPower        = 1 << 40
+	MaxPower        = 1 << 40
 	// MaxRotation bounds the total power over the powers' greatest common divisor. The order of proposers repeats
 	// after so many turns, and a validator that jumps to a later height has to step through them.
 	MaxRotation = 50_000
@@ -59,7 +59,7 @@ func (vs Validators) validate(c *checker) {
 			c.require(int(first) == i, "validators %d and %d have the same key", first, i)
 			c.require(signature.IsSound(key), "validator %d has the key %v, for which anyone or nobody can sign", i, key)
 		}
-		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, maxPower)
+		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, MaxPower)
 	}
 	if c.err == nil {
 		c.require(vs.rotation() <= MaxRotation,

@@ -338,7 +338,9 @@ type SessionUpdate struct {
 	// blocks, by 64 heights at most.
 	Statements []*SessionStatement `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`
 	// Why the validator ends the session. Nothing follows it.
-	End           *Refusal `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	End *Refusal `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	// One for each of the blocks that is the first of new validators.
+	Handovers     []*Handover `protobuf:"bytes,5,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *SessionUpdate) GetStatements() []*SessionStatement {
 func (x *SessionUpdate) GetEnd() *Refusal {
 	if x != nil {
 		return x.End
+	}
+	return nil
+}
+
+func (x *SessionUpdate) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
 	}
 	return nil
 }
@@ -5151,6 +5160,213 @@ func (x *Charter) GetChanges() []string {
 	return nil
 }
 
+type ListHandoversRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those whose blocks are below this height are left out.
+	FromHeight    uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHandoversRequest) Reset() {
+	*x = ListHandoversRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHandoversRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHandoversRequest) ProtoMessage() {}
+
+func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
+func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *ListHandoversRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+type ListHandoversResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64, oldest first.
+	Handovers []*Handover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// The from_height of the next page, or 0 if this is the last.
+	NextHeight    uint64 `protobuf:"varint,2,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHandoversResponse) Reset() {
+	*x = ListHandoversResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHandoversResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHandoversResponse) ProtoMessage() {}
+
+func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
+func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *ListHandoversResponse) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *ListHandoversResponse) GetNextHeight() uint64 {
+	if x != nil {
+		return x.NextHeight
+	}
+	return 0
+}
+
+// Handover proves a change of validators; see docs/api/handovers.md.
+type Handover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a BlockProof, of the last block of the validators that leave.
+	SignedHeader []byte `protobuf:"bytes,1,opt,name=signed_header,json=signedHeader,proto3" json:"signed_header,omitempty"`
+	// The validators from the next block on. Their hash is that header's next_validators_hash.
+	Next          []*Member `protobuf:"bytes,2,rep,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *Handover) GetSignedHeader() []byte {
+	if x != nil {
+		return x.SignedHeader
+	}
+	return nil
+}
+
+func (x *Handover) GetNext() []*Member {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type Member struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Ed25519 key that signs its votes.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Power         int64  `protobuf:"varint,2,opt,name=power,proto3" json:"power,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *Member) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Member) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
 type GetIndexRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -5160,7 +5376,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5388,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5401,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -5210,7 +5426,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5438,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5451,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -5271,7 +5487,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5283,7 +5499,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5296,7 +5512,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -5333,7 +5549,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5561,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5574,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -5394,7 +5610,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5406,7 +5622,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5419,7 +5635,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -5460,7 +5676,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +5688,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5701,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -5539,7 +5755,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5551,7 +5767,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5564,7 +5780,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -5603,7 +5819,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5615,7 +5831,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5628,7 +5844,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -5662,7 +5878,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5674,7 +5890,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5687,7 +5903,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -5714,7 +5930,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5726,7 +5942,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5739,7 +5955,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -5766,7 +5982,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +5994,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +6007,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -5841,7 +6057,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5853,7 +6069,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5866,7 +6082,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -5991,7 +6207,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6003,7 +6219,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6016,7 +6232,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -6051,7 +6267,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6279,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6076,7 +6292,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -6152,7 +6368,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6164,7 +6380,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6177,7 +6393,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -6227,7 +6443,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6239,7 +6455,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6252,7 +6468,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Order) GetId() uint64 {
@@ -6400,7 +6616,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6412,7 +6628,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6425,7 +6641,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -6461,7 +6677,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6473,7 +6689,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6486,7 +6702,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -6515,7 +6731,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6527,7 +6743,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6540,7 +6756,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -6575,7 +6791,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6587,7 +6803,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6600,7 +6816,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -6636,7 +6852,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6648,7 +6864,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6661,7 +6877,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -6728,7 +6944,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6740,7 +6956,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6753,7 +6969,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 type GetDayResponse struct {
@@ -6767,7 +6983,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +6995,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +7008,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -6821,7 +7037,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6833,7 +7049,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6846,7 +7062,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -6880,7 +7096,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6892,7 +7108,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6905,7 +7121,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -6941,7 +7157,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6953,7 +7169,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6966,7 +7182,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -7035,7 +7251,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7047,7 +7263,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7060,7 +7276,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -7098,7 +7314,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7110,7 +7326,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7123,7 +7339,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -7199,7 +7415,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7211,7 +7427,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7224,7 +7440,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -7245,7 +7461,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7257,7 +7473,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7270,7 +7486,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -7306,14 +7522,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"T\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\bR\breceived\x12-\n" +
-	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"\xde\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"\x92\x02\n" +
 	"\rSessionUpdate\x126\n" +
 	"\breceipts\x18\x01 \x03(\v2\x1a.halyard.v1.SubmitResponseR\breceipts\x120\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x18.halyard.v1.SessionBlockR\x06blocks\x12<\n" +
 	"\n" +
 	"statements\x18\x03 \x03(\v2\x1c.halyard.v1.SessionStatementR\n" +
 	"statements\x12%\n" +
-	"\x03end\x18\x04 \x01(\v2\x13.halyard.v1.RefusalR\x03end\"d\n" +
+	"\x03end\x18\x04 \x01(\v2\x13.halyard.v1.RefusalR\x03end\x122\n" +
+	"\thandovers\x18\x05 \x03(\v2\x14.halyard.v1.HandoverR\thandovers\"d\n" +
 	"\fSessionBlock\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.halyard.v1.BlockProofR\x05proof\x12&\n" +
 	"\x05fills\x18\x02 \x03(\v2\x10.halyard.v1.LeafR\x05fills\"<\n" +
@@ -7729,7 +7946,20 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bprotocol\x18\x03 \x01(\rR\bprotocol\x12\x16\n" +
 	"\x06decree\x18\x04 \x01(\tR\x06decree\x12\x18\n" +
-	"\achanges\x18\x05 \x03(\tR\achanges\")\n" +
+	"\achanges\x18\x05 \x03(\tR\achanges\"7\n" +
+	"\x14ListHandoversRequest\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\"l\n" +
+	"\x15ListHandoversResponse\x122\n" +
+	"\thandovers\x18\x01 \x03(\v2\x14.halyard.v1.HandoverR\thandovers\x12\x1f\n" +
+	"\vnext_height\x18\x02 \x01(\x04R\n" +
+	"nextHeight\"W\n" +
+	"\bHandover\x12#\n" +
+	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\x12&\n" +
+	"\x04next\x18\x02 \x03(\v2\x12.halyard.v1.MemberR\x04next\"0\n" +
+	"\x06Member\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05power\x18\x02 \x01(\x03R\x05power\")\n" +
 	"\x0fGetIndexRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"\x81\x01\n" +
 	"\x10GetIndexResponse\x12.\n" +
@@ -7898,7 +8128,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xdf\x12\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xba\x13\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -7917,6 +8147,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetIndex\x12\x1b.halyard.v1.GetIndexRequest\x1a\x1c.halyard.v1.GetIndexResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetCharters\x12\x1e.halyard.v1.GetChartersRequest\x1a\x1f.halyard.v1.GetChartersResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\rListHandovers\x12 .halyard.v1.ListHandoversRequest\x1a!.halyard.v1.ListHandoversResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -7952,7 +8183,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -8018,36 +8249,40 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetChartersRequest)(nil),       // 61: halyard.v1.GetChartersRequest
 	(*GetChartersResponse)(nil),      // 62: halyard.v1.GetChartersResponse
 	(*Charter)(nil),                  // 63: halyard.v1.Charter
-	(*GetIndexRequest)(nil),          // 64: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 65: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 66: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 67: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 68: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 69: halyard.v1.Range
-	(*Coverage)(nil),                 // 70: halyard.v1.Coverage
-	(*Gap)(nil),                      // 71: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 72: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 73: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 74: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 75: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 76: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 77: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 78: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 79: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 80: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 81: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 82: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 83: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 84: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 85: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 86: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 87: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 88: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 89: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 90: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 91: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 92: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 93: halyard.v1.AuditBookResponse
+	(*ListHandoversRequest)(nil),     // 64: halyard.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 65: halyard.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 66: halyard.v1.Handover
+	(*Member)(nil),                   // 67: halyard.v1.Member
+	(*GetIndexRequest)(nil),          // 68: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 69: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 70: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 71: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 72: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 73: halyard.v1.Range
+	(*Coverage)(nil),                 // 74: halyard.v1.Coverage
+	(*Gap)(nil),                      // 75: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 76: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 77: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 78: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 79: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 80: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 81: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 82: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 83: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 84: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 85: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 86: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 87: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 88: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 89: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 90: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 91: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 92: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 93: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 94: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 95: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 96: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 97: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -8056,155 +8291,160 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
 	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
 	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
-	10,  // 6: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
-	11,  // 7: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
-	11,  // 8: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
-	10,  // 9: halyard.v1.Block.proof:type_name -> halyard.v1.BlockProof
-	13,  // 10: halyard.v1.Fill.maker:type_name -> halyard.v1.Party
-	13,  // 11: halyard.v1.Fill.taker:type_name -> halyard.v1.Party
-	0,   // 12: halyard.v1.StreamBlocksRequest.format:type_name -> halyard.v1.Format
-	8,   // 13: halyard.v1.FillsRequest.from:type_name -> halyard.v1.Cursor
-	0,   // 14: halyard.v1.FillsRequest.format:type_name -> halyard.v1.Format
-	8,   // 15: halyard.v1.FillsPage.next:type_name -> halyard.v1.Cursor
-	9,   // 16: halyard.v1.FillsPage.block:type_name -> halyard.v1.Block
-	12,  // 17: halyard.v1.FillsPage.fills:type_name -> halyard.v1.Fill
-	11,  // 18: halyard.v1.FillsPage.leaves:type_name -> halyard.v1.Leaf
-	8,   // 19: halyard.v1.OutcomesRequest.from:type_name -> halyard.v1.Cursor
-	0,   // 20: halyard.v1.OutcomesRequest.format:type_name -> halyard.v1.Format
-	8,   // 21: halyard.v1.OutcomesPage.next:type_name -> halyard.v1.Cursor
-	9,   // 22: halyard.v1.OutcomesPage.block:type_name -> halyard.v1.Block
-	14,  // 23: halyard.v1.OutcomesPage.outcomes:type_name -> halyard.v1.Outcome
-	11,  // 24: halyard.v1.OutcomesPage.leaves:type_name -> halyard.v1.Leaf
-	8,   // 25: halyard.v1.DepthRequest.from:type_name -> halyard.v1.Cursor
-	8,   // 26: halyard.v1.DepthPage.next:type_name -> halyard.v1.Cursor
-	9,   // 27: halyard.v1.DepthPage.block:type_name -> halyard.v1.Block
-	23,  // 28: halyard.v1.DepthPage.changes:type_name -> halyard.v1.DepthChange
-	18,  // 29: halyard.v1.ListFillsResponse.pages:type_name -> halyard.v1.FillsPage
-	8,   // 30: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
-	20,  // 31: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
-	8,   // 32: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
-	30,  // 33: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
-	36,  // 34: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
-	35,  // 35: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
-	39,  // 36: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
-	9,   // 37: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
-	42,  // 38: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	44,  // 39: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
-	43,  // 40: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
-	44,  // 41: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
-	47,  // 42: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	47,  // 43: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	50,  // 44: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	51,  // 45: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	54,  // 46: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	55,  // 47: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
-	0,   // 48: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	9,   // 49: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	12,  // 50: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	11,  // 51: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	15,  // 52: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	11,  // 53: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12,  // 54: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	11,  // 55: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 56: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	60,  // 57: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	60,  // 58: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	54,  // 59: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	63,  // 60: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
-	9,   // 61: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	66,  // 62: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 63: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 64: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 65: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 66: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	71,  // 67: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	69,  // 68: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	69,  // 69: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	75,  // 70: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	70,  // 71: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	77,  // 72: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	70,  // 73: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	79,  // 74: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	70,  // 75: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	55,  // 76: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	79,  // 77: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	69,  // 78: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	84,  // 79: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	70,  // 80: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	84,  // 81: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	70,  // 82: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	69,  // 83: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	89,  // 84: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	70,  // 85: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	91,  // 86: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	70,  // 87: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 88: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 89: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 90: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 91: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 92: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 93: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	45,  // 94: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	48,  // 95: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	52,  // 96: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	56,  // 97: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	58,  // 98: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	64,  // 99: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	61,  // 100: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	67,  // 101: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 102: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 103: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 104: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 105: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 106: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 107: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 108: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 109: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	72,  // 110: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	73,  // 111: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	72,  // 112: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	80,  // 113: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	82,  // 114: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	85,  // 115: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	87,  // 116: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	72,  // 117: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	92,  // 118: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 119: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 120: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 121: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 122: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 123: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 124: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	46,  // 125: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	49,  // 126: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	53,  // 127: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	57,  // 128: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	59,  // 129: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	65,  // 130: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	62,  // 131: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	68,  // 132: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 133: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 134: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 135: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 136: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 137: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 138: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 139: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 140: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	74,  // 141: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	76,  // 142: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	78,  // 143: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	81,  // 144: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	83,  // 145: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	86,  // 146: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	88,  // 147: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	90,  // 148: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	93,  // 149: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	119, // [119:150] is the sub-list for method output_type
-	88,  // [88:119] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	66,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
+	10,  // 7: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
+	11,  // 8: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
+	11,  // 9: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
+	10,  // 10: halyard.v1.Block.proof:type_name -> halyard.v1.BlockProof
+	13,  // 11: halyard.v1.Fill.maker:type_name -> halyard.v1.Party
+	13,  // 12: halyard.v1.Fill.taker:type_name -> halyard.v1.Party
+	0,   // 13: halyard.v1.StreamBlocksRequest.format:type_name -> halyard.v1.Format
+	8,   // 14: halyard.v1.FillsRequest.from:type_name -> halyard.v1.Cursor
+	0,   // 15: halyard.v1.FillsRequest.format:type_name -> halyard.v1.Format
+	8,   // 16: halyard.v1.FillsPage.next:type_name -> halyard.v1.Cursor
+	9,   // 17: halyard.v1.FillsPage.block:type_name -> halyard.v1.Block
+	12,  // 18: halyard.v1.FillsPage.fills:type_name -> halyard.v1.Fill
+	11,  // 19: halyard.v1.FillsPage.leaves:type_name -> halyard.v1.Leaf
+	8,   // 20: halyard.v1.OutcomesRequest.from:type_name -> halyard.v1.Cursor
+	0,   // 21: halyard.v1.OutcomesRequest.format:type_name -> halyard.v1.Format
+	8,   // 22: halyard.v1.OutcomesPage.next:type_name -> halyard.v1.Cursor
+	9,   // 23: halyard.v1.OutcomesPage.block:type_name -> halyard.v1.Block
+	14,  // 24: halyard.v1.OutcomesPage.outcomes:type_name -> halyard.v1.Outcome
+	11,  // 25: halyard.v1.OutcomesPage.leaves:type_name -> halyard.v1.Leaf
+	8,   // 26: halyard.v1.DepthRequest.from:type_name -> halyard.v1.Cursor
+	8,   // 27: halyard.v1.DepthPage.next:type_name -> halyard.v1.Cursor
+	9,   // 28: halyard.v1.DepthPage.block:type_name -> halyard.v1.Block
+	23,  // 29: halyard.v1.DepthPage.changes:type_name -> halyard.v1.DepthChange
+	18,  // 30: halyard.v1.ListFillsResponse.pages:type_name -> halyard.v1.FillsPage
+	8,   // 31: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
+	20,  // 32: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
+	8,   // 33: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
+	30,  // 34: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
+	36,  // 35: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
+	35,  // 36: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
+	39,  // 37: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
+	9,   // 38: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
+	42,  // 39: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	44,  // 40: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
+	43,  // 41: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
+	44,  // 42: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
+	47,  // 43: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	47,  // 44: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	50,  // 45: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	51,  // 46: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	54,  // 47: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	55,  // 48: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	0,   // 49: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 50: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 51: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 52: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 53: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 54: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 55: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 56: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 57: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	60,  // 58: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	60,  // 59: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	54,  // 60: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	63,  // 61: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	9,   // 62: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
+	66,  // 63: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
+	67,  // 64: halyard.v1.Handover.next:type_name -> halyard.v1.Member
+	70,  // 65: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 66: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 67: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 68: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 69: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	75,  // 70: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	73,  // 71: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	73,  // 72: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	79,  // 73: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	74,  // 74: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	81,  // 75: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	74,  // 76: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	83,  // 77: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	74,  // 78: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	55,  // 79: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	83,  // 80: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	73,  // 81: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	88,  // 82: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	74,  // 83: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	88,  // 84: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	74,  // 85: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	73,  // 86: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	93,  // 87: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	74,  // 88: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	95,  // 89: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	74,  // 90: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 91: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 92: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 93: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 94: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 95: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 96: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	45,  // 97: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	48,  // 98: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	52,  // 99: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	56,  // 100: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	58,  // 101: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	68,  // 102: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	61,  // 103: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	64,  // 104: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
+	71,  // 105: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 106: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 107: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 108: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 109: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 110: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 111: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 112: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 113: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	76,  // 114: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	77,  // 115: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	76,  // 116: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	84,  // 117: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	86,  // 118: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	89,  // 119: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	91,  // 120: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	76,  // 121: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	96,  // 122: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 123: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 124: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 125: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 126: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 127: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 128: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	46,  // 129: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	49,  // 130: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	53,  // 131: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	57,  // 132: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	59,  // 133: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	69,  // 134: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	62,  // 135: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	65,  // 136: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	72,  // 137: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 138: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 139: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 140: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 141: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 142: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 143: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 144: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 145: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	78,  // 146: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	80,  // 147: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	82,  // 148: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	85,  // 149: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	87,  // 150: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	90,  // 151: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	92,  // 152: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	94,  // 153: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	97,  // 154: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	123, // [123:155] is the sub-list for method output_type
+	91,  // [91:123] is the sub-list for method input_type
+	91,  // [91:91] is the sub-list for extension type_name
+	91,  // [91:91] is the sub-list for extension extendee
+	0,   // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -8218,7 +8458,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   93,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

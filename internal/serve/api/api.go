@@ -26,6 +26,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -42,6 +43,8 @@ type Node interface {
 	Network() census.View
 	// Evidence is the lies that this validator has caught.
 	Evidence() *conduct.Evidence
+	// Handovers has every change of validators up to the ledger's height.
+	Handovers() *handover.History
 	// History is the index of what has happened.
 	History() *history.Index
 	// Txs is a committed block's transactions.

@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -38,6 +39,8 @@ type validator struct {
 	server   *http.Server
 	tune     func(*exchange, *http.Server)
 	nonce    atomic.Uint64
+
+	handovers *handover.History
 }
 
 // start gives ana and ben $1,000,000, and poor $100. tune may be nil.
@@ -49,7 +52,7 @@ func start(t testing.TB, tune func(*exchange, *http.Server)) *validator {
 }
 
 func startFrom(t testing.TB, g *genesis.Genesis, tune func(*exchange, *http.Server)) *validator {
-	v := &validator{Chain: solo.New(t, g), t: t, tune: tune}
+	v := &validator{Chain: solo.New(t, g), t: t, tune: tune, handovers: handover.Founding(g)}
 	var err error
 	if v.evidence, err = conduct.OpenEvidence(t.TempDir(), len(g.Validators), slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
@@ -84,6 +87,8 @@ func serve(t testing.TB, server *http.Server) (url string) {
 func (v *validator) Network() census.View { return census.View{} }
 
 func (v *validator) Evidence() *conduct.Evidence { return v.evidence }
+
+func (v *validator) Handovers() *handover.History { return v.handovers }
 
 func (v *validator) Status() Status {
 	state, height := v.Ledger()

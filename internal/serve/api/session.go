@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -37,8 +38,9 @@ const (
 // receipts and the account's proved fills and outcomes. Like a stream, it holds only its place in the archive.
 type session struct {
 	subscription
-	account unit.Address
-	quiet   time.Duration
+	account   unit.Address
+	quiet     time.Duration
+	handovers *handover.History
 
 	nextBlock     unit.Height
 	nextStatement unit.Height // at most nextBlock
@@ -61,7 +63,7 @@ func (x *exchange) newSession(ctx context.Context, query url.Values) (*session, 
 		return nil, err
 	}
 
-	s := &session{account: account, quiet: defaultQuiet, nextBlock: unit.Height(from)}
+	s := &session{handovers: x.node.Handovers(), account: account, quiet: defaultQuiet, nextBlock: unit.Height(from)}
 	s.archive = x.archive
 	s.filter = filter{accounts: map[unit.Address]bool{account: true}, complete: true}
 	s.render = renderer{terms: x.terms, leaves: true, proofs: true}
@@ -188,6 +190,9 @@ func (s *session) addBlocks(update *pb.SessionUpdate) (more bool, err error) {
 		if n := len(update.Blocks); n > 0 {
 			previous := update.Blocks[n-1].Proof
 			previous.SignedHeader = withoutCommit(previous.SignedHeader)
+		}
+		if s.nextBlock > 1 && s.handovers.At(s.nextBlock).First == s.nextBlock {
+			update.Handovers = append(update.Handovers, s.handovers.From(s.nextBlock - 1)[0].Proto())
 		}
 		b := &pb.SessionBlock{Proof: s.render.proof(record)}
 		_, b.Fills = s.render.fills(record, record.FillsOf(s.account))

@@ -71,6 +71,8 @@ const (
 	ExchangeGetIndexProcedure = "/halyard.v1.Exchange/GetIndex"
 	// ExchangeGetChartersProcedure is the fully-qualified name of the Exchange's GetCharters RPC.
 	ExchangeGetChartersProcedure = "/halyard.v1.Exchange/GetCharters"
+	// ExchangeListHandoversProcedure is the fully-qualified name of the Exchange's ListHandovers RPC.
+	ExchangeListHandoversProcedure = "/halyard.v1.Exchange/ListHandovers"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
 	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
@@ -133,6 +135,9 @@ type ExchangeClient interface {
 	GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error)
 	// GetCharters gives every charter of the network, with any that is pending, and their proof.
 	GetCharters(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error)
+	// ListHandovers gives the proofs by which each set of validators has passed
+	// the chain on to the next. They are never pruned.
+	ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -270,6 +275,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listHandovers: connect.NewClient[halyardv1.ListHandoversRequest, halyardv1.ListHandoversResponse](
+			httpClient,
+			baseURL+ExchangeListHandoversProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListHandovers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getWithdrawal: connect.NewClient[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse](
 			httpClient,
 			baseURL+ExchangeGetWithdrawalProcedure,
@@ -403,6 +415,7 @@ type exchangeClient struct {
 	getFill          *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
 	getIndex         *connect.Client[halyardv1.GetIndexRequest, halyardv1.GetIndexResponse]
 	getCharters      *connect.Client[halyardv1.GetChartersRequest, halyardv1.GetChartersResponse]
+	listHandovers    *connect.Client[halyardv1.ListHandoversRequest, halyardv1.ListHandoversResponse]
 	getWithdrawal    *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
 	listLies         *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
 	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
@@ -485,6 +498,11 @@ func (c *exchangeClient) GetIndex(ctx context.Context, req *connect.Request[haly
 // GetCharters calls halyard.v1.Exchange.GetCharters.
 func (c *exchangeClient) GetCharters(ctx context.Context, req *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error) {
 	return c.getCharters.CallUnary(ctx, req)
+}
+
+// ListHandovers calls halyard.v1.Exchange.ListHandovers.
+func (c *exchangeClient) ListHandovers(ctx context.Context, req *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error) {
+	return c.listHandovers.CallUnary(ctx, req)
 }
 
 // GetWithdrawal calls halyard.v1.Exchange.GetWithdrawal.
@@ -595,6 +613,9 @@ type ExchangeHandler interface {
 	GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error)
 	// GetCharters gives every charter of the network, with any that is pending, and their proof.
 	GetCharters(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error)
+	// ListHandovers gives the proofs by which each set of validators has passed
+	// the chain on to the next. They are never pruned.
+	ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -725,6 +746,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeGetChartersProcedure,
 		svc.GetCharters,
 		connect.WithSchema(exchangeMethods.ByName("GetCharters")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListHandoversHandler := connect.NewUnaryHandler(
+		ExchangeListHandoversProcedure,
+		svc.ListHandovers,
+		connect.WithSchema(exchangeMethods.ByName("ListHandovers")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -871,6 +899,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetIndexHandler.ServeHTTP(w, r)
 		case ExchangeGetChartersProcedure:
 			exchangeGetChartersHandler.ServeHTTP(w, r)
+		case ExchangeListHandoversProcedure:
+			exchangeListHandoversHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
 		case ExchangeListLiesProcedure:
@@ -964,6 +994,10 @@ func (UnimplementedExchangeHandler) GetIndex(context.Context, *connect.Request[h
 
 func (UnimplementedExchangeHandler) GetCharters(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetCharters is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListHandovers is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {

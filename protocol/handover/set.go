@@ -1,0 +1,106 @@
+package handover
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmt "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Set is the validators of a range of heights. It is immutable.
+type Set struct {
+	First, Last unit.Height // Last is 0 while no handover from it is known
+	Members     []Member
+	Validators  *cmt.ValidatorSet // safe for concurrent reads
+	Hash        []byte            // as headers have it
+}
+
+// newSet is safe on hostile members, on which CometBFT would panic.
+func newSet(first unit.Height, members []Member) (*Set, error) {
+	if len(members) == 0 || len(members) > genesis.MaxValidators {
+		return nil, fmt.Errorf("it has %d validators", len(members))
+	}
+	validators, seen := make([]*cmt.Validator, len(members)), map[unit.Key]bool{}
+	for i, m := range members {
+		if seen[m.Key] || m.Power < 1 || m.Power > genesis.MaxPower {
+			return nil, fmt.Errorf("validator %d is repeated, or its power is out of range", i)
+		}
+		seen[m.Key] = true
+		validators[i] = cmt.NewValidator(cmted25519.PubKey(m.Key[:]), m.Power)
+	}
+	set := cmt.NewValidatorSet(validators)
+	// These fill the caches that would otherwise make concurrent reads race.
+	set.TotalVotingPower()
+	set.GetProposer()
+	return &Set{First: first, Members: slices.Clone(members), Validators: set, Hash: set.Hash()}, nil
+}
+
+// CheckCommit checks that a SignedHeader has the signatures of over two thirds of s, for the header with that hash.
+func (s *Set) CheckCommit(chainID string, encoded, hash []byte) error {
+	if len(encoded) > maxSignedHeaderBytes(len(s.Members)) {
+		return errors.New("it is too large for these validators")
+	}
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(encoded); err != nil {
+		return err
+	}
+	signed, err := cmt.SignedHeaderFromProto(&message)
+	if err != nil {
+		return err
+	}
+	if err := signed.ValidateBasic(chainID); err != nil {
+		return err
+	}
+	if !bytes.Equal(signed.Commit.BlockID.Hash, hash) {
+		return errors.New("its commit is for another block")
+	}
+	return s.Validators.VerifyCommitLight(chainID, signed.Commit.BlockID, signed.Height, signed.Commit)
+}
+
+// IsBoundBy reports whether every quorum of s includes an honest member of a later set, given that under a third of
+// that set's power is faulty. If not, keys that have been retired since could sign another block for one of s's heights.
+func (s *Set) IsBoundBy(later *Set) bool {
+	stays := map[unit.Key]int64{}
+	for _, m := range later.Members {
+		stays[m.Key] = m.Power
+	}
+	forgers := (later.Validators.TotalVotingPower() - 1) / 3
+	for _, m := range s.Members {
+		forgers += max(m.Power-stays[m.Key], 0)
+	}
+	return 3*forgers <= 2*s.Validators.TotalVotingPower()
+}
+
+// maxSignedHeaderBytes is checked before decoding, which can take forty times the size.
+func maxSignedHeaderBytes(validators int) int {
+	return int(cmt.MaxHeaderBytes + cmt.MaxCommitBytes(validators))
+}
+
+// ParseHeader decodes the header of a SignedHeader, and checks its form and its chain. The commit, which is
+// most of the bytes, is left for CheckCommit, since a block that is already known does not need it.
+func ParseHeader(chainID string, encoded []byte) (cmt.Header, error) {
+	if len(encoded) > maxSignedHeaderBytes(genesis.MaxValidators) {
+		return cmt.Header{}, errors.New("it is too large for any validators")
+	}
+	const headerField = 1
+	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
+		encoded = encoded[:length]
+	}
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(encoded); err != nil {
+		return cmt.Header{}, err
+	}
+	header, err := cmt.HeaderFromProto(message.Header)
+	if err == nil && header.ChainID != chainID {
+		return cmt.Header{}, fmt.Errorf("it is of the chain %q", header.ChainID)
+	}
+	return header, err
+}
