@@ -34,7 +34,9 @@ func Decree(g *genesis.Genesis, edits ...func(*charter.Decree)) *charter.Decree 
 		edit(d)
 	}
 	for i, need := 0, g.Validators.Quorum(); need > 0; i++ {
-		d.Sign(g.ChainID, unit.Validator(i), OperatorKey(i))
+		if g.Validators[i].Power > 0 {
+			d.Sign(g.ChainID, unit.Validator(i), OperatorKey(i))
+		}
 		need -= g.Validators[i].Power
 	}
 	return d
@@ -47,7 +49,7 @@ func Enact(d *charter.Decree) envelope.Action {
 
 // Amend is the decree that makes those changes to the newest charter. It expires in a hundred years.
 func Amend(charters charter.History, a charter.Amendment) *charter.Decree {
-	g := charters.Terms(charter.OfGenesis)
+	g := charters.Newest()
 	return Decree(g, func(d *charter.Decree) {
 		d.Amends, d.Changes, d.Expires = charters.Last(), a.Changes(), unit.TimeOf(g.Time.AddDate(100, 0, 0))
 	})
@@ -74,4 +76,18 @@ func NewDeposit(number uint64, to unit.Address, amount unit.Micros) envelope.Act
 		a.Account.Attestations[i].Signature = signature.Sign(CustodianKey(3+i), envelope.DepositMessage(ChainID, number, to, amount))
 	}
 	return a
+}
+
+// Seat is validator i, for a decree that gives it that number.
+func Seat(i int) charter.Seat {
+	key := signature.KeyOf(ValidatorKey(i))
+	return charter.Seat{
+		Name: fmt.Sprint("v", i), Power: 1, Key: key, NodeKey: key, OperatorKey: signature.KeyOf(OperatorKey(i)),
+		Contact: genesis.Contact{Consensus: "127.0.0.1:1", Control: "127.0.0.1:2", Orders: "127.0.0.1:3"},
+	}
+}
+
+// Replace retires one validator and adds another.
+func Replace(leaver, newcomer int) charter.Amendment {
+	return charter.Amendment{Seats: charter.SeatChanges{Add: []charter.Seat{Seat(newcomer)}, Retire: []string{fmt.Sprint("v", leaver)}}}
 }

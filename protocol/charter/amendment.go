@@ -18,6 +18,7 @@ type Amendment struct {
 	Rules       RuleChanges      `json:"change_rules,omitzero"`
 	Settlements Settlements      `json:"settle_markets,omitempty"`
 	Payouts     Payouts          `json:"pay_from_treasury,omitempty"`
+	Seats       SeatChanges      `json:"change_seats,omitzero"`
 	Custodians  Custodians       `json:"custodians,omitzero"`
 }
 
@@ -46,6 +47,7 @@ func (a *Amendment) clauses() []kindOfClause {
 		{KindRules, &a.Rules},
 		{KindSettlements, &a.Settlements},
 		{KindPayouts, &a.Payouts},
+		{KindSeats, &a.Seats},
 		{KindCustodians, &a.Custodians},
 	}
 }

@@ -76,8 +76,10 @@ func (h History) Pending(height unit.Height) (genesis.Protocol, unit.Height) {
 	return 0, 0
 }
 
-// Operators are the keys that may amend a charter, by seat.
-func (h History) Operators(n Number) []unit.Key { return h.term(n, KindOperators).operators() }
+// Operators are the keys that may amend a charter, by seat. That of a retired seat is listed, but does not count.
+func (h History) Operators(n Number) []unit.Key {
+	return append(h.term(n, KindOperators).operators(), h.addedOperators(n)...)
+}
 
 // term is the latest of its kind up to charter n, or zero if there is none.
 func (h History) term(n Number, kind Kind) Term {

@@ -76,6 +76,9 @@ func (d *Decree) SignedPower(g *genesis.Genesis, operators []unit.Key) (power in
 		if !hasKey {
 			return 0, refusal.Errorf(refusal.BadSignature, "seat %d has no operator key, and cannot sign a decree", s.Seat)
 		}
+		if g.Validators.IsRetired(s.Seat) {
+			return 0, refusal.Errorf(refusal.BadSignature, "seat %d is retired, and cannot sign a decree", s.Seat)
+		}
 		batch.Add(operators[s.Seat], message, s.Signature)
 		power += g.Validators[s.Seat].Power
 	}
@@ -101,7 +104,7 @@ const maxBytes = 16<<10 - 256
 // CheckSize returns a refusal if d would be too large to send once all who can have signed it.
 func (d *Decree) CheckSize(validators genesis.Validators) error {
 	signed := *d
-	signed.Signatures = make([]Signature, min(len(validators), MaxSignatures))
+	signed.Signatures = make([]Signature, min(validators.Sitting(), MaxSignatures))
 	if size := len(signed.Append(nil)); size > maxBytes {
 		return refusal.Errorf(refusal.TooLarge, "with its signatures the decree would have %d bytes, and one may have %d: split it", size, maxBytes)
 	}

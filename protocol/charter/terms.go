@@ -22,6 +22,7 @@ const (
 	KindRules       Kind = 6
 	KindSettlements Kind = 7
 	KindPayouts     Kind = 8
+	KindSeats       Kind = 10
 	KindCustodians  Kind = 11
 )
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -51,9 +52,39 @@ func (g *Genesis) Validate() error {
 	return c.err
 }
 
-func (vs Validators) validate(c *checker) {
+func (vs Validators) validate(c *checker) { vs.validateFrom(c, 0) }
+
+// CheckFrom reports the first thing wrong with a list to which a decree has added the seats from first on.
+func (vs Validators) CheckFrom(first int) error {
+	return check(func(c *checker) {
+		for i := first; i < len(vs); i++ {
+			v := &vs[i]
+			c.require(nameSyntax.MatchString(v.Name) && (v.Region == "" || nameSyntax.MatchString(v.Region)),
+				"the name and region of %q must be 1 to 48 letters, digits, dots or dashes", v.Name)
+			isTaken := slices.ContainsFunc(vs[:i], func(other Validator) bool { return other.Name == v.Name })
+			c.require(!isTaken, "the name %q has been used: a new seat needs a new one", v.Name)
+			v.Contact.validate(c)
+		}
+		vs.validateFrom(c, first)
+	})
+}
+
+func (at *Contact) validate(c *checker) {
+	for _, address := range []string{at.Consensus, at.Control, at.Orders} {
+		c.require(addressSyntax.MatchString(address), "the address %q must be a host and a port", address)
+	}
+	c.require(at.API == "" || urlSyntax.MatchString(at.API), "the API %q must be an http or https URL", at.API)
+}
+
+var (
+	addressSyntax = regexp.MustCompile(`^([A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):[0-9]{1,5}$`)
+	urlSyntax     = regexp.MustCompile(`^https?://[!-~]+$`)
+)
+
+func (vs Validators) validateFrom(c *checker, firstNew int) {
 	within(c, "the number of validators", len(vs), 1, MaxValidators)
-	for i, v := range vs {
+	for i := firstNew; i < len(vs); i++ {
+		v := vs[i]
 		for _, key := range []unit.Key{v.Key, v.Node()} {
 			first, _ := vs.Find(key)
 			c.require(int(first) == i, "validators %d and %d have the same key", first, i)
@@ -61,13 +92,14 @@ func (vs Validators) validate(c *checker) {
 		}
 		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, MaxPower)
 	}
+	c.require(vs.Sitting() > 0, "no validator would be left")
 	if c.err == nil {
 		c.require(vs.rotation() <= MaxRotation,
 			"the validators' powers are too fine: scale them down, so that they add up to at most %d", MaxRotation)
 	}
 }
 
-// rotation is the number of turns after which the order of proposers repeats. All powers must be positive.
+// rotation is the number of turns after which the order of proposers repeats. Some power must be positive.
 func (vs Validators) rotation() int64 {
 	var divisor int64
 	for _, v := range vs {

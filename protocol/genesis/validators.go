@@ -2,7 +2,7 @@ package genesis
 
 import "github.com/halyard-exchange/halyard/protocol/unit"
 
-// Validator is one member of the fixed validator set.
+// Validator is one seat. In the terms of a later charter, one that has retired has no power.
 type Validator struct {
 	Name   string   `json:"name"`
 	Key    unit.Key `json:"key"` // signs votes and proposals: all that a client checks
@@ -10,6 +10,18 @@ type Validator struct {
 	Region string   `json:"region,omitempty"`
 	// NodeKey, if set, signs all else, so that Key can be kept on another machine.
 	NodeKey unit.Key `json:"node_key,omitzero"`
+
+	// Only a seat that a decree has added has these. A founder's are in the upgrade, and in each config.
+	Operator unit.Key `json:"-"`
+	Contact  Contact  `json:"-"`
+}
+
+// A Contact is the host and port of each of a validator's three networks, and the URL of its API.
+type Contact struct {
+	Consensus string `json:"consensus"`
+	Control   string `json:"control"`
+	Orders    string `json:"orders"`
+	API       string `json:"api,omitempty"`
 }
 
 // Node is the key that signs the validator's batches, price reports and
@@ -40,13 +52,36 @@ func (vs Validators) OneHonest() int64 { return (vs.Power() + 2) / 3 }
 
 // TwoHonest is the least power that the faulty and any one other validator cannot muster, f+2: 21 of 60.
 // It is at most a quorum, which matters only if one validator has about a third of the power.
-func (vs Validators) TwoHonest() int64 {
-	var largest int64
+func (vs Validators) TwoHonest() int64 { return min(vs.OneHonest()+vs.Largest(), vs.Quorum()) }
+
+// Largest is the power of the strongest.
+func (vs Validators) Largest() (largest int64) {
 	for i := range vs {
 		largest = max(largest, vs[i].Power)
 	}
-	return min(vs.OneHonest()+largest, vs.Quorum())
+	return largest
 }
+
+// Sitting is how many have any power.
+func (vs Validators) Sitting() (count int) {
+	for i := range vs {
+		if vs[i].Power > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// PowerOf is 0 for a seat that is not listed.
+func (vs Validators) PowerOf(v unit.Validator) int64 {
+	if int(v) >= len(vs) {
+		return 0
+	}
+	return vs[v].Power
+}
+
+// IsRetired reports whether the terms of a charter list a seat with no power.
+func (vs Validators) IsRetired(v unit.Validator) bool { return int(v) < len(vs) && vs[v].Power == 0 }
 
 // Find is the validator that has that key, as either of its two.
 func (vs Validators) Find(key unit.Key) (unit.Validator, bool) {
