@@ -30,7 +30,7 @@ func (c *Client) SignedFill(ctx context.Context, at Cursor) (signed SignedFill, 
 		if err != nil {
 			return refusalIn(err)
 		}
-		b, err := conn.verify(response.Msg.Block, at.Height)
+		b, err := conn.verify(ctx, response.Msg.Block, at.Height)
 		if err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (c *Client) Index(ctx context.Context, height unit.Height) (byMarket []bloc
 		if err != nil {
 			return refusalIn(err)
 		}
-		b, err := conn.verify(response.Msg.Block, height)
+		b, err := conn.verify(ctx, response.Msg.Block, height)
 		if err != nil || b.Empty {
 			return err
 		}
@@ -124,7 +124,7 @@ func (c *Client) AccountActions(ctx context.Context, height unit.Height) (action
 		if err != nil {
 			return refusalIn(err)
 		}
-		b, err := conn.verify(response.Msg.Block, height)
+		b, err := conn.verify(ctx, response.Msg.Block, height)
 		if err != nil || b.Empty {
 			return err
 		}

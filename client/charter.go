@@ -31,7 +31,7 @@ func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf B
 		if height := unit.Height(response.Msg.Height); height < proved {
 			return behind(height, proved)
 		}
-		if asOf, err = conn.verify(response.Msg.Block, unit.Height(response.Msg.Block.GetHeight())); err != nil {
+		if asOf, err = conn.verify(ctx, response.Msg.Block, unit.Height(response.Msg.Block.GetHeight())); err != nil {
 			return err
 		}
 		if charters, err = asOf.Charters(response.Msg.Proof); err != nil {

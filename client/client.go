@@ -54,7 +54,11 @@ type Config struct {
 	// Verifier, if set, must be of the same genesis. Clients that share one check each commit only once.
 	// With 60 validators that takes about 33 µs for a known block, and 900 for a new one. None is shared by default,
 	// since most programs have one client. Set it if yours has many. See journal/client-trust.md.
+	// To keep handovers from one run to the next, set one that you have called Resume on.
 	Verifier *Verifier
+	// OwnNode, if set, is the URL of a node that you trust. An old block that retired keys could have
+	// forged is then taken only if that node has it too: see Verifier.IsOutlived. Custodians should set it.
+	OwnNode string
 }
 
 // Client acts for one account, through whichever validator serves it well.
@@ -62,6 +66,7 @@ type Config struct {
 type Client struct {
 	config  Config
 	conns   []*Conn
+	ownNode *Conn   // or nil
 	signer  *Signer // nil if there is no key
 	tickets *tracker
 
@@ -105,10 +110,19 @@ func New(config Config) (*Client, error) {
 	config.Trace = config.Trace.withDefaults()
 
 	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules)}
+	if config.OwnNode != "" {
+		var err error
+		if c.ownNode, err = NewConn(config.OwnNode, config.Verifier); err != nil {
+			return nil, err
+		}
+	}
 	for index, endpoint := range config.Endpoints {
 		conn, err := NewConn(endpoint, config.Verifier)
 		if err != nil {
 			return nil, err
+		}
+		if endpoint != config.OwnNode {
+			conn.ownNode = c.ownNode
 		}
 		conn.proved = func(blocks []Block, proofs []*halyardv1.BlockProof) {
 			c.saw(blocks[len(blocks)-1].Height)
@@ -135,6 +149,9 @@ func (c *Client) Close() {
 	c.work.Wait()
 	for _, conn := range c.conns {
 		conn.Close()
+	}
+	if c.ownNode != nil {
+		c.ownNode.Close()
 	}
 }
 

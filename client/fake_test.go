@@ -27,6 +27,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -58,6 +59,8 @@ type committed struct {
 	contents
 	signed *cmt.SignedHeader
 	proof  *pb.BlockProof
+
+	handover *handover.Handover // if it is the last of its validators
 }
 
 // chain commits whatever blocks a test asks for, with real signatures.

@@ -100,7 +100,7 @@ func (l *fillList) readPage(ctx context.Context, conn *Conn) error {
 		return refusalIn(err)
 	}
 	answer := response.Msg
-	pages, afterLast, err := l.check(conn, answer.Pages)
+	pages, afterLast, err := l.check(ctx, conn, answer.Pages)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (l *fillList) readPage(ctx context.Context, conn *Conn) error {
 }
 
 // check proves the fills of an answer up to the list's last height. It also returns the cursor after the last of them.
-func (l *fillList) check(conn *Conn, claimed []*halyardv1.FillsPage) (pages []*Fills, at Cursor, err error) {
+func (l *fillList) check(ctx context.Context, conn *Conn, claimed []*halyardv1.FillsPage) (pages []*Fills, at Cursor, err error) {
 	at = l.at
 	var b Block
 	for _, page := range claimed {
@@ -131,7 +131,7 @@ func (l *fillList) check(conn *Conn, claimed []*halyardv1.FillsPage) (pages []*F
 			break
 		}
 		if page.GetBlock() != nil {
-			b, err = conn.verify(page.Block, unit.Height(page.Height))
+			b, err = conn.verify(ctx, page.Block, unit.Height(page.Height))
 			if err != nil {
 				return nil, at, err
 			}

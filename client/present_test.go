@@ -58,7 +58,7 @@ func TestNoAnswerIsOlderThanAProvedBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ask := func(validators ...*validator) (uint64, error) {
 				c := connectTo(t, patient, validators...)
-				must(c.conns[0].verify(&pb.Block{Proof: chain.blocks[lastHeight-1].proof}, unit.Height(lastHeight)))
+				must(c.conns[0].verify(t.Context(), &pb.Block{Proof: chain.blocks[lastHeight-1].proof}, unit.Height(lastHeight)))
 				return heightOf(deadline(t), c)
 			}
 			if height, err := ask(upTo(chain, 1), upTo(chain, 1), upTo(chain, 3), &validator{chain: chain}); err != nil || height != lastHeight {

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -19,11 +20,17 @@ type WithdrawalReceipt struct {
 	Index           uint32 `json:"index"`
 	Item            []byte `json:"item"`
 	Path            []byte `json:"path"`
+	// Handovers lead from the genesis to the validators that signed it.
+	Handovers []handover.Handover `json:"handovers,omitempty"`
 }
 
 // Withdrawal checks a receipt, and gives what it proves. A receipt stays good
-// for ever, so a custodian must remember the Numbers that it has paid.
+// for ever, so a custodian must remember the Numbers that it has paid. It should
+// confirm one whose height IsOutlived with a node of its own.
 func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
+	if err := v.history.Add(r.Handovers...); err != nil {
+		return Withdrawal{}, badProof("%v", err)
+	}
 	b, err := v.Block(&halyardv1.BlockProof{SignedHeader: r.SignedHeader, Header: r.Header, CertificateHash: r.CertificateHash})
 	if err != nil {
 		return Withdrawal{}, err
@@ -59,7 +66,14 @@ func (c *Client) receipt(
 			return refusalIn(err)
 		}
 		proof, leaf := response.Msg.GetBlock().GetProof(), response.Msg.GetLeaf()
-		receipt = &WithdrawalReceipt{proof.GetSignedHeader(), proof.GetHeader(), proof.GetCertificateHash(), leaf.GetIndex(), leaf.GetItem(), leaf.GetPath()}
+		b, err := conn.verify(ctx, response.Msg.GetBlock(), 0)
+		if err != nil {
+			return err
+		}
+		receipt = &WithdrawalReceipt{
+			proof.GetSignedHeader(), proof.GetHeader(), proof.GetCertificateHash(),
+			leaf.GetIndex(), leaf.GetItem(), leaf.GetPath(), conn.verifier.history.Before(b.Height),
+		}
 		if w, err = verifier().Withdrawal(receipt); err == nil && !isWanted(w) {
 			return badProof("the receipt is that of another withdrawal")
 		}

@@ -63,7 +63,7 @@ func (c *Client) followSession(conn *Conn, ctx context.Context, sub Subscription
 
 		proofs := sessionProofs{conn: conn, account: c.Account(), nextBlock: sub.From.Height}
 		for {
-			settled, err := c.readUpdate(s, &proofs)
+			settled, err := c.readUpdate(ctx, s, &proofs)
 			for _, outcomes := range settled {
 				if !yield(outcomes, nil) {
 					return
@@ -78,7 +78,7 @@ func (c *Client) followSession(conn *Conn, ctx context.Context, sub Subscription
 }
 
 // readUpdate takes the session's next message. It passes on the receipts and fills, and returns the outcomes.
-func (c *Client) readUpdate(s *session, proofs *sessionProofs) ([]*Outcomes, error) {
+func (c *Client) readUpdate(ctx context.Context, s *session, proofs *sessionProofs) ([]*Outcomes, error) {
 	update, err := s.receive()
 	if err != nil {
 		return nil, err
@@ -86,7 +86,11 @@ func (c *Client) readUpdate(s *session, proofs *sessionProofs) ([]*Outcomes, err
 	if err := s.deliver(update.Receipts); err != nil {
 		return nil, err
 	}
-	blocks, err := proofs.checkBlocks(update.Blocks)
+	if len(update.Handovers) > 0 {
+		// These only save a call. If they are forged, or follow one that is not known, checkBlocks finds out.
+		_ = s.conn.verifier.learnFrom(update.Handovers)
+	}
+	blocks, err := proofs.checkBlocks(ctx, update.Blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +214,7 @@ type sessionProofs struct {
 }
 
 // checkBlocks checks that blocks are the next ones committed, and that their fills are in them.
-func (p *sessionProofs) checkBlocks(claimed []*halyardv1.SessionBlock) ([]*Fills, error) {
+func (p *sessionProofs) checkBlocks(ctx context.Context, claimed []*halyardv1.SessionBlock) ([]*Fills, error) {
 	if len(claimed) == 0 {
 		return nil, nil
 	}
@@ -221,7 +225,7 @@ func (p *sessionProofs) checkBlocks(claimed []*halyardv1.SessionBlock) ([]*Fills
 	for i, b := range claimed {
 		proofs[i] = b.GetProof()
 	}
-	blocks, err := p.conn.verifyRun(proofs, p.nextBlock)
+	blocks, err := p.conn.verifyRun(ctx, proofs, p.nextBlock)
 	if err != nil {
 		return nil, err
 	}

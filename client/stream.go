@@ -192,7 +192,7 @@ func readBlocks[T any, P page[T], R any](ctx context.Context, c *Conn, from unit
 		defer func() { cancel(); _ = stream.Close() }()
 		pages := pager[T, P]{stream: stream}
 		for height := from; pages.advance(); height++ {
-			b, err := c.verify(pages.current.GetBlock(), height)
+			b, err := c.verify(ctx, pages.current.GetBlock(), height)
 			if pages.err = err; err != nil {
 				break
 			}

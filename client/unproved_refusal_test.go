@@ -134,7 +134,7 @@ func TestAResetDoesNotRefuseAWideCancelThatActedBeyondTheRate(t *testing.T) {
 // Each answer of a liar could otherwise add a hundred megabytes of empty pages to the list, and move it on by one height.
 func TestAListOfFillsKeepsNoEmptyPages(t *testing.T) {
 	list := &fillList{at: Cursor{Height: 1}, to: 1000}
-	pages, _, err := list.check(nil, slices.Repeat([]*halyardv1.FillsPage{{}}, maxElements))
+	pages, _, err := list.check(t.Context(), nil, slices.Repeat([]*halyardv1.FillsPage{{}}, maxElements))
 	if len(pages) > 0 {
 		t.Errorf("%d pages were kept, with the error %v", len(pages), err)
 	}

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"sync"
 
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -35,14 +33,16 @@ func badProof(format string, args ...any) error {
 // rememberedHeights bounds a Verifier's memory of the commits it has checked.
 const rememberedHeights = 1024
 
-// Verifier checks proofs against a genesis and nothing else. It does no I/O,
+// Verifier checks proofs against a genesis, and the handovers that follow from it. It does no I/O,
 // and is safe for concurrent use. Share one, and each commit is checked once.
 type Verifier struct {
-	chainID        string
-	validators     *cmt.ValidatorSet
-	validatorsHash []byte
-	founded        unit.Time                        // the time of the genesis
-	recent         [rememberedHeights]checkedCommit // by height, modulo their number
+	chainID string
+	history *handover.History
+	founded unit.Time                        // the time of the genesis
+	recent  [rememberedHeights]checkedCommit // by height, modulo their number
+
+	learning sync.Mutex // keeps the calls of save in order
+	save     func([]handover.Handover)
 }
 
 type checkedCommit struct {
@@ -53,12 +53,7 @@ type checkedCommit struct {
 
 // NewVerifier trusts g, which must be valid.
 func NewVerifier(g *genesis.Genesis) *Verifier {
-	members := make([]*cmt.Validator, len(g.Validators))
-	for i, v := range g.Validators {
-		members[i] = cmt.NewValidator(cmted25519.PubKey(v.Key[:]), v.Power)
-	}
-	set := cmt.NewValidatorSet(members)
-	return &Verifier{chainID: g.ChainID, validators: set, validatorsHash: set.Hash(), founded: unit.TimeOf(g.Time)}
+	return &Verifier{chainID: g.ChainID, history: handover.Founding(g), founded: unit.TimeOf(g.Time)}
 }
 
 // Block is a block that over two thirds of the validators have committed.
@@ -85,7 +80,7 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 	blocks := make([]Block, len(proofs))
 	hashes := make([][]byte, len(proofs))
 	for i, proof := range proofs {
-		header, err := v.parseHeader(proof.GetSignedHeader())
+		header, err := handover.ParseHeader(v.chainID, proof.GetSignedHeader())
 		if err != nil {
 			return nil, badProof("signed header: %v", err)
 		}
@@ -94,6 +89,9 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 			return nil, err
 		}
 		hashes[i] = header.Hash()
+		if err := v.checkValidators(&header, hashes[i]); err != nil {
+			return nil, err
+		}
 		if i > 0 && (blocks[i].Height != blocks[i-1].Height+1 || !bytes.Equal(header.LastBlockID.Hash, hashes[i-1])) {
 			return nil, badProof("block %d does not follow the block that came before it", blocks[i].Height)
 		}
@@ -101,7 +99,7 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 
 	newest := len(proofs) - 1
 	err := v.admit(blocks[newest].Height, hashes[newest], func() error {
-		return v.checkCommit(proofs[newest].GetSignedHeader(), hashes[newest])
+		return v.Validators(blocks[newest].Height).CheckCommit(v.chainID, proofs[newest].GetSignedHeader(), hashes[newest])
 	})
 	for i := 0; i < newest && err == nil; i++ {
 		err = v.admit(blocks[i].Height, hashes[i], func() error { return nil })
@@ -132,54 +130,9 @@ func blockOf(signed *cmt.Header, proof *halyardv1.BlockProof) (Block, error) {
 	return b, nil
 }
 
-// parseHeader decodes the header of a SignedHeader, and checks its form. The commit, which is
-// most of the bytes, is left for checkCommit, since a block that is already known does not need it.
-func (v *Verifier) parseHeader(encoded []byte) (cmt.Header, error) {
-	// Decoding can take forty times the size, so the size is checked first.
-	if int64(len(encoded)) > cmt.MaxHeaderBytes+cmt.MaxCommitBytes(v.validators.Size()) {
-		return cmt.Header{}, errors.New("it is too large for these validators")
-	}
-	const headerField = 1
-	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
-		encoded = encoded[:length]
-	}
-	var message cmtproto.SignedHeader
-	if err := message.Unmarshal(encoded); err != nil {
-		return cmt.Header{}, err
-	}
-	header, err := cmt.HeaderFromProto(message.Header)
-	switch {
-	case err != nil:
-		return cmt.Header{}, err
-	case header.ChainID != v.chainID:
-		return cmt.Header{}, fmt.Errorf("it is of the chain %q", header.ChainID)
-	case !bytes.Equal(header.ValidatorsHash, v.validatorsHash):
-		return cmt.Header{}, errors.New("its validators are not those of this genesis")
-	}
-	return header, nil
-}
-
-// checkCommit checks that a SignedHeader has the signatures of over two thirds, for the header with that hash.
-func (v *Verifier) checkCommit(encoded, hash []byte) error {
-	var message cmtproto.SignedHeader
-	if err := message.Unmarshal(encoded); err != nil {
-		return err
-	}
-	signed, err := cmt.SignedHeaderFromProto(&message)
-	if err != nil {
-		return err
-	}
-	if err := signed.ValidateBasic(v.chainID); err != nil {
-		return err
-	}
-	if !bytes.Equal(signed.Commit.BlockID.Hash, hash) {
-		return errors.New("its commit is for another block")
-	}
-	return v.validators.VerifyCommitLight(v.chainID, signed.Commit.BlockID, signed.Height, signed.Commit)
-}
-
 // admit remembers that the header with that hash was committed, if prove finds it so.
-// A header that is already known needs no proof, and a second one for a height is a fork.
+// A header that is already known needs no proof, and a second one for a height is a fork,
+// unless retired keys could have made it: those must not be able to stop a Client.
 func (v *Verifier) admit(height unit.Height, hash []byte, prove func() error) error {
 	known := &v.recent[height%rememberedHeights]
 	known.Lock()
@@ -190,7 +143,7 @@ func (v *Verifier) admit(height unit.Height, hash []byte, prove func() error) er
 	if err := prove(); err != nil {
 		return badProof("block %d: %v", height, err)
 	}
-	if known.height == height {
+	if known.height == height && !v.IsOutlived(height) {
 		return fmt.Errorf("%w: both %X and %X were committed at height %d", ErrFork, known.hash, hash, height)
 	}
 	known.height = height

@@ -67,11 +67,11 @@ func Run(ctx context.Context, c Custodian) error {
 	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, Replace: true}
 	p.inForce.Store(c.Genesis)
 	var err error
-	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators}); err != nil {
+	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators, OwnNode: c.Validators[0]}); err != nil {
 		return err
 	}
 	defer p.ledger.Close()
-	if p.ownValidator, err = client.New(client.Config{Genesis: c.Genesis, Endpoints: c.Validators[:1]}); err != nil {
+	if p.ownValidator, err = client.New(client.Config{Genesis: c.Genesis, Endpoints: c.Validators[:1], Verifier: p.ledger.config.Verifier}); err != nil {
 		return err
 	}
 	defer p.ownValidator.Close()

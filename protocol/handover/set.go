@@ -87,12 +87,12 @@ func maxSignedHeaderBytes(validators int) int {
 // ParseHeader decodes the header of a SignedHeader, and checks its form and its chain. The commit, which is
 // most of the bytes, is left for CheckCommit, since a block that is already known does not need it.
 func ParseHeader(chainID string, encoded []byte) (cmt.Header, error) {
-	if len(encoded) > maxSignedHeaderBytes(genesis.MaxValidators) {
-		return cmt.Header{}, errors.New("it is too large for any validators")
-	}
 	const headerField = 1
 	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
 		encoded = encoded[:length]
+	}
+	if len(encoded) > maxSignedHeaderBytes(0) {
+		return cmt.Header{}, errors.New("it is too large for a header")
 	}
 	var message cmtproto.SignedHeader
 	if err := message.Unmarshal(encoded); err != nil {

@@ -8,6 +8,7 @@ import { Conn, fetchTransport } from "./conn.js";
 import { badProof, Behind, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
+import type { HandoverStore } from "./handover.js";
 import { FillList } from "./pastfills.js";
 import { type Failover, Pool } from "./pool.js";
 import { type Queries, queriesOf } from "./query.js";
@@ -63,6 +64,11 @@ export interface Config {
   transport?: (endpoint: string) => Transport;
   /** In place of `WebSocket`, for the session. */
   openSocket?: OpenSocket;
+  /**
+   * Keeps the changes of validators from one run to the next. A client that starts from the genesis alone believes the
+   * founders until it hears of their retirement, so without this a quorum of retired keys could fool it at its start.
+   */
+  handovers?: HandoverStore;
 }
 
 export interface Abortable {
@@ -96,6 +102,7 @@ export class Client {
   readonly account?: Address;
   readonly query: Queries;
   readonly #pool: Pool;
+  readonly #verifier: Verifier;
   readonly #sender?: Sender;
   #terms: Genesis;
   #chartersHeight = 0;
@@ -115,11 +122,12 @@ export class Client {
       onFailover,
     } = config;
     if (endpoints.length === 0) throw new HalyardError("bad_request", "a client needs at least one endpoint");
-    const verifier = new Verifier(genesis);
+    const verifier = new Verifier(genesis.founding ?? genesis, config.handovers);
+    this.#verifier = verifier;
     const conns = endpoints.map((endpoint) => new Conn(endpoint, transport(endpoint), verifier));
     this.genesis = genesis.founding ?? genesis;
     this.#terms = genesis;
-    this.#pool = new Pool(conns, { patienceMs, clock, onFailover });
+    this.#pool = new Pool(conns, { patienceMs, clock, onFailover, handovers: verifier.handovers });
     this.query = queriesOf(this.#pool);
     if (key) {
       const signer = new Signer(genesis.chainId, key, config.account, genesis.rules.nonceAhead);
@@ -137,6 +145,11 @@ export class Client {
   /** Ends the client's calls, streams and tickets. Its orders stay on the book. */
   close(): void {
     this.#pool.end(new HalyardError("closed", "the client was closed"));
+  }
+
+  /** Whether so many of a height's validators have retired since, that their keys could sign another block for it. */
+  isOutlived(height: number): boolean {
+    return this.#verifier.handovers.isOutlived(height);
   }
 
   /** The validator that will be asked first. */
@@ -360,6 +373,7 @@ export class Client {
     return this.#pool.ask(async (conn, signal) => {
       const { block, leaf } = await conn.api.getWithdrawal({ account, id: BigInt(id) }, { signal });
       if (!block?.proof || !leaf) throw badProof("the withdrawal came with no proof");
+      const handovers = this.#verifier.handovers.before((await conn.verify(block, 0)).height);
       const receipt = {
         signed_header: base64Encode(block.proof.signedHeader),
         header: base64Encode(block.proof.header),
@@ -367,6 +381,7 @@ export class Client {
         index: leaf.index,
         item: base64Encode(leaf.item),
         path: base64Encode(leaf.path),
+        ...(handovers.length > 0 && { handovers }),
       };
       // A fresh memory, since this copy of the commit must convince others too.
       const withdrawal = await new Verifier(this.genesis).withdrawal(receipt);

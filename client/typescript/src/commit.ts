@@ -5,7 +5,6 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { badProof, malformed } from "./errors.js";
-import type { Genesis } from "./genesis.js";
 import { merkleRoot } from "./merkle.js";
 import { addressOf, type Time } from "./unit.js";
 import { allSigned, type Vote, VoteKey } from "./votekey.js";
@@ -13,7 +12,17 @@ import { Reader } from "./wire.js";
 
 // Field numbers.
 const SIGNED = { header: 1, commit: 2 };
-const HEADER = { version: 1, chainId: 2, height: 3, time: 4, lastBlockId: 5, dataHash: 7, validatorsHash: 8, last: 14 };
+const HEADER = {
+  version: 1,
+  chainId: 2,
+  height: 3,
+  time: 4,
+  lastBlockId: 5,
+  dataHash: 7,
+  validatorsHash: 8,
+  nextValidatorsHash: 9,
+  last: 14,
+};
 const COMMIT = { height: 1, round: 2, blockId: 3, votes: 4 };
 const VOTE = { flag: 1, address: 2, time: 3, signature: 4 };
 
@@ -92,48 +101,58 @@ export interface SignedHeader {
   parent: string;
   time: Time;
   dataHash: Uint8Array;
+  /** The hashes of its validators, and of the next block's. */
+  validators: string;
+  nextValidators: string;
   commit: Fields;
 }
 
-/** The validators of a genesis, in the order in which they vote: by falling power, and then by address. */
+/** Checks the form of a header and its chain, and does not look at the commit. */
+export function parseHeader(chainId: string, encoded: Uint8Array): SignedHeader {
+  const signed = new Fields(encoded);
+  const [header, commit] = [signed.message(SIGNED.header), signed.message(SIGNED.commit)];
+  const [height, hash, time] = [header.integer(HEADER.height), hashOf(header), header.message(HEADER.time)];
+  if (!equalBytes(header.bytes(HEADER.chainId), utf8ToBytes(chainId))) throw badProof("the block is of another chain");
+  if (height < 1 || height > Number.MAX_SAFE_INTEGER) throw badProof(`a block of height ${height}`);
+  return {
+    height: Number(height),
+    hash: bytesToHex(hash),
+    parent: bytesToHex(header.message(HEADER.lastBlockId).bytes(1)),
+    time: Number(time.integer(1) * 1_000_000n + time.integer(2) / 1000n),
+    dataHash: header.bytes(HEADER.dataHash),
+    validators: bytesToHex(header.bytes(HEADER.validatorsHash)),
+    nextValidators: bytesToHex(header.bytes(HEADER.nextValidatorsHash)),
+    commit,
+  };
+}
+
+/** A validator, as far as a header proves it. Its key is in hex. */
+export interface Member {
+  key: string;
+  power: bigint;
+}
+
+/** The validators of a height, in the order in which they vote: by falling power, and then by address. */
 export class ValidatorSet {
   readonly #chainId: Uint8Array;
   readonly #members: { address: string; power: bigint; key: VoteKey }[];
-  readonly #hash: Uint8Array;
+  readonly hash: string;
   readonly #quorum: bigint;
 
-  constructor({ chainId, validators }: Pick<Genesis, "chainId" | "validators">) {
+  constructor(chainId: string, validators: Member[]) {
     const members = validators
       .map(({ key, power }) => ({ key: hexToBytes(key), power, address: addressOf(sha256(hexToBytes(key))) }))
       .sort((a, b) => Number(b.power - a.power) || (a.address < b.address ? -1 : 1));
     this.#chainId = utf8ToBytes(chainId);
     this.#members = members.map((member) => ({ ...member, key: new VoteKey(member.key) }));
     this.#quorum = (2n * members.reduce((total, { power }) => total + power, 0n)) / 3n + 1n;
-    this.#hash = merkleRoot(
+    const root = merkleRoot(
       members.map(({ key, power }) => {
         const publicKey = bytesField(new BinaryWriter(), 1, key).finish();
         return integerField(bytesField(new BinaryWriter(), 1, publicKey), 2, power).finish();
       }),
     );
-  }
-
-  /** Checks the form of the header, and does not look at the commit. */
-  parse(encoded: Uint8Array): SignedHeader {
-    const signed = new Fields(encoded);
-    const [header, commit] = [signed.message(SIGNED.header), signed.message(SIGNED.commit)];
-    const [height, hash, time] = [header.integer(HEADER.height), hashOf(header), header.message(HEADER.time)];
-    if (!equalBytes(header.bytes(HEADER.chainId), this.#chainId)) throw badProof("the block is of another chain");
-    if (!equalBytes(header.bytes(HEADER.validatorsHash), this.#hash))
-      throw badProof("the block's validators are not those of this genesis");
-    if (height < 1 || height > Number.MAX_SAFE_INTEGER) throw badProof(`a block of height ${height}`);
-    return {
-      height: Number(height),
-      hash: bytesToHex(hash),
-      parent: bytesToHex(header.message(HEADER.lastBlockId).bytes(1)),
-      time: Number(time.integer(1) * 1_000_000n + time.integer(2) / 1000n),
-      dataHash: header.bytes(HEADER.dataHash),
-      commit,
-    };
+    this.hash = bytesToHex(root);
   }
 
   /** Checks that over two thirds of the power voted for the block. Like CometBFT, it checks no signature beyond that. */

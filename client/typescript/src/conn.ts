@@ -1,19 +1,24 @@
-import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
+import { type Client, Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { type Block, type Cursor, type Fill, type IndexPrice } from "./block.js";
 import { boundedFetch } from "./decode.js";
 import { type Charters, provedCharters } from "./charter.js";
-import { badProof, HalyardError, Refusal } from "./errors.js";
+import { badProof, blamesRequest, HalyardError, Refusal } from "./errors.js";
 import {
   type Block as ClaimedBlock,
   Exchange,
   Format,
+  type Handover as ClaimedHandover,
   RefusalSchema,
   type SubmitResponse,
 } from "./gen/halyard/v1/exchange_pb.js";
 import { type Genesis, parseGenesis } from "./genesis.js";
+import { handoverOf, OtherValidators } from "./handover.js";
 import type { Envelope } from "./signer.js";
 import { type BlockProof, provedFill, provedIndex, type Verifier } from "./verifier.js";
+
+/** How long a node may take over a page of handovers. */
+const HANDOVERS_TIMEOUT_MS = 5000;
 
 /** Reaches a validator by `fetch`, in protobuf. */
 export function fetchTransport(endpoint: string): Transport {
@@ -87,11 +92,38 @@ export class Conn {
 
   /** Checks consecutive blocks, of which the first must be at the given height, unless that is 0. */
   async verifyRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
-    const blocks = await this.#verifier.run(proofs);
+    const blocks = await this.#verifier.run(proofs).catch(async (error) => {
+      if (!(error instanceof OtherValidators)) throw error;
+      await this.#explain(error);
+      return this.#verifier.run(proofs);
+    });
     this.height = Math.max(this.height, blocks.at(-1)!.height);
     const { height } = blocks[0]!;
     if (first !== 0 && height !== first) throw badProof(`block ${height} came in place of block ${first}`);
     return blocks;
+  }
+
+  /** Adopts the handovers that a session brings. They only save a call: if they are no good, `verifyRun` finds out. */
+  async offer(handovers: ClaimedHandover[]): Promise<void> {
+    await this.#verifier.handovers.learn(handovers.map(handoverOf)).catch(() => {});
+  }
+
+  /** Fetches and checks the handovers that would account for a block of other validators. */
+  async #explain(complaint: OtherValidators): Promise<void> {
+    const history = this.#verifier.handovers;
+    for (let from = complaint.knownFrom; from > 0;) {
+      const signal = AbortSignal.timeout(HANDOVERS_TIMEOUT_MS);
+      const page = await this.api.listHandovers({ fromHeight: BigInt(from) }, { signal }).catch((error) => {
+        // An honest node can stop or be busy between two calls. But one that lacks the call has had no handover.
+        const hasNone = ConnectError.from(error).code === Code.Unimplemented || blamesRequest(reasonFor(error, signal));
+        throw hasNone ? complaint : error;
+      });
+      await history.learn(page.handovers.map(handoverOf));
+      const next = Number(page.nextHeight);
+      if (next !== 0 && (next <= from || history.firstOf(next) !== next))
+        throw badProof(`the list of handovers does not move on from height ${from}`);
+      from = next;
+    }
   }
 
   async fill({ height, sequence }: Cursor, signal: AbortSignal): Promise<Fill> {

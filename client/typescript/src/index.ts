@@ -29,6 +29,7 @@ export {
   type Tier,
   type Validator,
 } from "./genesis.js";
+export type { Handover, HandoverStore } from "./handover.js";
 export { pages } from "./history.js";
 export { INSURANCE_ADDRESS, parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";

@@ -3,6 +3,7 @@
 import type { Block } from "./block.js";
 import { type Conn, reasonFor } from "./conn.js";
 import { Behind, blamesRequest, HalyardError, isFork, messageOf, Refusal } from "./errors.js";
+import type { HandoverHistory } from "./handover.js";
 import { type Time, timeOf } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
 
@@ -24,6 +25,8 @@ export interface PoolOptions {
   patienceMs: number;
   clock: () => number;
   onFailover?: (failover: Failover) => void;
+  /** Those of the connections' verifier. */
+  handovers?: HandoverHistory;
 }
 
 /** The validators that a client knows, and what it has learned of them. */
@@ -134,8 +137,14 @@ export class Pool {
    * Is `ask` for a question about the present. The call is given the greatest height that had been proved when the question
    * was asked, and must throw Behind if the answer is older.
    */
-  askAboutNow<T>(call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    const proved = this.height;
+  async askAboutNow<T>(call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const {
+      height,
+      options: { handovers },
+    } = this;
+    await handovers?.resumed();
+    // A handover's block has been proved too, if only by an earlier run. Retired keys could forge any below it.
+    const proved = Math.max(height, handovers?.height ?? 0);
     const once = (conn: Conn, signal: AbortSignal) =>
       call(conn, signal, proved).catch((error) => {
         const reason = reasonFor(error, signal);

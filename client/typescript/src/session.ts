@@ -53,8 +53,9 @@ export class Session {
       const socket = await openSocket(url, this.#life.signal);
       this.#socket.give(socket);
       let nextBlock = from;
-      for await (const { receipts, blocks, statements, end } of socket.updates) {
+      for await (const { receipts, blocks, statements, handovers, end } of socket.updates) {
         this.#deliver(receipts);
+        if (handovers.length > 0) await this.conn.offer(handovers);
         await this.#checkBlocks(blocks, nextBlock);
         nextBlock += blocks.length;
         for (const { leaves } of statements) {

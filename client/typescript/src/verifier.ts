@@ -15,9 +15,10 @@ import {
   type Statement,
   type Withdrawal,
 } from "./block.js";
-import { type SignedHeader, ValidatorSet } from "./commit.js";
+import { parseHeader, type SignedHeader } from "./commit.js";
 import { badProof, HalyardError, isFork, messageOf } from "./errors.js";
 import type { Genesis } from "./genesis.js";
+import { type Handover, HandoverHistory, type HandoverStore } from "./handover.js";
 import { climb, merkleRoot } from "./merkle.js";
 import { Reader } from "./wire.js";
 
@@ -47,21 +48,25 @@ export interface WithdrawalReceipt {
   index: number;
   item: string;
   path: string | null;
+  /** They lead from the genesis to the validators that signed it. */
+  handovers?: Handover[];
 }
 
 /**
- * Checks proofs against a genesis and nothing else. It does no I/O, and throws only `bad_proof` or `fork`. Share
- * one, and each commit is checked once.
+ * Checks proofs against a genesis, and the handovers that follow from it. It asks no node, and throws only
+ * `bad_proof` or `fork`. Share one, and each commit is checked once.
  */
 export class Verifier {
-  readonly #validators: ValidatorSet;
+  readonly handovers: HandoverHistory;
+  readonly #chainId: string;
   readonly #founded: number;
   readonly #recent: { height: number; hash: string }[] = []; // by height, modulo their number
   #turn: Promise<unknown> = Promise.resolve();
 
-  constructor(genesis: Pick<Genesis, "chainId" | "validators"> & Partial<Pick<Genesis, "time">>) {
+  constructor(genesis: Pick<Genesis, "chainId" | "validators"> & Partial<Pick<Genesis, "time">>, store?: HandoverStore) {
     this.#founded = genesis.time ?? 0;
-    this.#validators = new ValidatorSet(genesis);
+    this.#chainId = genesis.chainId;
+    this.handovers = new HandoverHistory(genesis.chainId, genesis.validators, store);
   }
 
   /** Checks a block's commit, and that its header is the one committed. */
@@ -76,11 +81,13 @@ export class Verifier {
    */
   async run(proofs: (BlockProof | undefined)[]): Promise<Block[]> {
     try {
+      await this.handovers.resumed();
       const headers: SignedHeader[] = [];
       const blocks: Block[] = [];
       for (const proof of proofs) {
         if (!proof) throw badProof("the block came with no proof");
-        const signed = this.#validators.parse(proof.signedHeader);
+        const signed = parseHeader(this.#chainId, proof.signedHeader);
+        this.handovers.signersOf(signed);
         const previous = headers.at(-1);
         if (previous && (signed.height !== previous.height + 1 || signed.parent !== previous.hash))
           throw badProof(`block ${signed.height} does not follow the block that came before it`);
@@ -88,7 +95,7 @@ export class Verifier {
         blocks.push(committedBlock(signed, proof));
       }
       const newest = headers.pop()!;
-      await this.#admit(newest, () => this.#validators.checkVotes(newest));
+      await this.#admit(newest, () => this.handovers.signersOf(newest).checkVotes(newest));
       for (const ancestor of headers) await this.#admit(ancestor, async () => {});
       return blocks;
     } catch (error) {
@@ -99,6 +106,7 @@ export class Verifier {
   /** Checks a receipt. It stays good for ever, so a custodian must remember the numbers that it has paid. */
   async withdrawal(receipt: WithdrawalReceipt): Promise<Withdrawal> {
     try {
+      await this.handovers.add(receipt.handovers ?? []);
       const block = await this.block({
         signedHeader: base64Decode(receipt.signed_header),
         header: base64Decode(receipt.header),
@@ -117,7 +125,8 @@ export class Verifier {
 
   /**
    * Remembers that a header was committed, if prove finds it so. A header that is already known needs no proof, and a
-   * second one for a height is a fork. Checks take turns, since several streams bring the same commit at the same moment.
+   * second one for a height is a fork, unless retired keys could have made it.
+   * Checks take turns, since several streams bring the same commit at the same moment.
    */
   async #admit({ height, hash }: SignedHeader, prove: () => Promise<void>): Promise<void> {
     const slot = height % REMEMBERED_HEIGHTS;
@@ -126,7 +135,7 @@ export class Verifier {
       const known = this.#recent[slot];
       if (known?.hash === hash) return;
       await prove();
-      if (known?.height === height)
+      if (known?.height === height && !this.handovers.isOutlived(height))
         throw new HalyardError("fork", `both ${known.hash} and ${hash} were committed at height ${height}`);
       this.#recent[slot] = { height, hash };
     });

@@ -108,10 +108,16 @@ type withdrawalView struct {
 	Amount      unit.Micros  `json:"amount"`
 	Destination string       `json:"destination"`
 	Receipt     string       `json:"receipt"`
+	Outlived    bool         `json:"outlived,omitempty"`
 }
 
 func (s *session) reportWithdrawal(w client.Withdrawal, path, closing string) error {
-	return s.report(withdrawalView{w.Height, w.Number, w.Account, w.ID, w.Amount, w.Destination, path},
+	isOutlived := s.verifier.IsOutlived(w.Height)
+	if isOutlived {
+		closing += "\nMany of its signers have retired since, and their keys could have forged it." +
+			fmt.Sprintf("\nBefore you pay, compare it with `halyard receipt get %d %v --via URL`, for a node of your own.", w.ID, w.Account)
+	}
+	return s.report(withdrawalView{w.Height, w.Number, w.Account, w.ID, w.Amount, w.Destination, path, isOutlived},
 		"Withdrawal number %d: %v USD from %v to %q (height %d).\n%s", w.Number, w.Amount, w.Account, w.Destination, w.Height, closing)
 }
 
@@ -209,7 +215,10 @@ func verifyReceipt(_ context.Context, s *session, args []string) error {
 	if err := textfile.UnmarshalJSON(text, &receipt, textfile.IgnoreUnknown); err != nil {
 		return fmt.Errorf("%w: %s is not a receipt: %w", client.ErrBadProof, args[0], err)
 	}
-	w, err := client.NewVerifier(s.genesis).Withdrawal(&receipt)
+	if s.verifier, err = s.resumeVerifier(); err != nil {
+		return err
+	}
+	w, err := s.verifier.Withdrawal(&receipt)
 	if err != nil {
 		return err
 	}

@@ -210,7 +210,7 @@ func (s *session) enact(ctx context.Context, d *charter.Decree, key ed25519.Priv
 		return 0, fmt.Errorf("%w: only a node that has protocol %d takes the decree: name one with --via", errNotReady, protocolOf(d))
 	}
 	sender := *s
-	if sender.client, err = client.New(client.Config{Genesis: s.genesis, Endpoints: able, Key: key}); err != nil {
+	if sender.client, err = client.New(client.Config{Genesis: s.genesis, Endpoints: able, Key: key, Verifier: s.verifier}); err != nil {
 		return 0, err
 	}
 	defer sender.client.Close()

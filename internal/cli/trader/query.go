@@ -238,7 +238,7 @@ func (s *session) statusOfAll(ctx context.Context) []statusView {
 
 func (s *session) statusOf(ctx context.Context, endpoint string) statusView {
 	view := statusView{Endpoint: endpoint}
-	c, err := client.New(client.Config{Genesis: s.genesis, Endpoints: []string{endpoint}})
+	c, err := client.New(client.Config{Genesis: s.genesis, Endpoints: []string{endpoint}, Verifier: s.verifier})
 	if err == nil {
 		defer c.Close()
 		view.status, err = c.Status(ctx)

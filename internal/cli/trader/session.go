@@ -46,6 +46,7 @@ type session struct {
 	directory  config.Directory // with Endpoints narrowed by --via
 	genesis    *genesis.Genesis
 	genesisDir string
+	verifier   *client.Verifier // that of the client
 	client     *client.Client
 }
 
@@ -132,8 +133,11 @@ func (s *session) connect(signs bool) (err error) {
 	} else if s.viaFlag != "" {
 		s.directory.Endpoints = []string{s.viaFlag}
 	}
+	if s.verifier, err = s.resumeVerifier(); err != nil {
+		return err
+	}
 	// Neighbours in the list may share a region, and so an outage.
-	config := client.Config{Genesis: s.genesis, Endpoints: slices.Clone(s.directory.Endpoints), Lifetime: defaultLifetime}
+	config := client.Config{Genesis: s.genesis, Endpoints: slices.Clone(s.directory.Endpoints), Lifetime: defaultLifetime, Verifier: s.verifier}
 	spares := config.Endpoints[1:]
 	rand.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	if signs {

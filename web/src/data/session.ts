@@ -1,6 +1,14 @@
 // Which network this page is on, and whose key it holds. Both are kept in localStorage.
 
-import { type Address, Client, fetchGenesis, type Genesis, Key, parseAddress } from "@halyard-exchange/client";
+import {
+  type Address,
+  Client,
+  fetchGenesis,
+  type Genesis,
+  type HandoverStore,
+  Key,
+  parseAddress,
+} from "@halyard-exchange/client";
 import { createContext, use } from "react";
 import type { BridgeSite } from "../bridge/contract";
 
@@ -33,7 +41,7 @@ export async function loadSite(): Promise<Site> {
 
 /** If no validator proves the charters soon, the page starts with the founding markets and goes on asking. */
 async function firstTerms(genesis: Genesis, endpoints: string[]): Promise<Genesis> {
-  const client = new Client({ genesis, endpoints });
+  const client = new Client({ genesis, endpoints, handovers: savedHandovers(genesis) });
   return client
     .updateTerms({ signal: AbortSignal.timeout(FIRST_TERMS_MS) })
     .catch(() => genesis)
@@ -79,6 +87,12 @@ export function expectedGenesis(): string[] {
 
 export const pinGenesis = (genesis: Genesis) => localStorage.setItem(PIN, genesis.hash);
 
+/** Once this browser has seen validators retire, their keys cannot fool it again. */
+function savedHandovers(genesis: Genesis): HandoverStore {
+  const name = `halyard.handovers.${genesis.hash}`;
+  return { load: () => localStorage.getItem(name), save: (text) => localStorage.setItem(name, text) };
+}
+
 export interface Login {
   seed: string;
   /** If the key is a trading key: the account that granted it. */
@@ -109,7 +123,15 @@ export const orderLifetimeMs = ({ rules }: Genesis) => (LIFETIME_SHARE * rules.m
 
 export function connect({ genesis, endpoints, clock }: Site, login: Login | undefined): Client {
   const key = login && Key.fromSeed(login.seed);
-  return new Client({ genesis, endpoints, clock, key, account: login?.account, lifetimeMs: orderLifetimeMs(genesis) });
+  return new Client({
+    genesis,
+    endpoints,
+    clock,
+    key,
+    account: login?.account,
+    lifetimeMs: orderLifetimeMs(genesis),
+    handovers: savedHandovers(genesis),
+  });
 }
 
 export interface Session extends Site {

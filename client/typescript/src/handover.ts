@@ -1,0 +1,163 @@
+// Who validates each height, from the genesis alone: see docs/api/handovers.md.
+
+import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { type Member, parseHeader, type SignedHeader, ValidatorSet } from "./commit.js";
+import { badProof, HalyardError, messageOf } from "./errors.js";
+import type { Handover as ClaimedHandover } from "./gen/halyard/v1/exchange_pb.js";
+
+const MAX_VALIDATORS = 1024;
+const MAX_POWER = 2 ** 40;
+
+/** One set of validators' word on who follows it, as receipts have it: the header is in base64, and keys are in hex. */
+export interface Handover {
+  signed_header: string;
+  next: { key: string; power: number }[];
+}
+
+/** Keeps one network's handovers between runs, as text. */
+export interface HandoverStore {
+  load(): string | null | undefined;
+  /** If it throws, the call that learned of the handover fails once, and the client goes on. */
+  save(text: string): void;
+}
+
+export const handoverOf = ({ signedHeader, next }: ClaimedHandover): Handover => ({
+  signed_header: base64Encode(signedHeader),
+  next: next.map(({ key, power }) => ({ key: bytesToHex(key), power: Number(power) })),
+});
+
+/** A header names other validators than its height is known to have. It is forged, or follows a handover that is not known yet. */
+export class OtherValidators extends HalyardError {
+  constructor(
+    height: number,
+    /** The first height of the validators that were expected. */
+    readonly knownFrom: number,
+  ) {
+    super("bad_proof", `block ${height}: its validators are not those of this genesis and its handovers`);
+  }
+}
+
+/** One set's time in office. */
+interface Tenure {
+  first: number;
+  members: Member[];
+  set: ValidatorSet;
+}
+
+/** A tenure that a handover began. */
+interface Succession extends Tenure {
+  handover: Handover;
+  header: SignedHeader;
+}
+
+/** The handovers that have been checked. It only grows. */
+export class HandoverHistory {
+  readonly #chainId: string;
+  readonly #founders: Tenure;
+  readonly #store?: HandoverStore;
+  #successions: Succession[] = [];
+  #turn: Promise<unknown> = Promise.resolve();
+  #resumed?: Promise<void>;
+
+  constructor(chainId: string, members: Member[], store?: HandoverStore) {
+    this.#chainId = chainId;
+    this.#founders = { first: 1, members, set: new ValidatorSet(chainId, members) };
+    this.#store = store;
+  }
+
+  /** Waits until the store's handovers have been checked. If they are damaged it throws, since nothing can be believed then. */
+  resumed(): Promise<void> {
+    const resume = async () => this.#merge(JSON.parse(this.#store?.load() || "[]") as Handover[]);
+    return (this.#resumed ??= resume().catch((error) => {
+      throw badProof(`the saved handovers are damaged, or are another network's: ${messageOf(error)}`);
+    }));
+  }
+
+  /** That of the newest handover's block, or 0. */
+  get height(): number {
+    return this.firstOf(Infinity) - 1;
+  }
+
+  /** The first height of the validators of a height. */
+  firstOf(height: number): number {
+    return this.#at(height).first;
+  }
+
+  /** Those that lead from the genesis to the validators of a height. */
+  before(height: number): Handover[] {
+    return this.#successions.filter(({ first }) => first <= height).map(({ handover }) => handover);
+  }
+
+  /** The validators of a header's height. It throws if the header names others, or differs from their handover's. */
+  signersOf({ height, hash, validators }: SignedHeader): ValidatorSet {
+    const { first, set } = this.#at(height);
+    if (validators !== set.hash) throw new OtherValidators(height, first);
+    if (this.#successions.some(({ header }) => header.height === height && header.hash !== hash))
+      throw badProof(`block ${height} is not the one in which its validators handed over`);
+    return set;
+  }
+
+  /** Whether the keys that have retired since a height, with under a third of those that sit, could sign another block for it. */
+  isOutlived(height: number): boolean {
+    const [then, now] = [this.#at(height), this.#at(Infinity)];
+    if (then === now || then !== this.#at(height + 1)) return false; // a handover fixes its own block
+    const powerOf = (members: Member[]) => members.reduce((sum, { power }) => sum + power, 0n);
+    const sitting = new Set(now.members.map(({ key }) => key));
+    const forgers = powerOf(then.members.filter(({ key }) => !sitting.has(key))) + (powerOf(now.members) - 1n) / 3n;
+    return 3n * forgers > 2n * powerOf(then.members);
+  }
+
+  /** Is `add`, and saves what is new. */
+  async learn(handovers: Handover[]): Promise<void> {
+    await this.resumed();
+    const known = this.#successions.length;
+    await this.add(handovers);
+    if (this.#successions.length > known) this.#store?.save(JSON.stringify(this.before(Infinity)));
+  }
+
+  /** Checks handovers, and keeps all of them or none. It passes over those that it has, and takes those that fill a gap. */
+  async add(handovers: Handover[]): Promise<void> {
+    await this.resumed();
+    const merged = this.#turn.then(() => this.#merge(handovers));
+    this.#turn = merged.catch(() => {});
+    await merged.catch((error) => {
+      throw badProof(`a handover is not genuine: ${messageOf(error)}`);
+    });
+  }
+
+  async #merge(handovers: Handover[]): Promise<void> {
+    const byFirst = new Map(this.#successions.map((s) => [s.first, { handover: s.handover, header: s.header }]));
+    for (const handover of handovers) {
+      const header = parseHeader(this.#chainId, base64Decode(handover.signed_header));
+      const known = byFirst.get(header.height + 1);
+      if (!known) byFirst.set(header.height + 1, { handover, header });
+      else if (known.header.hash !== header.hash) throw new Error(`another is known at height ${header.height}`);
+    }
+    const merged: Succession[] = [];
+    for (const [first, { handover, header }] of [...byFirst].sort(([a], [b]) => a - b)) {
+      const { set } = merged.at(-1) ?? this.#founders;
+      if (header.validators !== set.hash) throw new Error(`block ${header.height} is not signed by the validators of its height`);
+      merged.push(this.#successions.find((s) => s.first === first) ?? (await this.#succeed(set, handover, header)));
+    }
+    this.#successions = merged;
+  }
+
+  async #succeed(leaving: ValidatorSet, handover: Handover, header: SignedHeader): Promise<Succession> {
+    await leaving.checkVotes(header);
+    const { next } = handover;
+    const isSound = next.every(({ key, power }) => /^[0-9a-f]{64}$/.test(key) && power >= 1 && power <= MAX_POWER);
+    const distinct = new Set(next.map(({ key }) => key)).size;
+    if (!isSound || distinct !== next.length || distinct < 1 || distinct > MAX_VALIDATORS)
+      throw new Error("its validators are malformed");
+    const members = next.map(({ key, power }) => ({ key, power: BigInt(power) }));
+    const set = new ValidatorSet(this.#chainId, members);
+    if (set.hash !== header.nextValidators) throw new Error(`block ${header.height} names other validators`);
+    if (set.hash === leaving.hash) throw new Error("it changes nothing");
+    return { first: header.height + 1, members, set, handover, header };
+  }
+
+  #at(height: number): Tenure {
+    return this.#successions.findLast(({ first }) => first <= height) ?? this.#founders;
+  }
+}
