@@ -16,7 +16,7 @@ or in a unit test. It is no audit: nothing was fuzzed or proved, and only the te
 
 For 502, a limit on the gas that the contract gives the token was rejected. The contract cannot be upgraded, so a token or a chain that later needs more would strand everything.
 
-[Withdrawals are free](bug-504-free-withdrawals.md), and that is still open.
+[Withdrawals were free](bug-504-free-withdrawals.md), which was fixed later.
 
 ## Read, and found sound
 

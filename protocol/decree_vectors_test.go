@@ -28,6 +28,7 @@ func amendments(now unit.Time) []charter.Amendment {
 			Markets: charter.MarketChanges{{Name: "BTC", MakerFee: new(unit.Decimal(-50)), OpenInterestCap: new(50_000_000 * unit.USD)}},
 			Margins: charter.MarginChanges{charter.ChangeMargins("BTC", higher)},
 			Rules:   charter.RuleChanges{InsuranceShare: new(unit.Decimal(0)), WithdrawalFloor: new(1_000_000 * unit.USD)},
+			Fees:    charter.FeeChanges{Withdrawal: new(unit.USD), Tiers: &genesis.FeeTiers{{Volume: 5_000_000 * unit.USD, MakerFee: -10, TakerFee: 300}}},
 		},
 		{
 			Settlements: charter.Settlements{{Name: "KITE", Price: 1_875_000}},

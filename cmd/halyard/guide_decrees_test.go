@@ -51,6 +51,8 @@ func TestTheGuideToChangingMarkets(t *testing.T) {
 
 	enact("change fees", "BTC's taker fee goes from 0.035% to 0.03%.")
 	shows(g.run("markets ETH"), "-0.005%")
+	enact("set fee tiers", "From $100000000 of volume in 14 days, a maker pays at most -0.003% and a taker 0.02%.")
+	shows(g.run("markets"), "A withdrawal costs 1 USD.")
 	enact("raise margins", "ETH's margins become 10% initial and 5% maintenance")
 	shows(g.run("markets ETH"), "ETH's margins become 10% initial and 5% maintenance at ")
 

@@ -131,6 +131,25 @@ func TestSubaccountsAPIKeysAndMargin(t *testing.T) {
 	u.fails("margin remove 900 SOL --account alice/1", "insufficient_funds")
 }
 
+func TestAKeysStopsAreAdoptedOrListedAsLost(t *testing.T) {
+	u, _ := newTraders(t)
+	u.run("keys new bot")
+	u.run("apikey grant bot")
+	const asBot = " --key bot --account alice"
+	u.run("order sell 0.02 BTC --price 65000 --key bob")
+	u.awaitFreshPrices()
+	u.says("order buy 0.02 BTC --price 65000 --with-stop 60000 --with-take-profit 70000"+asBot, `is filled`)
+	u.says("order sell all BTC --stop 61000"+asBot, `is armed`)
+	u.says("order sell 0.01 BTC --stop 62000 --reduce-only --client-id guard"+asBot, `is armed`)
+	u.says("order buy 1 SOL --stop 900"+asBot, `is armed`)
+
+	u.fails("apikey adopt bot", "bad_flag")
+	u.says("apikey adopt bot --yes", `STATUS(\n.* armed){4}$`)
+	u.says("apikey adopt bot --yes", `has no stop to adopt`)
+	u.says("apikey revoke bot", `NO LONGER fill:\n\nID .*\n\d+ +SOL +buy +1 +stop at 900 .*$`)
+	u.says("orders", `CLIENT ID\n.* 0.02 .* stop at 60000 *\n.* 0.02 .* take_profit at 70000 *\n.* all .* stop at 61000 *\n.* 0.01 .* stop at 62000 +guard$`)
+}
+
 func (u *user) awaitFreshPrices() {
 	u.await("index prices", func() bool { return !strings.Contains(u.run("markets"), "stale") })
 }

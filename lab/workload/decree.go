@@ -16,6 +16,8 @@ type Decree struct {
 	MarginFactor   float64
 	// ChangeFeesOf doubles a market's taker fee, and turns its maker fee into a rebate.
 	ChangeFeesOf int
+	// FeeTiers begins two fee tiers, of which the second pays a rebate, and a fee of a cent on withdrawals.
+	FeeTiers bool
 	// PayOut gives a quarter of the treasury to account 1, and a quarter to insurance.
 	PayOut bool
 	// Settle ends a market, at half a percent above its index.
@@ -41,7 +43,7 @@ func (w *Workload) readDecree(t *table) Decree {
 	d := Decree{
 		At: w.readStart(t), ListLike: market("list_like"), ChangeFeesOf: market("change_fees_of"), Settle: market("settle"),
 		RaiseMarginsOf: market("raise_margins_of"), MarginFactor: t.number("margin_factor", 2, between(1, 100)),
-		PayOut: get(t, "pay_out", false, "true or false"),
+		PayOut: get(t, "pay_out", false, "true or false"), FeeTiers: get(t, "fee_tiers", false, "true or false"),
 	}
 	if d == (Decree{At: d.At, MarginFactor: d.MarginFactor}) {
 		t.fail("at_s", "this decree changes nothing")

@@ -20,6 +20,7 @@ type Amendment struct {
 	Payouts     Payouts          `json:"pay_from_treasury,omitempty"`
 	Seats       SeatChanges      `json:"change_seats,omitzero"`
 	Custodians  Custodians       `json:"custodians,omitzero"`
+	Fees        FeeChanges       `json:"change_fees,omitzero"`
 }
 
 // A clause is the value of one kind of term.
@@ -49,6 +50,7 @@ func (a *Amendment) clauses() []kindOfClause {
 		{KindPayouts, &a.Payouts},
 		{KindSeats, &a.Seats},
 		{KindCustodians, &a.Custodians},
+		{KindFees, &a.Fees},
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	KindPayouts     Kind = 8
 	KindSeats       Kind = 10
 	KindCustodians  Kind = 11
+	KindFees        Kind = 12
 )
 
 // Bounds on a list of terms.

@@ -71,6 +71,10 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "what stays behind must cover its positions' initial margin; move less"
 	case is(envelope.Place, refusal.UnknownMarket) && int(a.Order.Market) < len(g.Markets):
 		return fmt.Sprintf("a decree has settled %s, or its listing has yet to begin", g.Markets[a.Order.Market].Name)
+	case is(envelope.Withdraw, refusal.InsufficientFunds) && g.WithdrawalFee > 0:
+		return fmt.Sprintf("that much is not free besides the fee of $%v; withdraw less", g.WithdrawalFee)
+	case is(envelope.Withdraw, refusal.BadAmount) && g.WithdrawalFee > 0:
+		return fmt.Sprintf("the amount must be above 0, and the account must have more than the fee of $%v", g.WithdrawalFee)
 	case is(envelope.Withdraw, refusal.BadAmount):
 		return "the amount must be above 0"
 	case is(envelope.Deposit, refusal.KeyNotAllowed):

@@ -3118,7 +3118,11 @@ type GetMarketsResponse struct {
 	WithdrawalRoom string `protobuf:"bytes,7,opt,name=withdrawal_room,json=withdrawalRoom,proto3" json:"withdrawal_room,omitempty"`
 	// The last block had no room to close every bankrupt account. Until that is
 	// done nothing trades, no money moves, and the sums above may not add up.
-	Settling      bool `protobuf:"varint,8,opt,name=settling,proto3" json:"settling,omitempty"`
+	Settling bool `protobuf:"varint,8,opt,name=settling,proto3" json:"settling,omitempty"`
+	// By rising volume.
+	FeeTiers []*FeeTier `protobuf:"bytes,9,rep,name=fee_tiers,json=feeTiers,proto3" json:"fee_tiers,omitempty"`
+	// What each withdrawal pays to the treasury, on top of its amount. Empty if there is no fee.
+	WithdrawalFee string `protobuf:"bytes,10,opt,name=withdrawal_fee,json=withdrawalFee,proto3" json:"withdrawal_fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3209,6 +3213,81 @@ func (x *GetMarketsResponse) GetSettling() bool {
 	return false
 }
 
+func (x *GetMarketsResponse) GetFeeTiers() []*FeeTier {
+	if x != nil {
+		return x.FeeTiers
+	}
+	return nil
+}
+
+func (x *GetMarketsResponse) GetWithdrawalFee() string {
+	if x != nil {
+		return x.WithdrawalFee
+	}
+	return ""
+}
+
+// The most that an owner with that much recent volume pays in any market: see docs/trading/fees.md.
+type FeeTier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	MakerFee      string                 `protobuf:"bytes,2,opt,name=maker_fee,json=makerFee,proto3" json:"maker_fee,omitempty"`
+	TakerFee      string                 `protobuf:"bytes,3,opt,name=taker_fee,json=takerFee,proto3" json:"taker_fee,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeeTier) Reset() {
+	*x = FeeTier{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeeTier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeeTier) ProtoMessage() {}
+
+func (x *FeeTier) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeeTier.ProtoReflect.Descriptor instead.
+func (*FeeTier) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *FeeTier) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *FeeTier) GetMakerFee() string {
+	if x != nil {
+		return x.MakerFee
+	}
+	return ""
+}
+
+func (x *FeeTier) GetTakerFee() string {
+	if x != nil {
+		return x.TakerFee
+	}
+	return ""
+}
+
 type Market struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What an order calls it.
@@ -3260,7 +3339,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3351,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3364,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -3484,7 +3563,7 @@ type ScheduledMargins struct {
 
 func (x *ScheduledMargins) Reset() {
 	*x = ScheduledMargins{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3575,7 @@ func (x *ScheduledMargins) String() string {
 func (*ScheduledMargins) ProtoMessage() {}
 
 func (x *ScheduledMargins) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3588,7 @@ func (x *ScheduledMargins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduledMargins.ProtoReflect.Descriptor instead.
 func (*ScheduledMargins) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ScheduledMargins) GetFrom() int64 {
@@ -3559,7 +3638,7 @@ type MarginTier struct {
 
 func (x *MarginTier) Reset() {
 	*x = MarginTier{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3650,7 @@ func (x *MarginTier) String() string {
 func (*MarginTier) ProtoMessage() {}
 
 func (x *MarginTier) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3663,7 @@ func (x *MarginTier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginTier.ProtoReflect.Descriptor instead.
 func (*MarginTier) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MarginTier) GetAbove() string {
@@ -3619,7 +3698,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3710,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3723,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -3674,7 +3753,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3765,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3778,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -3733,7 +3812,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3824,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3837,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Level) GetPrice() string {
@@ -3784,7 +3863,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3875,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3888,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -3853,13 +3932,17 @@ type GetAccountResponse struct {
 	// The limits that its equity earns.
 	MaxOpenOrders       uint32 `protobuf:"varint,12,opt,name=max_open_orders,json=maxOpenOrders,proto3" json:"max_open_orders,omitempty"`
 	MaxActionsPerSecond uint32 `protobuf:"varint,13,opt,name=max_actions_per_second,json=maxActionsPerSecond,proto3" json:"max_actions_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// What its owner and all the owner's subaccounts have traded today and in the 14 days before,
+	// while the network had fee tiers, or empty; and the tier that this earns, from 1, or 0 for none.
+	Volume        string `protobuf:"bytes,30,opt,name=volume,proto3" json:"volume,omitempty"`
+	FeeTier       uint32 `protobuf:"varint,31,opt,name=fee_tier,json=feeTier,proto3" json:"fee_tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3954,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3967,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -4006,6 +4089,20 @@ func (x *GetAccountResponse) GetMaxActionsPerSecond() uint32 {
 	return 0
 }
 
+func (x *GetAccountResponse) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *GetAccountResponse) GetFeeTier() uint32 {
+	if x != nil {
+		return x.FeeTier
+	}
+	return 0
+}
+
 // Position is an account's holding or leverage setting in one market.
 type Position struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4032,7 +4129,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4141,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4154,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Position) GetMarket() string {
@@ -4157,7 +4254,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4266,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4279,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Key) GetAddress() string {
@@ -4221,7 +4318,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4330,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4343,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -4291,7 +4388,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4400,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4413,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -4372,14 +4469,16 @@ type OpenOrder struct {
 	// It is an exit that will close the whole position, whatever that is when it fires.
 	WholePosition bool `protobuf:"varint,17,opt,name=whole_position,json=wholePosition,proto3" json:"whole_position,omitempty"`
 	// Set if it is a TWAP. It is then armed, has no trigger, and has no price unless it was given a limit.
-	Schedule      *Schedule `protobuf:"bytes,18,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Schedule *Schedule `protobuf:"bytes,18,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// The address of the key that signed it, if it has a trigger or is a TWAP.
+	Signer        string `protobuf:"bytes,19,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4490,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4503,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -4533,6 +4632,13 @@ func (x *OpenOrder) GetSchedule() *Schedule {
 	return nil
 }
 
+func (x *OpenOrder) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
 // Schedule says when a TWAP trades. The first slice is due at the time in the order's ID.
 type Schedule struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -4548,7 +4654,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4666,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4679,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Schedule) GetSlices() uint32 {
@@ -4619,7 +4725,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4737,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4750,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -4690,7 +4796,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4808,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4821,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -4772,7 +4878,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +4890,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4797,7 +4903,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -4838,7 +4944,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4850,7 +4956,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4863,7 +4969,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -4923,7 +5029,7 @@ type SignedOrder struct {
 
 func (x *SignedOrder) Reset() {
 	*x = SignedOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4935,7 +5041,7 @@ func (x *SignedOrder) String() string {
 func (*SignedOrder) ProtoMessage() {}
 
 func (x *SignedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4948,7 +5054,7 @@ func (x *SignedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
 func (*SignedOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SignedOrder) GetTerms() *OpenOrder {
@@ -4980,7 +5086,7 @@ type GetChartersRequest struct {
 
 func (x *GetChartersRequest) Reset() {
 	*x = GetChartersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5098,7 @@ func (x *GetChartersRequest) String() string {
 func (*GetChartersRequest) ProtoMessage() {}
 
 func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5111,7 @@ func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
 func (*GetChartersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 type GetChartersResponse struct {
@@ -5024,7 +5130,7 @@ type GetChartersResponse struct {
 
 func (x *GetChartersResponse) Reset() {
 	*x = GetChartersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5036,7 +5142,7 @@ func (x *GetChartersResponse) String() string {
 func (*GetChartersResponse) ProtoMessage() {}
 
 func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5049,7 +5155,7 @@ func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersResponse.ProtoReflect.Descriptor instead.
 func (*GetChartersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetChartersResponse) GetHeight() uint64 {
@@ -5097,7 +5203,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5215,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5228,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Charter) GetNumber() uint32 {
@@ -5170,7 +5276,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5182,7 +5288,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5301,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListHandoversRequest) GetFromHeight() uint64 {
@@ -5217,7 +5323,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5229,7 +5335,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5242,7 +5348,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -5272,7 +5378,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5390,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5403,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Handover) GetSignedHeader() []byte {
@@ -5325,7 +5431,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5443,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5456,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Member) GetKey() []byte {
@@ -5376,7 +5482,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5494,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5507,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -5426,7 +5532,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5544,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5557,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -5487,7 +5593,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5499,7 +5605,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5512,7 +5618,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -5549,7 +5655,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5561,7 +5667,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5574,7 +5680,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -5610,7 +5716,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5622,7 +5728,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5635,7 +5741,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -5676,7 +5782,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5688,7 +5794,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5701,7 +5807,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -5755,7 +5861,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5767,7 +5873,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5780,7 +5886,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -5819,7 +5925,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +5937,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +5950,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -5878,7 +5984,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +5996,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +6009,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -5930,7 +6036,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5942,7 +6048,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5955,7 +6061,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -5982,7 +6088,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5994,7 +6100,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6007,7 +6113,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -6057,7 +6163,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6175,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6188,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -6207,7 +6313,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6219,7 +6325,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6232,7 +6338,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -6267,7 +6373,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6279,7 +6385,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6292,7 +6398,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -6368,7 +6474,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6380,7 +6486,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6393,7 +6499,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -6443,7 +6549,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +6561,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +6574,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Order) GetId() uint64 {
@@ -6616,7 +6722,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6734,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6747,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -6677,7 +6783,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +6795,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +6808,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -6731,7 +6837,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6743,7 +6849,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6756,7 +6862,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -6791,7 +6897,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6803,7 +6909,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6816,7 +6922,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -6852,7 +6958,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6864,7 +6970,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6877,7 +6983,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -6944,7 +7050,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6956,7 +7062,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6969,7 +7075,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 type GetDayResponse struct {
@@ -6983,7 +7089,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6995,7 +7101,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7008,7 +7114,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -7037,7 +7143,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7049,7 +7155,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7062,7 +7168,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -7096,7 +7202,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7108,7 +7214,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7121,7 +7227,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -7157,7 +7263,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7169,7 +7275,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7182,7 +7288,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -7251,7 +7357,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7263,7 +7369,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7276,7 +7382,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -7314,7 +7420,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7326,7 +7432,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7339,7 +7445,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -7415,7 +7521,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7427,7 +7533,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7440,7 +7546,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -7461,7 +7567,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7473,7 +7579,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7486,7 +7592,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -7763,7 +7869,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x03api\x18\x0e \x01(\tR\x03api\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\tR\aversion\x12'\n" +
 	"\x0fnewest_protocol\x18\x14 \x01(\rR\x0enewestProtocol\"\x13\n" +
-	"\x11GetMarketsRequest\"\xb6\x02\n" +
+	"\x11GetMarketsRequest\"\x8f\x03\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\amarkets\x18\x02 \x03(\v2\x12.halyard.v1.MarketR\amarkets\x12%\n" +
@@ -7772,7 +7878,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\acustody\x18\x05 \x01(\tR\acustody\x128\n" +
 	"\x18withdrawals_paused_until\x18\x06 \x01(\x03R\x16withdrawalsPausedUntil\x12'\n" +
 	"\x0fwithdrawal_room\x18\a \x01(\tR\x0ewithdrawalRoom\x12\x1a\n" +
-	"\bsettling\x18\b \x01(\bR\bsettling\"\xaf\a\n" +
+	"\bsettling\x18\b \x01(\bR\bsettling\x120\n" +
+	"\tfee_tiers\x18\t \x03(\v2\x13.halyard.v1.FeeTierR\bfeeTiers\x12%\n" +
+	"\x0ewithdrawal_fee\x18\n" +
+	" \x01(\tR\rwithdrawalFee\"[\n" +
+	"\aFeeTier\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
+	"\tmaker_fee\x18\x02 \x01(\tR\bmakerFee\x12\x1b\n" +
+	"\ttaker_fee\x18\x03 \x01(\tR\btakerFee\"\xaf\a\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7826,7 +7939,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x01 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\tR\x04size\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xee\x04\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xa1\x05\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
@@ -7847,7 +7960,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	" \x03(\v2\x14.halyard.v1.PositionR\tpositions\x12#\n" +
 	"\x04keys\x18\v \x03(\v2\x0f.halyard.v1.KeyR\x04keys\x12&\n" +
 	"\x0fmax_open_orders\x18\f \x01(\rR\rmaxOpenOrders\x123\n" +
-	"\x16max_actions_per_second\x18\r \x01(\rR\x13maxActionsPerSecond\"\xf1\x02\n" +
+	"\x16max_actions_per_second\x18\r \x01(\rR\x13maxActionsPerSecond\x12\x16\n" +
+	"\x06volume\x18\x1e \x01(\tR\x06volume\x12\x19\n" +
+	"\bfee_tier\x18\x1f \x01(\rR\afeeTier\"\xf1\x02\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\tR\x04size\x12\x1f\n" +
@@ -7876,7 +7991,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x15GetOpenOrdersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
 	"\x06orders\x18\x02 \x03(\v2\x15.halyard.v1.OpenOrderR\x06orders\x12\"\n" +
-	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\"\xf9\x03\n" +
+	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\"\x91\x04\n" +
 	"\tOpenOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x12\n" +
@@ -7897,7 +8012,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\abracket\x18\x0f \x01(\x04R\abracket\x12\x18\n" +
 	"\awaiting\x18\x10 \x01(\bR\awaiting\x12%\n" +
 	"\x0ewhole_position\x18\x11 \x01(\bR\rwholePosition\x120\n" +
-	"\bschedule\x18\x12 \x01(\v2\x14.halyard.v1.ScheduleR\bschedule\"\x81\x01\n" +
+	"\bschedule\x18\x12 \x01(\v2\x14.halyard.v1.ScheduleR\bschedule\x12\x16\n" +
+	"\x06signer\x18\x13 \x01(\tR\x06signer\"\x81\x01\n" +
 	"\bSchedule\x12\x16\n" +
 	"\x06slices\x18\x01 \x01(\rR\x06slices\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12\x1a\n" +
@@ -8183,7 +8299,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -8227,62 +8343,63 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*NetworkValidator)(nil),         // 39: halyard.v1.NetworkValidator
 	(*GetMarketsRequest)(nil),        // 40: halyard.v1.GetMarketsRequest
 	(*GetMarketsResponse)(nil),       // 41: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                   // 42: halyard.v1.Market
-	(*ScheduledMargins)(nil),         // 43: halyard.v1.ScheduledMargins
-	(*MarginTier)(nil),               // 44: halyard.v1.MarginTier
-	(*GetDepthRequest)(nil),          // 45: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),         // 46: halyard.v1.GetDepthResponse
-	(*Level)(nil),                    // 47: halyard.v1.Level
-	(*GetAccountRequest)(nil),        // 48: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 49: halyard.v1.GetAccountResponse
-	(*Position)(nil),                 // 50: halyard.v1.Position
-	(*Key)(nil),                      // 51: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 52: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 53: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 54: halyard.v1.OpenOrder
-	(*Schedule)(nil),                 // 55: halyard.v1.Schedule
-	(*GetBlockRequest)(nil),          // 56: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 57: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 58: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 59: halyard.v1.GetFillResponse
-	(*SignedOrder)(nil),              // 60: halyard.v1.SignedOrder
-	(*GetChartersRequest)(nil),       // 61: halyard.v1.GetChartersRequest
-	(*GetChartersResponse)(nil),      // 62: halyard.v1.GetChartersResponse
-	(*Charter)(nil),                  // 63: halyard.v1.Charter
-	(*ListHandoversRequest)(nil),     // 64: halyard.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 65: halyard.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 66: halyard.v1.Handover
-	(*Member)(nil),                   // 67: halyard.v1.Member
-	(*GetIndexRequest)(nil),          // 68: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 69: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 70: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 71: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 72: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 73: halyard.v1.Range
-	(*Coverage)(nil),                 // 74: halyard.v1.Coverage
-	(*Gap)(nil),                      // 75: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 76: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 77: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 78: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 79: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 80: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 81: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 82: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 83: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 84: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 85: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 86: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 87: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 88: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 89: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 90: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 91: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 92: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 93: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 94: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 95: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 96: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 97: halyard.v1.AuditBookResponse
+	(*FeeTier)(nil),                  // 42: halyard.v1.FeeTier
+	(*Market)(nil),                   // 43: halyard.v1.Market
+	(*ScheduledMargins)(nil),         // 44: halyard.v1.ScheduledMargins
+	(*MarginTier)(nil),               // 45: halyard.v1.MarginTier
+	(*GetDepthRequest)(nil),          // 46: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),         // 47: halyard.v1.GetDepthResponse
+	(*Level)(nil),                    // 48: halyard.v1.Level
+	(*GetAccountRequest)(nil),        // 49: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 50: halyard.v1.GetAccountResponse
+	(*Position)(nil),                 // 51: halyard.v1.Position
+	(*Key)(nil),                      // 52: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 53: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 54: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 55: halyard.v1.OpenOrder
+	(*Schedule)(nil),                 // 56: halyard.v1.Schedule
+	(*GetBlockRequest)(nil),          // 57: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 58: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 59: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 60: halyard.v1.GetFillResponse
+	(*SignedOrder)(nil),              // 61: halyard.v1.SignedOrder
+	(*GetChartersRequest)(nil),       // 62: halyard.v1.GetChartersRequest
+	(*GetChartersResponse)(nil),      // 63: halyard.v1.GetChartersResponse
+	(*Charter)(nil),                  // 64: halyard.v1.Charter
+	(*ListHandoversRequest)(nil),     // 65: halyard.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 66: halyard.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 67: halyard.v1.Handover
+	(*Member)(nil),                   // 68: halyard.v1.Member
+	(*GetIndexRequest)(nil),          // 69: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 70: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 71: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 72: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 73: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 74: halyard.v1.Range
+	(*Coverage)(nil),                 // 75: halyard.v1.Coverage
+	(*Gap)(nil),                      // 76: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 77: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 78: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 79: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 80: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 81: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 82: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 83: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 84: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 85: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 86: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 87: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 88: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 89: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 90: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 91: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 92: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 93: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 94: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 95: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 96: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 97: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 98: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -8291,7 +8408,7 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
 	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
 	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
-	66,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
+	67,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
 	10,  // 7: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
 	11,  // 8: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
 	11,  // 9: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
@@ -8324,127 +8441,128 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	35,  // 36: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
 	39,  // 37: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
 	9,   // 38: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
-	42,  // 39: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	44,  // 40: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
-	43,  // 41: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
-	44,  // 42: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
-	47,  // 43: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	47,  // 44: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	50,  // 45: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	51,  // 46: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	54,  // 47: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	55,  // 48: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
-	0,   // 49: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	9,   // 50: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	12,  // 51: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	11,  // 52: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	15,  // 53: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	11,  // 54: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12,  // 55: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	11,  // 56: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 57: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	60,  // 58: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	60,  // 59: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	54,  // 60: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	63,  // 61: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
-	9,   // 62: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	66,  // 63: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
-	67,  // 64: halyard.v1.Handover.next:type_name -> halyard.v1.Member
-	70,  // 65: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 66: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 67: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 68: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 69: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	75,  // 70: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	73,  // 71: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	73,  // 72: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	79,  // 73: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	74,  // 74: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	81,  // 75: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	74,  // 76: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	83,  // 77: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	74,  // 78: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	55,  // 79: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	83,  // 80: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	73,  // 81: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	88,  // 82: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	74,  // 83: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	88,  // 84: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	74,  // 85: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	73,  // 86: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	93,  // 87: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	74,  // 88: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	95,  // 89: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	74,  // 90: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 91: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 92: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 93: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 94: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 95: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 96: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	45,  // 97: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	48,  // 98: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	52,  // 99: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	56,  // 100: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	58,  // 101: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	68,  // 102: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	61,  // 103: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	64,  // 104: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
-	71,  // 105: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 106: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 107: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 108: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 109: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 110: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 111: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 112: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 113: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	76,  // 114: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	77,  // 115: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	76,  // 116: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	84,  // 117: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	86,  // 118: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	89,  // 119: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	91,  // 120: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	76,  // 121: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	96,  // 122: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 123: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 124: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 125: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 126: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 127: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 128: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	46,  // 129: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	49,  // 130: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	53,  // 131: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	57,  // 132: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	59,  // 133: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	69,  // 134: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	62,  // 135: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	65,  // 136: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
-	72,  // 137: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 138: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 139: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 140: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 141: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 142: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 143: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 144: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 145: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	78,  // 146: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	80,  // 147: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	82,  // 148: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	85,  // 149: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	87,  // 150: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	90,  // 151: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	92,  // 152: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	94,  // 153: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	97,  // 154: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	123, // [123:155] is the sub-list for method output_type
-	91,  // [91:123] is the sub-list for method input_type
-	91,  // [91:91] is the sub-list for extension type_name
-	91,  // [91:91] is the sub-list for extension extendee
-	0,   // [0:91] is the sub-list for field type_name
+	43,  // 39: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	42,  // 40: halyard.v1.GetMarketsResponse.fee_tiers:type_name -> halyard.v1.FeeTier
+	45,  // 41: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
+	44,  // 42: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
+	45,  // 43: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
+	48,  // 44: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	48,  // 45: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	51,  // 46: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	52,  // 47: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	55,  // 48: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	56,  // 49: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	0,   // 50: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 51: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 52: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 53: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 54: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 55: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 56: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 57: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 58: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	61,  // 59: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	61,  // 60: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	55,  // 61: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	64,  // 62: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	9,   // 63: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
+	67,  // 64: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
+	68,  // 65: halyard.v1.Handover.next:type_name -> halyard.v1.Member
+	71,  // 66: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 67: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 68: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 69: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 70: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	76,  // 71: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	74,  // 72: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	74,  // 73: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	80,  // 74: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	75,  // 75: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	82,  // 76: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	75,  // 77: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	84,  // 78: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	75,  // 79: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	56,  // 80: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	84,  // 81: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	74,  // 82: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	89,  // 83: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	75,  // 84: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	89,  // 85: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	75,  // 86: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	74,  // 87: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	94,  // 88: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	75,  // 89: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	96,  // 90: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	75,  // 91: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 92: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 93: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 94: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 95: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 96: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 97: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	46,  // 98: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	49,  // 99: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	53,  // 100: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	57,  // 101: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	59,  // 102: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	69,  // 103: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	62,  // 104: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	65,  // 105: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
+	72,  // 106: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 107: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 108: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 109: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 110: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 111: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 112: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 113: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 114: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	77,  // 115: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	78,  // 116: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	77,  // 117: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	85,  // 118: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	87,  // 119: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	90,  // 120: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	92,  // 121: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	77,  // 122: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	97,  // 123: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 124: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 125: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 126: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 127: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 128: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 129: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	47,  // 130: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	50,  // 131: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	54,  // 132: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	58,  // 133: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	60,  // 134: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	70,  // 135: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	63,  // 136: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	66,  // 137: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	73,  // 138: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 139: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 140: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 141: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 142: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 143: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 144: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 145: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 146: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	79,  // 147: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	81,  // 148: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	83,  // 149: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	86,  // 150: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	88,  // 151: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	91,  // 152: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	93,  // 153: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	95,  // 154: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	98,  // 155: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	124, // [124:156] is the sub-list for method output_type
+	92,  // [92:124] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -8458,7 +8576,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   97,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -35,6 +35,9 @@ export interface Changes {
   settlements?: { name: string; price: Micros }[];
   payouts?: { to: Address; amount: Micros }[];
   custodians?: { keys: string[]; threshold: number };
+  withdrawalFee?: Micros;
+  /** They replace all the earlier ones. */
+  feeTiers?: Record<"volume" | "makerFee" | "takerFee", bigint>[];
 }
 
 /** Every charter, as of a block. The last is pending if its height is beyond the next block's. */
@@ -103,6 +106,10 @@ const TERMS: Record<number, (r: Reader) => Changes> = {
   7: (r) => ({ settlements: r.list(() => ({ name: readName(r), price: r.int64() })) }),
   8: (r) => ({ payouts: r.list(() => ({ to: r.address(), amount: r.int64() })) }),
   11: (r) => ({ custodians: { keys: r.list(() => r.hex(HASH_BYTES)), threshold: r.uint() } }),
+  12: (r) => ({
+    ...readGiven(r, "withdrawalFee"),
+    ...(r.bool() && { feeTiers: r.list(() => readAll(r, "volume", "makerFee", "takerFee")) }),
+  }),
 };
 
 /**

@@ -17,6 +17,7 @@ export type { Changes, Charter, Charters } from "./charter.js";
 export { type Abortable, Client, type Config, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";
+export { adopt, stopsOf } from "./adopt.js";
 export { bracket, type Exit, marketExit, positionExits, WHOLE_POSITION } from "./exits.js";
 export * as api from "./gen/halyard/v1/exchange_pb.js";
 export {

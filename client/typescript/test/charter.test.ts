@@ -18,6 +18,8 @@ test("the published charters decode to their decrees", () => {
   );
   assert.deepEqual(all[3]!.changes.markets, [{ name: "BTC", makerFee: -50n, openInterestCap: 50_000_000_000_000n }]);
   assert.deepEqual(all[3]!.changes.rules, { insuranceShare: 0n, withdrawalFloor: 1_000_000_000_000n });
+  assert.equal(all[3]!.changes.withdrawalFee, 1_000_000n);
+  assert.deepEqual(all[3]!.changes.feeTiers, [{ volume: 5_000_000_000_000n, makerFee: -10n, takerFee: 300n }]);
   assert.deepEqual(all[4]!.changes.payouts![1], { to: INSURANCE_ADDRESS, amount: 12_500_000n });
   assert.deepEqual(all[4]!.changes.custodians, decrees[2].file.changes.custodians);
   assert.deepEqual(all[5]!.changes, { protocol: 3 });

@@ -22,6 +22,8 @@ import {
   pages,
   parseMicros,
   positionExits,
+  adopt,
+  stopsOf,
   Refusal,
   subaccount,
   Verifier,
@@ -269,6 +271,29 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
       ends.map(({ status, reason }) => reason || status),
       ["filled", "sibling_filled", "position_closed"],
     );
+  });
+
+  test("a stop that the owner has adopted outlives its key, and fires", async (t) => {
+    const [owner, maker, key] = [connect(t), connect(t), Key.generate()];
+    await owner.do({ kind: "grant_key", key: key.address, until: 1000 * (Date.now() + 600_000) });
+    const bot = connect(t, { key, account: owner.account });
+    const entry = await orderIn(owner, 23, "buy");
+    const market = owner.genesis.markets[entry.market]!;
+    const fall = (entry.price * 94n) / 100n;
+    await maker.do({ ...entry, side: "sell" });
+    await owner.do(entry);
+    await bot.do(positionExits(market.index, "sell", marketExit("sell", { kind: "stop", price: fall }, 50_000n))[0]!);
+    const stops = await eventually(
+      () => stopsOf(owner, key.address),
+      (stops) => stops.length === 1,
+    );
+    const [adopted] = await owner.send(adopt(owner.terms, stops[0]!));
+    assert.equal((await adopted!.first).status, "armed");
+    assert.deepEqual(await stopsOf(owner, key.address), []);
+    assert.equal((await owner.do({ kind: "revoke_key", key: key.address })).status, "done");
+    await maker.do({ ...entry, price: fall });
+    await net.pinIndex(market.name, market.formatPrice(fall));
+    assert.equal((await adopted!.final).status, "filled");
   });
 
   test("a refusal has its code, is reported only when two validators give it, and proves nothing", async (t) => {

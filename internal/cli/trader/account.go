@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -92,37 +91,6 @@ Name it as OWNER/NUMBER: halyard order buy 1 SOL --account alice/1`,
 			}
 			return s.announce(ctx, client.OpenSubaccount(n, amount), "Moved %v USD into subaccount %d, %v", amount, n, s.client.Account().Subaccount(n))
 		}))
-}
-
-func apiKeyCommand() *cobra.Command {
-	var lifetime time.Duration
-	grant := define(&cobra.Command{
-		Use: "grant KEY", Short: "Let a key, given by name or address, trade for the account", Args: usage.Arguments(1, 1),
-		Example: "  halyard keys new bot\n  halyard apikey grant bot --lifetime 168h\n  halyard order buy 1 SOL --key bot --account alice",
-	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
-		key, err := s.namedAccount(args[0])
-		if err != nil {
-			return err
-		}
-		if lifetime <= 0 {
-			return fmt.Errorf("%w: --lifetime must be above zero", usage.Err)
-		}
-		until := time.Now().Add(lifetime)
-		return s.announce(ctx, client.GrantKey(key, until), "%v may trade for %v until %s", key, s.client.Account(), clock(unit.TimeOf(until)))
-	})
-	grant.Flags().DurationVar(&lifetime, "lifetime", 30*24*time.Hour, "how long the key may trade")
-	revoke := define(&cobra.Command{
-		Use: "revoke KEY", Short: "Stop a key from trading, and its resting orders from filling", Args: usage.Arguments(1, 1),
-		Long: "Stop a key from trading. Its resting orders cannot fill while it is revoked, but are\nlisted until something meets them; `halyard cancel --all` removes them for good.",
-	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
-		key, err := s.namedAccount(args[0])
-		if err != nil {
-			return err
-		}
-		return s.announce(ctx, client.RevokeKey(key), "%v may no longer trade for %v", key, s.client.Account())
-	})
-	return usage.Family("apikey", "Grant and revoke keys that can trade but not move money",
-		"An API key can place and cancel an account's orders, and cannot move its money.\n`halyard account` lists them.", grant, revoke)
 }
 
 func leverageCommand() *cobra.Command {

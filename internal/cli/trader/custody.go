@@ -147,7 +147,8 @@ func withdrawCommand() *cobra.Command {
 		Long: `Debit the account, and save a receipt on which a custodian pays. Halyard itself pays
 nothing: the destination is any text, of up to 128 bytes, that the custodian understands.
 A withdrawal is granted in full or refused. It is never cut. In place of an amount, "all"
-takes whatever may leave when the block comes, so that a late payment cannot spoil it.`,
+takes whatever may leave when the block comes, so that a late payment cannot spoil it.
+If the network has a fee on withdrawals, that is taken on top.`,
 		Example: `  halyard withdraw 500 "IBAN DE89 3704 0044 0532 0130 00"`, Args: usage.Arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		amount, err := parseWithdrawal(args[0])

@@ -33,6 +33,7 @@ type changeFlags struct {
 	tiers                []string
 
 	rules                   charter.RuleChanges
+	fees                    charter.FeeChanges
 	settle, pay, custodians []string
 	threshold               int
 }
@@ -65,6 +66,8 @@ func (f *changeFlags) define(flags *pflag.FlagSet) {
 	share(&f.rules.MaxPremium, "max-premium", "the highest premium that funding counts, as a `SHARE`")
 	share(&f.rules.WithdrawalShare, "withdrawal-share", "the `SHARE` of custody that may leave in an hour")
 	dollars(&f.rules.WithdrawalFloor, "withdrawal-floor", "the `DOLLARS` that may always leave in an hour")
+	dollars(&f.fees.Withdrawal, "withdrawal-fee", "the `DOLLARS` that each withdrawal pays to the treasury")
+	flags.Func("fee-tiers", "all the fee tiers, each as `VOLUME:MAKER:TAKER`, with commas between them; or none", setTo(&f.fees.Tiers, parseFeeTiers))
 	flags.StringSliceVar(&f.pay, "pay", nil, "pay from the treasury to an address, or to insurance: `TO=DOLLARS`")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "replace all custodians by these public `KEYS`")
 	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half)")
@@ -89,6 +92,30 @@ func parseShare(text string) (unit.Decimal, error) {
 	return unit.Decimal(n), err
 }
 
+func parseFeeTiers(list string) (genesis.FeeTiers, error) {
+	tiers := genesis.FeeTiers{}
+	if list == "none" {
+		return tiers, nil
+	}
+	for text := range strings.SplitSeq(list, ",") {
+		volume, maker, taker, err := parseTier(text)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not like 5000000:0.008%%:0.03%%", text)
+		}
+		tiers = append(tiers, genesis.FeeTier{Volume: volume, MakerFee: maker, TakerFee: taker})
+	}
+	return tiers, tiers.Check()
+}
+
+// parseTier reads dollars and two shares, with colons between them.
+func parseTier(text string) (from unit.Micros, first, second unit.Decimal, err error) {
+	parts := append(strings.SplitN(strings.TrimSpace(text), ":", 3), "", "")
+	from, errFrom := unit.ParseMicros(parts[0])
+	first, errFirst := parseShare(parts[1])
+	second, errSecond := parseShare(parts[2])
+	return from, first, second, cmp.Or(errFrom, errFirst, errSecond)
+}
+
 // amendment is what the flags order of those terms. Any margins that rise, and have no time of their own, get raisesFrom.
 func (f *changeFlags) amendment(terms *genesis.Genesis, now, raisesFrom unit.Time) (*charter.Amendment, error) {
 	a := new(charter.Amendment)
@@ -106,6 +133,7 @@ func (f *changeFlags) amendment(terms *genesis.Genesis, now, raisesFrom unit.Tim
 		return nil, fmt.Errorf("%w: give the rules in --changes or by flags, and not both", usage.Err)
 	}
 	a.Rules = cmp.Or(f.rules, a.Rules)
+	a.Fees = charter.FeeChanges{Withdrawal: cmp.Or(f.fees.Withdrawal, a.Fees.Withdrawal), Tiers: cmp.Or(f.fees.Tiers, a.Fees.Tiers)}
 	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.addCustodians(a)); err != nil {
 		return nil, err
 	}
@@ -174,11 +202,8 @@ func (f *changeFlags) marginsOf(m genesis.Market) (genesis.Margins, error) {
 		if text == "none" {
 			continue
 		}
-		parts := append(strings.SplitN(text, ":", 3), "", "")
-		above, errAbove := unit.ParseMicros(parts[0])
-		initial, errInitial := parseShare(parts[1])
-		maintenance, errMaintenance := parseShare(parts[2])
-		if cmp.Or(errAbove, errInitial, errMaintenance) != nil {
+		above, initial, maintenance, err := parseTier(text)
+		if err != nil {
 			return ms, fmt.Errorf("%w: --tiers: %q is not like 1000000:10%%:5%%", usage.Err, text)
 		}
 		ms.Tiers = append(ms.Tiers, genesis.Tier{Above: above, InitialMargin: initial, MaintenanceMargin: maintenance})

@@ -44,8 +44,17 @@ func marketsCommand() *cobra.Command {
 		}
 		paused := when(response.WithdrawalsPausedUntil != 0, "\nWithdrawals are paused for a few minutes, after a sharp move.")
 		return s.report(response, "%s\n\nInsurance fund: %s USD (height %d)%s%s",
-			t.or("No markets."), cents(response.InsuranceFund), response.Height, paused, comingMargins(response.Markets))
+			t.or("No markets."), cents(response.InsuranceFund), response.Height, paused, comingMargins(response.Markets)+otherFees(response))
 	})
+}
+
+// otherFees has a line for each fee that belongs to no market.
+func otherFees(r *halyardv1.GetMarketsResponse) string {
+	text := when(r.WithdrawalFee != "", "\nA withdrawal costs "+Printable(r.WithdrawalFee)+" USD.")
+	for i, t := range r.FeeTiers {
+		text += "\n" + Printable(fmt.Sprintf("Fee tier %d, from %s USD of volume: maker %s, taker %s.", i+1, t.Volume, percent(t.MakerFee), percent(t.TakerFee)))
+	}
+	return text
 }
 
 func noteOnIndex(m *halyardv1.Market) string {
@@ -119,7 +128,8 @@ func accountCommand() *cobra.Command {
 			keys.add(key.Address, clock(unit.Time(key.Until)))
 		}
 		return s.report(a, "Account %s%s at height %d, in USD\n\n%s\n\n%s", a.Account, when(a.Owner != a.Account, ", a subaccount of "+a.Owner+","), a.Height,
-			money.or(""), strings.TrimSpace(positionTable(a.Positions).or("No positions.")+"\n"+keys.or("")))
+			money.or(""), strings.TrimSpace(positionTable(a.Positions).or("No positions.")+"\n"+keys.or(""))+
+				when(a.Volume != "", fmt.Sprintf("\n\nIts owner's recent volume is %s, which earns fee tier %d.", cents(a.Volume), a.FeeTier)))
 	})
 }
 

@@ -22,6 +22,7 @@ type Account struct {
 	positions   []margin.Position // by market
 	keys        []Key             // in the order granted
 	subaccounts *subaccountNames
+	volume      *volume // also that of its subaccounts
 }
 
 // plainFields are all of an Account that has no pointer. A page packs only these and the positions: see fitsInPage.
@@ -153,8 +154,11 @@ func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(b, a.ownSince)
 	b = a.subaccounts.append(b)
 	b = wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
-	if a.calledFor != 0 { // which it never is in protocol 1
+	if a.calledFor != 0 || a.volume != nil { // Protocol 1 has neither.
 		b = wire.AppendInt(b, a.calledFor)
+	}
+	if a.volume != nil {
+		b = a.volume.append(b)
 	}
 	return b
 }
@@ -171,6 +175,9 @@ func readAccount(r *wire.Reader) *Account {
 	a.keys = wire.List[Key](r, MaxKeys)
 	if len(r.Rest()) > 0 {
 		a.calledFor = wire.Int[unit.Time](r)
+	}
+	if len(r.Rest()) > 0 {
+		a.volume = readVolume(r)
 	}
 	for i, p := range a.positions {
 		if i > 0 && p.Market <= a.positions[i-1].Market {

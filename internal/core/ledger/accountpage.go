@@ -24,7 +24,7 @@ const (
 type accountPage struct {
 	entries   []pageEntry       // by address
 	positions []margin.Position // of the packed accounts, in the same order
-	unpacked  []Account         // those with keys, subaccounts or many positions
+	unpacked  []Account         // those with keys, subaccounts, volume or many positions
 }
 
 // A pageEntry is one account of a page.
@@ -115,7 +115,7 @@ func (p *accountPage) item(i int) pageItem {
 }
 
 func (a *Account) fitsInPage() bool {
-	return len(a.positions) <= maxPackedPositions && len(a.keys) == 0 && a.subaccounts == nil
+	return len(a.positions) <= maxPackedPositions && len(a.keys) == 0 && a.subaccounts == nil && a.volume == nil
 }
 
 // A packer makes pages. It belongs to one goroutine.

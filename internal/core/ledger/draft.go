@@ -194,6 +194,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	d.useFilledWallets()
 	parties := d.parties()
 	d.advanceRoll(parties)
+	d.countVolume()
 	d.stripDust(parties)
 	d.resetAllowances(parties)
 	d.disarmEmptied(parties)

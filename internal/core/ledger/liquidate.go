@@ -253,7 +253,7 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 	if code := d.checkMaker(&resting, Order{Excerpt: maker}, size, l.Account, l.Market, l.Side); code != refusal.None {
 		return 0, code
 	}
-	if code := resting.try(size, price, max(m.spec.MakerFee, 0)); code != refusal.None {
+	if code := resting.try(size, price, max(resting.makerFee(), 0)); code != refusal.None {
 		return 0, code
 	}
 	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))

@@ -212,6 +212,9 @@ func (r *Result) transfers() (transfers []Transfer) {
 			continue
 		}
 		transfers = append(transfers, t)
+		if fee := r.State.genesis.WithdrawalFee; t.Kind == envelope.Withdraw && fee > 0 {
+			transfers = append(transfers, Transfer{Kind: envelope.Transfer, From: t.From, To: genesis.TreasuryAddress, Amount: fee})
+		}
 	}
 	return transfers
 }

@@ -99,10 +99,10 @@ func (d *Draft) TradeOrders(maker, taker Order, size unit.Lots) (makerCode, take
 	if m.slippage(t.Side, price) > m.band { // before the maker's margin, so that a sweep cannot evict the far book
 		return refusal.None, refusal.OutsideBand
 	}
-	if code := resting.try(size, price, m.spec.MakerFee); code != refusal.None {
+	if code := resting.try(size, price, resting.makerFee()); code != refusal.None {
 		return code, refusal.None
 	}
-	if code := arriving.try(size, price, m.spec.TakerFee); code != refusal.None {
+	if code := arriving.try(size, price, arriving.takerFee()); code != refusal.None {
 		return refusal.None, code
 	}
 	if !m.hasRoomFor(resting.longsAdded() + arriving.longsAdded()) {

@@ -33,6 +33,8 @@ type Trader struct {
 	beganNearlyEmpty bool
 	isParty          bool // see Draft.parties
 	isListed         bool // one of its pools is on the block's list of those that are due
+	knowsTier        bool
+	tier             uint8 // see feeTier
 }
 
 // Trader finds an account, or returns nil. Call it only after Open.

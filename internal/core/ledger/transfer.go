@@ -79,11 +79,14 @@ func (s *State) DepositCredited(n uint64) bool {
 }
 
 func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
-	amount := a.Amount
+	amount, fee := a.Amount, d.genesis.WithdrawalFee
 	if amount == envelope.AllWithdrawable {
-		amount = t.cross.Withdrawable().Micros()
+		amount = t.cross.Withdrawable().Micros() - fee
 	}
-	if code := d.checkPayer(t, amount); code != refusal.None {
+	if amount < 1 {
+		return refusal.BadAmount
+	}
+	if code := d.checkPayer(t, amount+fee); code != refusal.None {
 		return code
 	}
 	switch {
@@ -94,7 +97,8 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 	case amount > d.withdrawalRoom():
 		return refusal.WithdrawalLimit
 	}
-	d.debit(t, amount)
+	d.debit(t, amount+fee)
+	d.treasury = d.treasury.Add(wide.Of(fee))
 	d.changeCustody(-amount)
 	d.withdrawals++
 	d.receipts = append(d.receipts, block.Withdrawal{

@@ -74,7 +74,7 @@ func (s *State) LargestOrder(address unit.Address, id unit.Market, side unit.Sid
 			return false
 		}
 		trial := t.stake(id)
-		_, code := trial.tryAsOrder(side, size, m.index, m.spec.TakerFee)
+		_, code := trial.tryAsOrder(side, size, m.index, trial.takerFee())
 		return code == refusal.None
 	}
 	// Closing and opening have different rules, so the search keeps to one of them.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"sort"
@@ -31,7 +32,10 @@ type AccountView struct {
 
 	// These are the largest payments that every rule would allow now.
 	MayTransfer unit.Micros
-	MayWithdraw unit.Micros
+	MayWithdraw unit.Micros // with room for the fee
+
+	Volume  unit.Micros // of its owner, as far as that counts toward a tier
+	FeeTier int
 
 	WithdrawalsSuspended bool // by stale prices, or after a bankruptcy
 	MaxOpenOrders        int
@@ -74,9 +78,11 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 		MaxOpenOrders:        maxOpenOrders(equity, &s.genesis.Rules),
 		MessageRate:          messageRate(equity, &s.genesis.Rules),
 	}
-	v.MayTransfer = s.largestPayment(a, standing, math.MaxInt64)
+	v.Volume = s.volumeOf(cmp.Or(a.owner, address)).total(s.time)
+	v.FeeTier = s.genesis.FeeTiers.Reached(v.Volume)
+	v.MayTransfer = s.largestPayment(a, standing, 0, math.MaxInt64)
 	if !v.WithdrawalsSuspended {
-		v.MayWithdraw = s.largestPayment(a, standing, s.withdrawalRoom())
+		v.MayWithdraw = s.largestPayment(a, standing, s.genesis.WithdrawalFee, s.withdrawalRoom())
 	}
 	for i := range a.positions {
 		p := &a.positions[i]
@@ -109,17 +115,17 @@ func (s *State) collateral(a *Account, standing standing) wide.Int {
 	return sum
 }
 
-// largestPayment is the most, up to limit, that checkPayer would let leave an account.
-func (s *State) largestPayment(a *Account, standing standing, limit unit.Micros) unit.Micros {
+// largestPayment is the most, up to limit, that checkPayer would let leave an account besides a fee.
+func (s *State) largestPayment(a *Account, standing standing, fee, limit unit.Micros) unit.Micros {
 	if s.unsettled || s.crossIsStale(a) {
 		return 0
 	}
-	amount := min(standing.cross.Withdrawable().Micros(), limit)
+	amount := max(min(standing.cross.Withdrawable().Micros()-fee, limit), 0)
 	equity := standing.equity().Micros()
-	if emptiesAccount := amount == equity && a.flat(); emptiesAccount {
+	if emptiesAccount := amount+fee == equity && a.flat(); emptiesAccount {
 		return amount
 	}
-	return max(min(amount, equity-s.genesis.Rules.MinDeposit), 0)
+	return max(min(amount, equity-fee-s.genesis.Rules.MinDeposit), 0)
 }
 
 // Limits is what an account's equity earns it. It costs far less than View.

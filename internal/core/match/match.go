@@ -160,10 +160,11 @@ type OpenOrder struct {
 	Order   envelope.Order // as signed, but for Replaces, any cut or amendment to its Size, and as Terms says of Link
 	Cut     unit.Lots      // how much of a reduce-only order's signed size has been cut away
 	Filled  unit.Lots
-	Armed   bool    // it waits for its trigger, or is a TWAP
-	Waiting bool    // it is an exit that waits for its entry to fill
-	Bracket unit.ID // the same for an entry and its exits, or for two sibling exits; otherwise 0
-	Dead    bool    // it can never fill, and a later block will give its last outcome
+	Armed   bool         // it waits for its trigger, or is a TWAP
+	Waiting bool         // it is an exit that waits for its entry to fill
+	Bracket unit.ID      // the same for an entry and its exits, or for two sibling exits; otherwise 0
+	Dead    bool         // it can never fill, and a later block will give its last outcome
+	Signer  unit.Address // only of an order with a trigger
 }
 
 // Status is the one that the order's latest outcome gave.
@@ -193,6 +194,7 @@ func (m *Matcher) UnfinishedOrders(account unit.Address) []OpenOrder {
 	committed := m.book.OpenOrders(account)
 	open := slices.Grow([]OpenOrder(nil), len(committed))
 	var scratch []byte
+	var signers envelope.Signers
 	for i := range committed {
 		o := &committed[i]
 		t := termsAt(m.book, o.Handle, &o.Order, &scratch)
@@ -207,6 +209,9 @@ func (m *Matcher) UnfinishedOrders(account unit.Address) []OpenOrder {
 			Armed: status == block.Armed, Waiting: status == block.Waiting, Bracket: m.book.Bracket(o.Handle),
 			Dead: o.Visibility == book.Dead,
 		})
+		if t.Trigger != envelope.NoTrigger {
+			open[i].Signer = signers.Of(scratch) // where termsAt has left the evidence
+		}
 	}
 	return open
 }

@@ -93,13 +93,17 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 func describeOrder(m *genesis.Market, open *match.OpenOrder) *pb.OpenOrder {
 	o := &open.Order
 	terms := match.TermsOf(o)
+	var signer string
+	if o.Trigger != envelope.NoTrigger {
+		signer = open.Signer.String()
+	}
 	return &pb.OpenOrder{
 		Id: uint64(open.ID), ClientId: clientID(o.ClientID), Market: m.Name, Side: o.Side.String(),
 		Price: describeLimit(m, &terms), Size: m.FormatSize(terms.ShownSize()), Filled: m.FormatSize(open.Filled),
 		TimeInForce: timeInForceNames[o.TimeInForce], ReduceOnly: o.ReduceOnly, Expiry: uint64(o.Expiry),
 		Trigger: triggerNames[o.Trigger], TriggerPrice: describeTriggerPrice(m, &terms), Armed: open.Armed,
 		Link: linkNames[o.Link], Bracket: uint64(open.Bracket), Waiting: open.Waiting,
-		WholePosition: o.ClosesWholePosition(), Schedule: describeSchedule(&terms),
+		WholePosition: o.ClosesWholePosition(), Schedule: describeSchedule(&terms), Signer: signer,
 	}
 }
 

@@ -80,7 +80,10 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 	funds, newest := state.Funds(), state.Charters().Newest()
 	response := &pb.GetMarketsResponse{
 		Height: uint64(height), InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(),
-		WithdrawalRoom: funds.WithdrawalRoom.String(), Settling: funds.Settling,
+		WithdrawalRoom: funds.WithdrawalRoom.String(), Settling: funds.Settling, WithdrawalFee: moneyIfAny(state.Terms().WithdrawalFee),
+	}
+	for _, t := range state.Terms().FeeTiers {
+		response.FeeTiers = append(response.FeeTiers, &pb.FeeTier{Volume: t.Volume.String(), MakerFee: t.MakerFee.String(), TakerFee: t.TakerFee.String()})
 	}
 	if state.Time() < funds.WithdrawalsResume {
 		response.WithdrawalsPausedUntil = int64(funds.WithdrawalsResume)
@@ -136,6 +139,7 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 		Free: v.Free.String(), Withdrawable: v.MayWithdraw.String(), Transferable: v.MayTransfer.String(),
 		WithdrawalsSuspended: v.WithdrawalsSuspended,
 		MaxOpenOrders:        uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
+		Volume: moneyIfAny(v.Volume), FeeTier: uint32(v.FeeTier),
 	}
 	for _, p := range v.Positions {
 		m := state.Spec(p.Market)
@@ -152,6 +156,13 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 		response.Keys = append(response.Keys, &pb.Key{Address: key.Address.String(), Until: int64(key.Until), Name: printable(key.Name)})
 	}
 	return response
+}
+
+func moneyIfAny(amount unit.Micros) string {
+	if amount == 0 {
+		return ""
+	}
+	return amount.String()
 }
 
 func priceIfAny(m *genesis.Market, price unit.Ticks) string {

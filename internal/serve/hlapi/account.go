@@ -2,7 +2,6 @@ package hlapi
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -188,27 +187,4 @@ func hasKey(p present, account, key unit.Address) bool {
 		}
 	}
 	return false
-}
-
-// userFees gives the highest fees of any market: the clients know one rate for all.
-func (s *Server) userFees() object {
-	markets := s.terms().Markets
-	if live := slices.DeleteFunc(slices.Clone(markets), func(m genesis.Market) bool { return m.IsSettled() }); len(live) > 0 {
-		markets = live
-	}
-	maker, taker := markets[0].MakerFee, markets[0].TakerFee
-	for _, m := range markets {
-		maker, taker = max(maker, m.MakerFee), max(taker, m.TakerFee)
-	}
-	return object{
-		"userAddRate": ratio(maker), "userCrossRate": ratio(taker),
-		"userSpotAddRate": "0.0", "userSpotCrossRate": "0.0", "activeReferralDiscount": "0.0",
-		"feeSchedule": object{
-			"add": ratio(maker), "cross": ratio(taker), "spotAdd": "0.0", "spotCross": "0.0", "referralDiscount": "0.0",
-			"tiers": object{"vip": []any{}, "mm": []any{}}, "stakingDiscountTiers": []any{},
-		},
-		"dailyUserVlm":          []any{}, // on which no fee depends here
-		"activeStakingDiscount": object{"bpsOfMaxSupply": "0.0", "discount": "0.0"}, "stakingLink": nil,
-		"trial": nil, "feeTrialEscrow": "0.0", "nextTrialAvailableTimestamp": nil,
-	}
 }

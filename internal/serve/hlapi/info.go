@@ -80,7 +80,7 @@ func ofAccount(takes arguments, answer func(*Server, request) any) reply {
 var replies = map[string]reply{
 	"meta":             cheap(0, func(s *Server, _ request) any { return s.encodedMeta() }),
 	"allPerpMetas":     cheap(0, func(s *Server, _ request) any { return []any{s.encodedMeta()} }),
-	"userFees":         cheap(0, func(s *Server, _ request) any { return s.userFees() }),
+	"userFees":         ofAccount(0, func(_ *Server, r request) any { return userFees(r.present, r.user) }),
 	"exchangeStatus":   cheap(0, func(_ *Server, r request) any { return object{"time": millis(r.time), "specialStatuses": nil} }),
 	"metaAndAssetCtxs": shared(theBook, (*Server).metaAndAssetContexts),
 	"allMids":          shared(theBook, (*Server).allMids),

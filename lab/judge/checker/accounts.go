@@ -30,6 +30,7 @@ type accounts struct {
 	crowded uint32                  // and how many have left a due pool off the list
 	waits   waits
 	shared  allowance
+	payers  []*account              // in this block
 	closed  map[closedPosition]bool // so far in this block, or turned round
 
 	// What validators served, by the height that each answer names.
@@ -48,6 +49,7 @@ type account struct {
 	isolated  map[unit.Market]*account
 	settings  map[unit.Market]setting
 	keys      map[unit.Address]grant
+	volume    map[unit.Time]unit.Micros // by day
 	allowance allowance
 	wasDust   bool // it has been stripped of keys or settings
 }
@@ -114,6 +116,7 @@ func (l *accounts) apply(b *contents, resting *book) {
 	l.renewLimits(elapsed)
 	poor := l.poorParties(b.fills)
 	l.applyFillsAndActions(b, resting, wasHeld)
+	l.countVolume(b.fills)
 	l.stripDust(b.fills)
 	for _, a := range poor {
 		a.allowance.emptyAt = l.time
@@ -193,7 +196,7 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 	case envelope.Transfer:
 		l.expect(Margin, l.mayPay(a, action.Amount), h,
 			"%v transferred %v with %+v", a.address, action.Amount, l.standing(a))
-		a.balance -= action.Amount
+		l.debit(a, action.Amount)
 		l.payTo(action.Address, action.Amount)
 	case envelope.GrantKey, envelope.RevokeKey:
 		l.changeKeys(h, a, x)
@@ -208,11 +211,12 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 
 func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal {
 	a, amount := l.account(x.Account), x.Action.Account.Amount
-	l.expect(Margin, l.mayPay(a, amount), h,
+	l.expect(Margin, l.mayPay(a, amount+l.withdrawalFee), h,
 		"%v withdrew %v with %+v, or at stale prices", a.address, amount, l.standing(a))
 	l.expect(Margin, l.time >= l.pausedUntil && l.outflow+amount <= l.hourlyLimit(), h,
 		"%v withdrew %v at %d, with withdrawals paused until %d and %v gone lately", a.address, amount, l.time, l.pausedUntil, l.outflow)
-	a.balance -= amount
+	l.debit(a, amount+l.withdrawalFee)
+	l.treasury += l.withdrawalFee
 	l.custody -= amount
 	l.outflow += amount
 	l.withdrawals++
@@ -259,8 +263,8 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 	if abs(f.Price-m.index) > m.reach(m.Band) {
 		l.broke(Margin, h, "fill %d, at %d, is outside the band around %d", sequence, f.Price, m.index)
 	}
-	l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), m.MakerFee)
-	l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, m.TakerFee)
+	l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), l.makerRate(m, f.Maker.Account))
+	l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, l.takerRate(m, l.volumeOf(f.Taker.Account)))
 	l.shareFees(m, f.Maker.Fee+f.Taker.Fee)
 	if m.openInterest > openInterest && m.openInterest > unit.Lots(m.OpenInterestCap/m.lot) {
 		l.broke(Margin, h, "fill %d takes %s to %d lots of open interest, over its cap", sequence, m.Name, m.openInterest)

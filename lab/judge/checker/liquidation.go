@@ -166,7 +166,7 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 		grounds = grounds && reduced
 		c.expect(Fees, f.Maker.Fee == 0, c.height, "fill %d takes a haircut of %v for a solvent account", sequence, f.Maker.Fee)
 	} else {
-		c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, m.MakerFee))
+		c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, c.makerRate(m, f.Maker.Account)))
 		c.shareFees(m, f.Maker.Fee)
 		c.liquidations++
 	}

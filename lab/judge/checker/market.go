@@ -161,6 +161,9 @@ type prices struct {
 	time        unit.Time      // of the last cut
 	held        bool           // the last block could not close all bankrupt pools, so prices stand
 	pausedUntil unit.Time      // of withdrawals
+
+	feeTiers      genesis.FeeTiers
+	withdrawalFee unit.Micros
 }
 
 // A sample of the premium weighs at most this part of the funding interval.

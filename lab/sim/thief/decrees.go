@@ -3,8 +3,10 @@ package thief
 import (
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -40,7 +42,11 @@ func (d *decrees) draw() charter.Amendment {
 		return charter.Amendment{Settlements: charter.Settlements{{Name: market.Name, Price: unit.Micros(price) * market.Tick}}}
 	}
 	fee := unit.Decimal(d.between(10, 1000))
-	return charter.Amendment{Markets: charter.MarketChanges{{Name: market.Name, TakerFee: &fee, MakerFee: new(pick(d.dice, 0, -fee))}}}
+	a := charter.Amendment{Markets: charter.MarketChanges{{Name: market.Name, TakerFee: &fee, MakerFee: new(pick(d.dice, 0, -fee))}}}
+	// The gang reaches these tiers at once. The rebate is as high as a tier allows, and often above what a market takes.
+	taker := (fee*7)%1000 + 1
+	a.Fees.Tiers = &genesis.FeeTiers{{Volume: unit.USD, TakerFee: taker}, {Volume: 100_000 * unit.USD, MakerFee: 1 - taker, TakerFee: taker}}
+	return a
 }
 
 func (d *decrees) forge() *charter.Decree {
@@ -71,6 +77,12 @@ func (d *decrees) judge(result *match.Result) {
 		}
 	}
 	for _, fill := range result.Fills {
+		if fill.Kind == block.Trade && fill.Maker.Fee < 0 && result.State.Spec(fill.Market).MakerFee >= 0 {
+			d.report.Seen["rebate of a tier"]++
+		}
+		if paid := -fill.Maker.Fee - fill.Taker.Fee; fill.Kind == block.Trade && paid > 0 {
+			d.referee.breach(GangGainsNothing, "%v and %v were paid $%v for trading with each other", fill.Maker.Account, fill.Taker.Account, paid)
+		}
 		if result.State.Spec(fill.Market).IsSettled() {
 			d.report.Seen["fill of a settlement"]++
 		}

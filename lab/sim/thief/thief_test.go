@@ -125,7 +125,7 @@ func TestGamesInWhichTheGangSteersFunding(t *testing.T) {
 
 func TestGamesWithDecrees(t *testing.T) {
 	seen := playGames(t, firstSeedWithDecrees, 8)
-	for _, what := range []string{"decree", "forged decree", "fill of a settlement"} {
+	for _, what := range []string{"decree", "forged decree", "fill of a settlement", "rebate of a tier"} {
 		if seen[what] == 0 {
 			t.Errorf("no game had a %s", what)
 		}

@@ -51,6 +51,10 @@ func Draft(w *workload.Workload, plan workload.Decree, charters charter.History,
 		m := &terms.Markets[plan.ChangeFeesOf-1]
 		a.Markets = charter.MarketChanges{{Name: m.Name, TakerFee: new(2 * m.TakerFee), MakerFee: new(-m.TakerFee / 2)}}
 	}
+	if plan.FeeTiers {
+		tiers := genesis.FeeTiers{{Volume: 2000 * unit.USD, MakerFee: 50, TakerFee: 300}, {Volume: 20_000 * unit.USD, MakerFee: -30, TakerFee: 150}}
+		a.Fees = charter.FeeChanges{Tiers: &tiers, Withdrawal: new(unit.USD / 100)}
+	}
 	if plan.PayOut {
 		treasury, err := unit.ParseMicros(present.Treasury)
 		if err != nil {

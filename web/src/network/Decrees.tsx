@@ -54,7 +54,18 @@ const marginsOf = ({ initialMargin, maintenanceMargin, minMargin, tiers }: Margi
     ...tiers.map((tier) => `${share(tier.initialMargin)} and ${share(tier.maintenanceMargin)} above ${dollars(tier.above)}`),
   ].join(", ");
 
-function sentencesOf({ protocol, listings, markets, margins, rules, settlements, payouts, custodians }: Changes): string[] {
+function sentencesOf({
+  protocol,
+  listings,
+  markets,
+  margins,
+  rules,
+  settlements,
+  payouts,
+  custodians,
+  withdrawalFee,
+  feeTiers,
+}: Changes): string[] {
   const from = (time: number) => (time ? `, from ${new Date(time / 1000).toLocaleString()}` : "");
   return [
     protocol ? [`Protocol ${protocol} begins.`] : [],
@@ -67,5 +78,11 @@ function sentencesOf({ protocol, listings, markets, margins, rules, settlements,
     custodians && [
       `A deposit needs ${custodians.threshold} of ${custodians.keys.length} custodians, who replace the earlier ones.`,
     ],
+    withdrawalFee === undefined ? [] : [`The fee on a withdrawal becomes ${dollars(withdrawalFee)}.`],
+    feeTiers && ["All earlier fee tiers end."],
+    feeTiers?.map(
+      ({ volume, makerFee, takerFee }) =>
+        `From ${dollars(volume)} of volume in 14 days, a maker pays at most ${share(makerFee)} and a taker ${share(takerFee)}.`,
+    ),
   ].flatMap((sentences) => sentences ?? []);
 }

@@ -61,6 +61,7 @@ function WithdrawDialog() {
   const [destination, setDestination] = useState(login?.wallet ? client.account! : "");
 
   const most = parseMicros(account?.withdrawable ?? "0");
+  const fee = parseMicros(exchange?.withdrawalFee || "0");
   const { value: amount, mistake } = attempt(() => (text.trim() === "all" ? ALL_WITHDRAWABLE : readAmount(text, most)));
   const { value: payee, mistake: badPayee } = attempt(() =>
     bridge
@@ -94,6 +95,7 @@ function WithdrawDialog() {
         />
         <Facts>
           <Fact label="Available to withdraw">{available(most)}</Fact>
+          {fee > 0n && <Fact label="Fee, on top">{money(fee)}</Fact>}
           <Fact label="Paid to">
             <code>{destination.trim() || "–"}</code>
           </Fact>

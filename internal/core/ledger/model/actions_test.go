@@ -166,24 +166,30 @@ func (a *account) spend(amount num) {
 }
 
 func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
-	amount, anyLive := of(e.Action.Account.Amount), false
+	amount, fee := of(e.Action.Account.Amount), of(x.g.WithdrawalFee)
+	var anyOpen, anyLive bool
 	if x.seen.count(e.Action.Account.Amount == math.MaxInt64, "action: a withdrawal of everything") {
-		amount = x.standing(a.cross()).withdrawable()
+		amount = x.standing(a.cross()).withdrawable().sub(fee)
 	}
 	for _, m := range x.markets {
+		anyOpen = anyOpen || !m.IsSettled()
 		anyLive = anyLive || !m.stale && !m.IsSettled()
 	}
-	switch v := x.maySpend(a, amount); {
+	switch v := x.maySpend(a, amount.add(fee)); {
 	case v != allowed:
 		return v
-	case !anyLive:
+	case amount.sign() <= 0:
+		return x.maySpend(a, amount)
+	case anyOpen && !anyLive:
 		return "stale"
 	case x.time < x.pausedUntil:
 		return "paused"
 	case x.hourlyLimit().less(x.outflow.add(amount)):
 		return "over the hourly limit"
 	}
-	a.spend(amount)
+	x.seen.count(fee.sign() > 0, "decree: a withdrawal's fee")
+	a.spend(amount.add(fee))
+	x.treasury = x.treasury.add(fee)
 	x.custody = x.custody.sub(amount)
 	x.outflow = x.outflow.add(amount)
 	x.withdrawals++
@@ -275,6 +281,7 @@ func (x *exchange) moveMargin(a *account, args *envelope.AccountAction) verdict 
 
 // end closes the accounts that were emptied and have stayed so.
 func (x *exchange) end() {
+	x.ended = x.height
 	for address, a := range x.accounts {
 		if x.seen.count(a.emptied && a.flat() && a.balance.sign() == 0, "account: closed") {
 			delete(x.accounts, address)

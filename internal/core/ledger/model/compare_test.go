@@ -123,6 +123,12 @@ func (w *world) probeTrade() {
 		sides[i] = unsigned(a.owner, a.address, unit.ID(signedAt), testkit.Place(o))
 	}
 	d := w.scratch()
+	for _, m := range w.x.markets {
+		if !m.stale && w.x.awaitsSettlement(m) { // This block has decreed that, and the scratch comes after it.
+			m.stale = true
+			defer func() { m.stale = false }()
+		}
+	}
 	low, high := unit.Lots(0), min(sides[0].Action.Order.Size, maxOrderLots)+1
 	for lots := high - 1; low+1 < high; lots = low + (high-low)/2 {
 		mark := d.Mark()

@@ -31,7 +31,8 @@ func TestLedgerAgreesWithModelThroughDecrees(t *testing.T) {
 			}
 		})
 	}
-	for _, what := range []string{"listing", "fees", "rules", "margins", "payout", "a settlement's fill", "a position in a listed market"} {
+	for _, what := range []string{"listing", "fees", "rules", "margins", "payout", "a settlement's fill", "a position in a listed market",
+		"a taker's discount", "a tier's rebate", "a withdrawal's fee"} {
 		t.Logf("%d %s", total["decree: "+what], what)
 		if *blocks > blocksPerWorld && total["decree: "+what] == 0 {
 			t.Errorf("never happened: %s", what)
@@ -66,6 +67,9 @@ func (t *traffic) decree(charters charter.History) *envelope.Envelope {
 	}
 	if all := t.x.treasury.micros(); all > 0 {
 		a.Payouts = charter.Payouts{{To: pick(t.dice, owners[0].address, genesis.InsuranceAddress), Amount: pick(t.dice, all, all/2+1)}}
+	}
+	if t.oneIn(2) {
+		a.Fees = t.feeChanges()
 	}
 	clerk := named("clerk")
 	return t.sign(clerk, clerk.address, testkit.Enact(testkit.Amend(charters, a)))
@@ -113,6 +117,9 @@ func (x *exchange) beginCharter(a *charter.Amendment) {
 	x.g, x.payouts = x.g.Amendable(), a.Payouts
 	if x.seen.count(a.Rules.InsuranceShare != nil, "decree: rules") {
 		x.g.Rules.InsuranceShare, x.g.Rules.LiquidationFee = *a.Rules.InsuranceShare, *a.Rules.LiquidationFee
+	}
+	if a.Fees.Tiers != nil {
+		x.g.FeeTiers, x.g.WithdrawalFee = *a.Fees.Tiers, *a.Fees.Withdrawal
 	}
 	for _, l := range a.Listings {
 		x.seen.count(true, "decree: listing")

@@ -99,7 +99,7 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 	}
 	cost := m.f.add(signed(side, m.value(o.Price).sub(m.v)))
 	lots := m.toClose(held.size.abs(), x.standing(p).shortfall(), cost).min(available)
-	fee := m.fee(lots.lots(), o.Price, max(0, m.MakerFee))
+	fee := m.fee(lots.lots(), o.Price, max(0, x.makerRate(m, maker.Account)))
 	after := p.copy()
 	charge := x.forceClose(after, o.Market, lots, o.Price)
 	if charge.sign() < 0 {

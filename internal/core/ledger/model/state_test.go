@@ -23,6 +23,8 @@ const (
 
 // exchange is the model's whole state.
 type exchange struct {
+	ended unit.Height // the last block that is over
+
 	g      *genesis.Genesis
 	height unit.Height
 	time   unit.Time
@@ -77,10 +79,11 @@ type account struct {
 	positions      []position // by market
 	keys           map[unit.Address]unit.Time
 	overdue        uint32
-	oldestOrder    unit.Time // one that was signed earlier could not have arrived since the account was opened
-	allowance      unit.Time // its own holds what has been earned since then
-	beganPoor      bool      // it was nearly empty at the start of this block
-	emptied        bool      // in this block by a payment, or as a day began
+	traded         []pastTrade // by it and its subaccounts
+	oldestOrder    unit.Time   // one that was signed earlier could not have arrived since the account was opened
+	allowance      unit.Time   // its own holds what has been earned since then
+	beganPoor      bool        // it was nearly empty at the start of this block
+	emptied        bool        // in this block by a payment, or as a day began
 }
 
 type position struct {

@@ -208,7 +208,7 @@ func (m *market) fee(lots unit.Lots, price unit.Ticks, r unit.Decimal) num {
 func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle func() block.Fill, v verdict) {
 	id, price := maker.Action.Order.Market, maker.Action.Order.Price
 	m := x.markets[id]
-	makerFee, takerFee := m.fee(lots, price, m.MakerFee), m.fee(lots, price, m.TakerFee)
+	makerFee, takerFee := m.fee(lots, price, x.makerRate(m, maker.Account)), m.fee(lots, price, x.takerRate(m, x.volume(taker.Account)))
 	if maker.Account == taker.Account {
 		return nil, "self-trade"
 	}
@@ -236,6 +236,9 @@ func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle f
 		x.seen.count(b.positions[id].isolated, "trade: isolated")
 		x.seen.count(b.positions[id].size.sign()*x.accounts[b.address].positions[id].size.sign() < 0, "trade: turns a position round")
 		x.seen.count(lots == maxOrderLots, "trade: of the largest size")
+		x.countTrade(m, a, b, of(lots).mul(m.value(price)))
+		x.seen.count(takerFee.less(m.fee(lots, price, m.TakerFee)), "decree: a taker's discount")
+		x.seen.count(makerFee.sign() < 0 && m.MakerFee >= 0, "decree: a tier's rebate")
 		x.collect(m, makerFee.add(takerFee))
 		return block.Fill{
 			Kind: block.Trade, Market: id, TakerSide: taker.Action.Order.Side, Price: price, Size: lots,
