@@ -303,7 +303,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 400 | [An upgraded observer never got the finished orders that it had missed](bug-400-observer-gap-of-protocol-1.md) | fixed |
 | 401 | [An upgraded signer said that its machine had restarted](bug-401-signer-blames-a-reboot.md) | fixed |
 | 410 | [A validator waited 20 s for a checkpoint whose donors had all gone](bug-410-download-from-vanished-donors.md) | fixed |
-| 445 | [A gap that bankrupts tens of thousands stops trading for over 15 s on small hosts](bug-445-mass-bankruptcy-stops-trading.md) | **open** |
+| 445 | [A gap that bankrupts tens of thousands stops trading for over 15 s on small hosts](bug-445-mass-bankruptcy-stops-trading.md) | fixed |
 | 485 | [A sweep could delete a volume of outcomes that was still in use](bug-485-sweep-misses-a-moving-reference.md) | fixed |
 | 500-503 | [Four ways to disarm, stall or flood the bridge](attempt-on-the-bridge.md#found-and-fixed) | fixed |
 | 504 | [Withdrawals cost a trader nothing, and custodians gas](bug-504-free-withdrawals.md) | fixed |

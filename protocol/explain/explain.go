@@ -204,7 +204,7 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.SiblingFilled:     "the other exit of its bracket has filled",
 	refusal.EntryUnfilled:     "the order that it was attached to has ended without filling, or was cancelled",
 	refusal.ExitRefused:       "one of the exits that were attached to it could not be placed; mend that one, and send them all again",
-	refusal.Settling:          "the exchange was closing bankrupt accounts, and no money could move; sign it again",
+	refusal.Settling:          "the exchange was closing bankrupt accounts, and this had to wait for that; sign it again",
 	refusal.CancelOnly:        "it would have traded in a block that was cancel-only, so that makers' cancels could catch up; nothing filled, so sign it again",
 	refusal.PlacementsShed:    "the exchange was busy, so it cancelled the old order and had no room for the new; check your open orders before you place that again",
 }

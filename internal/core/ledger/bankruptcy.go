@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -22,19 +21,6 @@ type handover struct {
 // No fill may leave a pool below zero. So a pool that would be is advanced the
 // difference, which it repays from the haircuts that its own fills collect.
 type advance struct{ amount wide.Int }
-
-// settling reports whether the block is given over to bankruptcies that take more than one
-// block. Meanwhile prices stand still and no money moves, so that the invariant holds.
-// That includes the last such block, whose prices are by then out of date.
-func (d *Draft) settling() bool { return d.unsettled || d.parent.unsettled }
-
-func movesMoney(kind envelope.Kind) bool {
-	switch kind {
-	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin:
-		return true
-	}
-	return false
-}
 
 // OpeningFills are those with which Open closed bankrupt pools.
 func (d *Draft) OpeningFills() []block.Fill { return d.fills[:d.openingFills] }
@@ -58,6 +44,7 @@ func (d *Draft) closeBankrupt() {
 		deficit = deficit.Add(h.insured).Add(h.haircut)
 	}
 	d.unsettled = d.waiting.Len() > 0
+	d.noteParties()
 	d.openingFills = len(d.fills)
 	// Small deficits do not count, or anyone could keep withdrawals shut for a few dollars.
 	if !deficit.Less(wide.Of(d.rules.PauseDeficit)) {

@@ -20,9 +20,10 @@ func (c *chain) equity(address unit.Address) unit.Micros {
 
 // A whale goes bankrupt against more winners than one block can close. The last of them
 // must not be able to keep its gain by leaving, nor lose it to a price that has moved on.
+// Others trade meanwhile, but open no position at an index that the reports have left behind.
 func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
-	const others = block.MaxMatches + 99
-	g := testkit.Genesis(1, 1, "ana")
+	const others = ledger.MaxSettlementFills + 99
+	g := testkit.Genesis(1, 1, "ana", "ben")
 	g.Accounts = append(g.Accounts, holding("whale", (others+1)*2*unit.USD, -others-1))
 	g.Accounts = append(g.Accounts, holding("last", 1000*unit.USD, 1)) // the least leveraged, so last in rank
 	for i := range others {
@@ -37,18 +38,28 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 	for i, step := range []struct {
 		reported unit.Ticks
 		fills    int
-	}{{2 * start, block.MaxMatches}, {start, 100}} {
+		others   refusal.Code
+	}{{2 * start, ledger.MaxSettlementFills, refusal.None}, {start, 100, refusal.StalePrices}} {
 		c.open(0, []unit.Ticks{step.reported})
 		payment := &envelope.AccountAction{Address: testkit.Address("ana"), Amount: unit.USD}
 		transfer := envelope.Action{Kind: envelope.Transfer, Account: payment}
 		if code := c.draft.Act(c.sign("last", last, transfer)); code != refusal.Settling {
 			t.Errorf("block %d: a transfer gets %q", i, code)
 		}
-		maker, taker := c.order("ana", buy(1, 2*start)), c.order("last", sell(1, 2*start))
-		if _, code := c.draft.Trade(maker, taker, 1); code != refusal.BlockFull {
-			t.Errorf("block %d: a trade gets %q", i, code)
+		if holdsItsLot := c.draft.Trader(last).Position(0) == 1; holdsItsLot != (i == 0) {
+			t.Fatalf("block %d: that the last winner holds its lot is %v", i, holdsItsLot)
+		} else if holdsItsLot {
+			bid, ask := c.order("ana", buy(1, 2*start)), c.order("last", sell(1, 2*start))
+			_, asTaker := c.draft.Trade(bid, ask, 1)
+			if asMaker, _ := c.draft.Trade(ask, bid, 1); asTaker != refusal.Settling || asMaker != refusal.Settling {
+				t.Errorf("the last winner gets %q as a taker, and %q as a maker", asTaker, asMaker)
+			}
 		}
-		fills := c.commit(c.seal()).Fills
+		if maker, taker := c.draft.Trade(c.order("ana", buy(1, 2*start)), c.order("ben", sell(1, 2*start)), 1); maker != refusal.None || taker != step.others {
+			t.Errorf("block %d: a trade between others gets %q and %q", i, maker, taker)
+		}
+		fills := c.draft.OpeningFills()
+		c.commit(c.seal())
 		if len(fills) != step.fills || c.state.Price(0) != 2*start || c.equity(testkit.Address("whale")) != 0 {
 			t.Fatalf("block %d has %d fills at an index of %d", i, len(fills), c.state.Price(0))
 		}
@@ -68,8 +79,8 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 func TestCollateralIsNotNegativeWhileAPoolWaitsForItsTurn(t *testing.T) {
 	g := testkit.Genesis(1, 1)
 	g.Accounts = append(g.Accounts,
-		holding("first", block.MaxMatches*unit.USD, -block.MaxMatches), holding("second", 5*unit.USD, -1))
-	for i := range block.MaxMatches + 1 {
+		holding("first", ledger.MaxSettlementFills*unit.USD, -ledger.MaxSettlementFills), holding("second", 5*unit.USD, -1))
+	for i := range ledger.MaxSettlementFills + 1 {
 		winner := holding("", 2*unit.USD, 1)
 		winner.Address = numbered(i)
 		g.Accounts = append(g.Accounts, winner)
@@ -184,7 +195,7 @@ func TestNoPoolIsPaidMoreThanItsDeficit(t *testing.T) {
 // she collects for all her losing lots. The last of those fills come a block later, after a restart.
 // Her counterparties must still give back no more than the two deficits.
 func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
-	const winners = block.MaxMatches + 99
+	const winners = ledger.MaxSettlementFills + 99
 	g := testkit.Genesis(1, 2)
 	g.Accounts = append(g.Accounts,
 		genesis.Account{Address: testkit.Address("ana"), Positions: []genesis.Position{
@@ -228,7 +239,7 @@ func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
 
 // Funding that falls due during a settlement is not paid. The notes must not give it the premium of the payment before.
 func TestFundingThatASettlementPassesOverIsNotNotedAsPaid(t *testing.T) {
-	const winners = block.MaxMatches + 1
+	const winners = ledger.MaxSettlementFills + 1
 	g := testkit.Genesis(1, 1)
 	g.Accounts = append(g.Accounts, holding("whale", winners*2*unit.USD, -winners))
 	for i := range winners {

@@ -11,8 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A settling block neither trades nor liquidates. So if one bankrupt pool were enough to make an exchange settle,
-// each step of a falling price would bankrupt the next due pool, and trading would stop for as long as the fall lasted.
+// A settling block liquidates nobody. So if one bankrupt pool were enough to make an exchange settle,
+// each step of a falling price would bankrupt the next due pool, and prices would lag for as long as the fall lasted.
 func TestOneBankruptPoolDoesNotMakeALargeExchangeSettle(t *testing.T) {
 	const markets, bystanders, rungs = 40, 27_000, 10
 	g := testkit.Genesis(1, markets)

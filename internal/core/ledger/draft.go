@@ -68,6 +68,8 @@ type Draft struct {
 	liquidated   bool
 	openingFills int // those that closed bankrupt pools and the positions of settled markets
 
+	nextPlace uint64 // in the plan, of the first handover that is left to later blocks
+
 	body     block.Body
 	fills    []block.Fill
 	receipts []block.Withdrawal
@@ -130,11 +132,15 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	if !d.parent.unsettled {
 		d.amendMarkets()
 		d.movePrices()
+		go d.watching() // prices are set, so it can run beside the trading
 	}
-	go d.watching() // prices are set, so it can run beside the trading
 	d.renewInsurance()
 	d.renewWithdrawalLimit()
 	d.closeBankrupt()
+	if d.parent.unsettled && !d.settlementStopsTrading() {
+		d.markDrifted()
+		go d.watching()
+	}
 	if !d.settling() {
 		d.closeSettled()
 		d.payOut()

@@ -84,7 +84,7 @@ func (d *Draft) samplePremiums(impacts []block.Impact) {
 //
 // A quarter of the room may be kept for triggers, and a little more for other takers. What is left beyond that may be too little for a large request.
 func (d *Draft) mayHaveShutOutTakers() bool {
-	return d.CancelOnly() || d.TradeRoom() <= maxTradeRoom/3 || d.RequestRoom() <= maxRequestRoom/3
+	return d.CancelOnly() || d.settling() || d.TradeRoom() <= maxTradeRoom/3 || d.RequestRoom() <= maxRequestRoom/3
 }
 
 // premium is how far the index lies outside the impact prices, as a share of it.

@@ -119,6 +119,7 @@ type duePool struct {
 
 // rateDue lists the due pools of some accounts, worst first, and reports whether any of their pools is bankrupt.
 func (h *head) rateDue(accounts []addressedAccount) (due []duePool, anyBankrupt bool) {
+	due = make([]duePool, 0, len(accounts))
 	for _, a := range accounts {
 		for id, health := range h.poolsOf(a.address, a.Account) {
 			anyBankrupt = anyBankrupt || health.Equity.Negative()

@@ -48,8 +48,9 @@ func (d *Draft) usable(p *block.Report) bool {
 
 func (d *Draft) recent(p *block.Report) bool { return p.Time >= d.time-d.rules.ReportLife }
 
-// updateIndexes sets each market's index from the recent reports, or marks it stale.
-func (d *Draft) updateIndexes() {
+// reportedPrices is the median of the recent reports for each market. It is 0 if they are too few, or a decree is about to fix the price.
+func (d *Draft) reportedPrices() []unit.Ticks {
+	prices := make([]unit.Ticks, len(d.markets))
 	var recent []*report
 	for _, p := range d.reports.Range(nil) {
 		if d.recent(&p.Report) {
@@ -64,16 +65,25 @@ func (d *Draft) updateIndexes() {
 				votes = append(votes, vote{p.Prices[i], d.genesis.Validators[p.Validator].Power})
 			}
 		}
+		if price, ok := median(votes, quorum); ok && !d.awaitsSettlement(i) {
+			prices[i] = price
+		}
+	}
+	return prices
+}
+
+// updateIndexes sets each market's index from the recent reports, or marks it stale.
+func (d *Draft) updateIndexes() {
+	for i, index := range d.reportedPrices() {
 		m := &d.markets[i]
-		index, ok := median(votes, quorum)
-		m.stale = !ok || d.awaitsSettlement(i)
+		m.stale = index == 0
 		if m.spec.IsSettled() {
 			m.fixIndex()
 		} else if !m.stale {
 			m.opened = true
 			m.setIndex(index)
 		}
-		m.highs, m.lows = m.highs.with(d.time, m.index), m.lows.with(d.time, -m.index)
+		m.notePeaks(d.time)
 	}
 }
 

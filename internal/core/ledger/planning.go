@@ -10,14 +10,14 @@ import (
 // This file spreads the making of a settlement's plan over as many blocks as it needs.
 //
 // No fill's amount is final until the whole plan is, so no fill is made until then. Meanwhile the exchange
-// is settling, and nothing that the plan depends on can change: prices, positions, balances, the fund and its limits.
+// is settling and nobody trades, so nothing that the plan depends on can change: prices, positions, balances, the fund and its limits.
 // So the plan is the same from whichever of those blocks it is begun. The state holds only how many blocks
 // it has had. The planner's progress is kept beside the state, and one that was just loaded does that work again.
 //
 // The finished plan is then written to the state, a part in each block, since the first fill changes what it was made from.
 //
 // A plan whose fills fit in one block is made at once, however many positions there are to rank. A settling block liquidates
-// nobody, so in a falling market each move would otherwise bankrupt one more due pool, and trading would never resume.
+// nobody, so in a falling market each move would otherwise bankrupt one more due pool, and the exchange would never cease to settle.
 
 // Work is counted in units of roughly equal time. The plan's total decides in which block its fills begin, so these are rules.
 const (
@@ -43,7 +43,11 @@ func (s *sharedPlan) writtenWithin(d *Draft, work int64) (written []*handover, a
 	if s.planner == nil {
 		frozen := d.head
 		frozen.markets = slices.Clone(d.markets)
-		s.planner = newPlanner(&frozen, d.parent.directory, d.survey().suspects)
+		survey := d.survey
+		if d.parent.unsettled {
+			survey = d.takeSurvey // The block's own survey must come after markDrifted, whether or not the planner was kept.
+		}
+		s.planner = newPlanner(&frozen, d.parent.directory, survey().suspects)
 	}
 	p := s.planner
 	for !p.finished && (p.work <= work || p.mayFitOneBlock()) {
@@ -84,7 +88,7 @@ func (d *Draft) advancePlan() {
 func (d *Draft) takeHandovers() (due []*handover) {
 	var keys [][]byte
 	for key, h := range d.waiting.Range(nil) {
-		if len(due) == block.MaxMatches {
+		if len(due) == d.settlementShare() {
 			break
 		}
 		keys = append(keys, key)

@@ -105,7 +105,7 @@ func newPlanner(h *head, accounts directory, suspects []addressedAccount) *plann
 		head:       h,
 		directory:  accounts,
 		unexamined: accounts.parts(),
-		bankrupt:   ranking[ratedPool]{compare: worstFirst},
+		bankrupt:   ranking[ratedPool]{compare: worstFirst, items: make([]ratedPool, 0, len(suspects))},
 		pools:      map[poolID]*plannedPool{},
 		fund:       h.insurance,
 		insurer:    newPlannedPool(),

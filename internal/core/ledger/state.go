@@ -80,6 +80,11 @@ type head struct {
 	planningBlocks uint32
 	plan           *sharedPlan
 
+	// lastPlaces has each party's last place in a complete plan. It follows from the waiting handovers, and never changes.
+	// Neither of these is part of the root. See settling.go.
+	lastPlaces  map[unit.Address]uint64
+	testedShare int
+
 	// listOverdue counts the blocks in a row that have found more due pools than they could list, as an account's overdue does.
 	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.
 	listOverdue uint32

@@ -26,10 +26,13 @@ const maxTradeRoom = min(MaxTrades, block.MaxTradeBytes/largestTrade)
 // TradeRoom is how many more trades the block is sure to have room for, however large their orders.
 // A trade lowers it by one at most, and a typical trade by a quarter of that.
 func (d *Draft) TradeRoom() int {
-	if d.settling() {
+	if d.settlementStopsTrading() {
 		return 0
 	}
 	byCount := MaxTrades - len(d.fills)
+	if d.settling() { // Liquidations wait, so the settlement has their room.
+		byCount += min(d.openingFills, block.MaxMatches-MaxTrades)
+	}
 	byBytes := (block.MaxTradeBytes - d.orderBytes) / largestTrade
 	return max(min(byCount, byBytes), 0)
 }
@@ -171,6 +174,8 @@ func (d *Draft) checkLeg(l *leg, x Order, size unit.Lots, arriving bool) refusal
 		return refusal.BadSize
 	case o.ReduceOnly && !l.position.ReducedBy(o.Side.Signed(size)):
 		return refusal.NothingToReduce
+	case d.AwaitsHandover(x.Account):
+		return refusal.Settling
 	case !l.pricesAllow(o.Side.Signed(size)):
 		return refusal.StalePrices
 	}

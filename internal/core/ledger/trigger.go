@@ -47,6 +47,11 @@ func (ps peaks) reached(price unit.Ticks, since unit.Time) bool {
 	return slices.ContainsFunc(ps, func(p peak) bool { return p.time >= since && p.price >= price })
 }
 
+// notePeaks records that the index stands where it does at that time.
+func (m *market) notePeaks(now unit.Time) {
+	m.highs, m.lows = m.highs.with(now, m.index), m.lows.with(now, -m.index)
+}
+
 // mayHaveTriggered reports whether the index can have reached o's trigger since that time.
 func (m *market) mayHaveTriggered(o *envelope.Order, since unit.Time) bool {
 	if o.TriggersOnRise() {

@@ -173,6 +173,9 @@ func (r *triggerer) fire(d dueTrigger) bool {
 	if r.sweeper.isDead(h) {
 		return true // it waits to be swept
 	}
+	if r.draft.AwaitsHandover(d.trader.Address()) {
+		return true
+	}
 	armed, _ := r.book.Order(h)
 	if r.stranded(armed.Market, tagged(armed.Tag).Side.Opposite()) {
 		return true // it would be wasted on a book that cannot trade in this block

@@ -23,6 +23,7 @@ type accounts struct {
 	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
 	planned                      []*handover              // the fills of a settlement that are still to come
 	planningLeft                 int                      // blocks, up to the one that makes the first of those
+	awaited                      map[unit.Address]int     // how many of those fills each account is party to
 
 	paid charter.Number // the last whose payouts have been made
 
@@ -126,6 +127,9 @@ func (l *accounts) apply(b *contents, resting *book) {
 func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool) {
 	trades := l.closeBankrupt(b)
 	settling := wasHeld || l.held
+	if wasHeld && l.tradesWhileSettling(b.height) {
+		l.markDrifted(b.height)
+	}
 	if !settling {
 		trades = l.closeSettled(b, trades)
 		l.payOut(b.height)
@@ -135,9 +139,8 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 	l.act(b)
 	l.checkRationing(b)
 	if settling {
-		l.expect(Margin, trades == len(b.fills) && l.custody == custody, b.height, "money moved while bankruptcies were open")
-		l.holdOverdue(b.height)
-		return
+		l.expect(Margin, l.custody == custody, b.height, "money moved while bankruptcies were open")
+		l.checkFillsWhileSettling(b.height, b.fills[trades:])
 	}
 	if b.Header.CancelOnly {
 		l.expect(CancelsFirst, trades == len(b.fills), b.height, "a cancel-only block took liquidity")
@@ -146,6 +149,10 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 	}
 	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {
 		l.trade(b.height, trades, &b.fills[trades])
+	}
+	if settling {
+		l.holdOverdue(b.height)
+		return
 	}
 	l.liquidate(b, trades, resting)
 }

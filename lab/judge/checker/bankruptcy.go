@@ -16,6 +16,10 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 			return 0
 		}
 		l.planned = l.planSettlement(bankrupt)
+		l.awaited = map[unit.Address]int{}
+		for _, h := range l.planned {
+			l.countAwaited(h, 1)
+		}
 		l.planningLeft = l.blocksToPlan(len(l.planned))
 	}
 	l.planningLeft = max(l.planningLeft-1, 0)
@@ -24,18 +28,23 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 		return 0
 	}
 	var covered unit.Micros
-	for ; count < len(b.fills) && len(l.planned) > 0; count++ {
+	share := block.MaxMatches / 2
+	if l.Genesis.IsProtocol1(b.height) {
+		share = block.MaxMatches
+	}
+	for ; count < min(len(b.fills), share) && len(l.planned) > 0; count++ {
 		f := &b.fills[count]
 		if f.Kind != block.Deleverage || !l.known(b.height, f) {
 			break
 		}
 		covered += l.handOver(b.height, count, f, l.planned[0])
+		l.countAwaited(l.planned[0], -1)
 		l.planned = l.planned[1:]
 	}
 	if covered >= l.Genesis.Rules.PauseDeficit {
 		l.pausedUntil = l.time + l.Genesis.Rules.WithdrawalPause
 	}
-	l.held = len(l.planned) > 0 && count == block.MaxMatches
+	l.held = len(l.planned) > 0 && count == share
 	if l.held {
 		return count
 	}
@@ -44,8 +53,39 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 	} else if len(l.planned) > 0 {
 		l.broke(AllDue, b.height, "%v was not deleveraged as far as the rules say", l.planned[0].taker.address)
 	}
-	l.planned = nil
+	l.planned, l.awaited = nil, nil
 	return count
+}
+
+func (l *accounts) countAwaited(h *handover, change int) {
+	l.awaited[h.taker.address] += change
+	l.awaited[h.maker.address] += change
+}
+
+func (l *accounts) tradesWhileSettling(h unit.Height) bool {
+	return l.planningLeft == 0 && !l.Genesis.IsProtocol1(h)
+}
+
+// checkFillsWhileSettling checks those that follow a settling block's part of the plan.
+func (l *accounts) checkFillsWhileSettling(h unit.Height, fills []block.Fill) {
+	for i := range fills {
+		f := &fills[i]
+		isAmongOthers := l.awaited[f.Maker.Account] == 0 && l.awaited[f.Taker.Account] == 0
+		if l.fails(Margin, f.Kind == block.Trade && isAmongOthers && l.tradesWhileSettling(h)) {
+			l.broke(Margin, h, "%+v should have waited for the bankruptcies that were open", *f)
+		}
+	}
+}
+
+// markDrifted makes stale the markets whose reports have left their standing indexes behind.
+func (p *prices) markDrifted(h unit.Height) {
+	for i := range unit.Market(p.listed) {
+		m := &p.markets[i]
+		standing, wasStale, allowed := m.index, m.stale, m.reach(m.MaintenanceMargin)
+		p.setIndex(h, i)
+		m.stale = m.stale || wasStale || abs(m.index-standing) > allowed
+		m.moveTo(standing)
+	}
 }
 
 // blocksToPlan is how many blocks a plan of that many fills takes. The last of them makes the first fills.

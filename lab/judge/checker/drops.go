@@ -44,6 +44,8 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 			fair = r.rested == 0 || !r.side.Accepts(m.index, r.price) // a maker must beat the index
 		case r.Reason == refusal.CancelOnly:
 			fair = b.Header.CancelOnly
+		case r.Reason == refusal.Settling:
+			fair = l.awaited[r.account.address] > 0
 		case r.Reason == refusal.SelfTrade:
 			// Its owner sent an order that crossed it, or was being liquidated into it.
 			fair = l.overdue[r.account.address] > 0 || slices.ContainsFunc(own, func(taker report) bool {

@@ -17,6 +17,9 @@ import (
 // BlocksPerGame is the length of every game.
 const BlocksPerGame = 250
 
+// In the games of these seeds, a block makes at most three of a plan's fills. So the gang can play while the exchange settles.
+const firstSeedWithSlowSettlements, seedsWithSlowSettlements = 900_000_000, 1_000_000
+
 // A Report is the result of one game.
 type Report struct {
 	// Breaches holds the first breach of each promise that was broken.
@@ -97,6 +100,9 @@ func newGame(seed uint64) (*game, error) {
 	}
 	g.matcher = match.New(g.genesis)
 	g.state = ledger.New(g.genesis)
+	if seed >= firstSeedWithSlowSettlements && seed < firstSeedWithSlowSettlements+seedsWithSlowSettlements {
+		g.state = g.state.WithSettlementShare(1 + int(seed%3))
+	}
 	return g, nil
 }
 

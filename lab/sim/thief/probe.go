@@ -105,12 +105,22 @@ func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots u
 		for _, o := range shown {
 			outcome, _ := lastOutcome(trial, maker.account, o.ID)
 			wasCrumb := outcome.Reason == refusal.BlockFull && len(trial.Fills) >= fillsBeforeCrumbs && r.isCrumb(maker.account, o)
-			if outcome.Status.Ends() && (wasCrumb || r.isExcused(maker, shown, outcome)) {
+			if r.isPartyToSettlement(maker.account, outcome, trial) {
+				lots += o.Order.Size - max(o.Filled, outcome.Filled)
+			} else if outcome.Status.Ends() && (wasCrumb || r.isExcused(maker, shown, outcome)) {
 				lots += o.Order.Size - outcome.Filled
 			}
 		}
 	}
 	return lots
+}
+
+// isPartyToSettlement reports whether a settlement that was under way had yet to close a position of the owner of an order with that outcome.
+func (r *referee) isPartyToSettlement(owner unit.Address, outcome block.Outcome, trial *match.Result) bool {
+	isHandover := func(f block.Fill) bool {
+		return f.Kind == block.Deleverage && (f.Maker.Account == owner || f.Taker.Account == owner)
+	}
+	return r.state.Funds().Settling && (outcome.Reason == refusal.Settling || slices.ContainsFunc(trial.Fills, isHandover))
 }
 
 func (r *referee) isExcused(maker quoter, shown []match.OpenOrder, outcome block.Outcome) bool {

@@ -41,7 +41,7 @@ type referee struct {
 	prober player // trades only in trial blocks, which never commit
 
 	views map[unit.Address]ledger.AccountView // as the last block left them
-	// lastSolvent is the newest state in which no pool was bankrupt.
+	// lastSolvent is the newest state in which no pool was bankrupt, or owed an advance.
 	lastSolvent *ledger.State
 	// indexes are those of the blocks that may still count toward a volatility margin.
 	indexes []pastIndexes
@@ -104,7 +104,7 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkUrgentActions(e.urgent, result)
 
 	r.views = b.after
-	if deficit(equities(b.after), everyone) == 0 {
+	if deficit(equities(b.after), everyone) == 0 && !result.State.Funds().Settling {
 		r.lastSolvent = result.State
 	}
 }
@@ -114,6 +114,9 @@ func (r *referee) count(b *blockAccounts) {
 	seen["block"]++
 	for _, fill := range b.Fills {
 		seen[fill.Kind.String()]++
+		if fill.Kind == block.Trade && b.State.Funds().Settling {
+			seen["trade while settling"]++
+		}
 	}
 	for _, x := range b.Body.Actions {
 		if r.gang.owns[x.Account] {

@@ -138,6 +138,12 @@ func TestGamesWithDesks(t *testing.T) {
 	}
 }
 
+func TestGamesInWhichSettlementsTakeSeveralBlocks(t *testing.T) {
+	if seen := playGames(t, firstSeedWithSlowSettlements, 8); seen["trade while settling"] == 0 {
+		t.Error("no game had a trade while the exchange was settling")
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		if envelope.Kind(number) == envelope.Decree {

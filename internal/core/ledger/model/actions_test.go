@@ -3,6 +3,7 @@ package model
 import (
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -28,6 +29,8 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 		return "replayed"
 	case e.ID().Time() < x.time-x.g.Rules.NonceBehind || e.ID().Time() > x.time+x.g.Rules.NonceAhead:
 		return "out of date"
+	case x.isSettling && !slices.Contains([]envelope.Kind{envelope.SetLeverage, envelope.GrantKey, envelope.RevokeKey}, kind):
+		return "settling"
 	case kind == envelope.Deposit && (e.Signer == e.Account || a != nil && e.Signer == a.owner):
 		return x.deposit(args)
 	case a == nil:

@@ -65,6 +65,12 @@ func (w *world) followBankruptcies(made *match.Result) *fills {
 	}
 	f := &fills{world: w, made: made}
 	w.x.closeBankrupt(f.expect)
+	if w.x.isSettling {
+		for _, a := range w.x.accounts {
+			a.emptied = false
+		}
+		return f
+	}
 	w.x.closeSettled(f.expect)
 	w.x.payOut()
 	return f
@@ -75,8 +81,12 @@ func (w *world) followFills(f *fills) {
 	for f.nextIs(block.Trade) {
 		m := made.Body.Matches[f.next]
 		f.settle(w.x.try(&made.Body.Orders[m.Maker], &made.Body.Orders[m.Taker], m.Size))
+		w.x.seen.count(w.x.settlement != nil, "settling: others trade")
 	}
 	list := w.x.listDue()
+	if w.x.isSettling {
+		list = nil
+	}
 	for _, p := range list {
 		if w.x.standing(p).due() {
 			for _, id := range w.x.closable(p) {
@@ -94,7 +104,7 @@ func (w *world) followFills(f *fills) {
 	}
 	for _, a := range w.x.accounts {
 		for _, p := range a.pools() {
-			if s := w.x.standing(p); s.equity.sign() < 0 {
+			if s := w.x.standing(p); s.equity.sign() < 0 && !w.x.isParty(a.address) {
 				w.failf("%v is left with a pool of equity %v", a.address, s.equity)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // This file is the sections "Bankruptcy", "Liquidation" and "Deleveraging". The test's blocks
-// are far too small to meet the bounds on fills, and none is cancel-only. So liquidations never wait.
+// are far too small to meet the bounds on fills, but for a settlement's share where that is lowered. None is cancel-only.
 
 // listDue lists the pools to liquidate, and counts who is overdue.
 func (x *exchange) listDue() (list []pool) {
@@ -24,8 +24,10 @@ func (x *exchange) listDue() (list []pool) {
 				list, health[p] = append(list, p), million.mul(s.equity).div(s.maintenance).floor()
 			}
 		}
-		if a.overdue++; len(list) == listed {
+		if len(list) == listed {
 			a.overdue = 0
+		} else if !x.isSettling || a.overdue == 0 {
+			a.overdue++
 		}
 	}
 	slices.SortStableFunc(list, func(p, q pool) int { return health[p].cmp(health[q]) })
@@ -232,6 +234,11 @@ func (d *deleveraging) announce(p pool, h handover, side unit.Side, takerFee, ma
 
 // closeBankrupt is the section "Bankruptcy".
 func (x *exchange) closeBankrupt(made func(block.Fill)) {
+	if x.settlement != nil {
+		x.settlement.made = made
+		x.settlement.carryOut()
+		return
+	}
 	var list []pool
 	health := map[pool]num{}
 	for _, a := range x.byAddress() {
@@ -255,7 +262,29 @@ func (x *exchange) closeBankrupt(made func(block.Fill)) {
 	for _, p := range s.turns {
 		s.refund(p)
 	}
+	for _, f := range s.fills {
+		if f.insured.add(f.haircut).sign() > 0 && s.equity(f.taker).sign() != 0 {
+			panic("a pool is paid more or less than its deficit")
+		}
+	}
 	s.carryOut()
+}
+
+// isParty reports whether an account has a planned fill that is yet to be made.
+func (x *exchange) isParty(address unit.Address) bool {
+	return x.settlement != nil && slices.ContainsFunc(x.settlement.fills, func(f *plannedFill) bool {
+		return f.taker.address == address || f.maker.address == address
+	})
+}
+
+// advanced is the sum of the advances.
+func (x *exchange) advanced() (sum num) {
+	if x.settlement != nil {
+		for _, amount := range x.settlement.advances {
+			sum = sum.add(amount)
+		}
+	}
+	return sum
 }
 
 // A settlement is a plan in the making. It keeps no running totals of money, but adds up its fills each time.
@@ -403,14 +432,15 @@ func (s *settlement) refund(p pool) {
 	}
 }
 
+// carryOut makes one block's share of the fills.
 func (s *settlement) carryOut() {
-	for _, f := range s.fills {
-		if f.insured.add(f.haircut).sign() > 0 && s.equity(f.taker).sign() != 0 {
-			panic("a pool is paid more or less than its deficit")
-		}
+	due := s.fills[:min(s.share, len(s.fills))]
+	s.fills, s.exchange.settlement = s.fills[len(due):], nil
+	if len(s.fills) > 0 {
+		s.exchange.settlement, s.isSettling = s, true
 	}
 	var covered num
-	for _, f := range s.fills {
+	for _, f := range due {
 		m, share := s.markets[f.market], f.insured.add(f.haircut)
 		s.fund = s.fund.sub(f.insured)
 		m.paidIn = m.paidIn.sub(f.insured)

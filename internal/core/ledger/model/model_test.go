@@ -92,6 +92,28 @@ func TestLedgerAgreesWithModelOnHedgedPools(t *testing.T) {
 	}
 }
 
+// In these worlds a block makes only one or two of a plan's fills, so most bankruptcies take several.
+func TestLedgerAgreesWithModelWhileItSettles(t *testing.T) {
+	total := tally{}
+	for i := range uint64(*blocks / blocksPerWorld) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorld(t, seed)
+			w.x.seen, w.x.share = total, 1+int(seed%2)
+			w.state = w.state.WithSettlementShare(w.x.share)
+			for range blocksPerWorld {
+				w.step()
+			}
+		})
+	}
+	for _, what := range []string{"settling: others trade", "settling: a market drifts", "action: refused: settling"} {
+		t.Logf("%d %s", total[what], what)
+		if *blocks > blocksPerWorld && total[what] == 0 {
+			t.Errorf("never happened: %s", what)
+		}
+	}
+}
+
 // tally counts how often each case arose.
 type tally map[string]int
 
@@ -139,6 +161,7 @@ func newWorldAt(t *testing.T, seed uint64, d dice, g *genesis.Genesis) *world {
 		t.Fatal(err)
 	}
 	x := newExchange(g, tally{})
+	x.share = ledger.MaxSettlementFills
 	traffic := newTraffic(d, x)
 	if seed%13 > 10 {
 		traffic.bot = walletKey
@@ -189,8 +212,10 @@ func (w *world) step() {
 	w.compareMarkets()
 	w.compareAccounts()
 	w.compareFunds()
-	w.probeTrade()
-	w.probeWithdrawal()
+	if !w.x.isSettling { // A probe's draft would go on with the plan, or move the prices.
+		w.probeTrade()
+		w.probeWithdrawal()
+	}
 	w.x.seen.count(true, "blocks")
 }
 

@@ -16,6 +16,10 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 	for id, m := range x.markets {
 		bands[id] = of(m.index).mul(rate(m.Band)).floor()
 	}
+	x.isSettling = x.settlement != nil
+	if pause := x.g.Rules.WithdrawalPause; x.isSettling && pause > 0 {
+		x.periodsSkipped += (now-start)/pause - (before-start)/pause
+	}
 	x.amend()
 	for _, a := range x.accounts {
 		isEmpty := a.flat() && a.balance.sign() == 0
@@ -39,8 +43,15 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 		}
 	}
 	for id, m := range x.markets {
+		m.insured = m.insured.sub(accrued(of(m.InsurancePerDay), now-before, 24*hour)).max(zero)
 		was := *m
 		x.reprice(m, id)
+		if x.isSettling {
+			allowed := of(was.index).mul(rate(m.MaintenanceMargin)).floor()
+			was.stale = was.stale || m.stale || x.seen.count(allowed.less(of(m.index-was.index).abs()), "settling: a market drifts")
+			*m = was
+			continue
+		}
 		if firstIn(x.g.Rules.FundingInterval) && !m.stale {
 			x.payFunding(m)
 		}
@@ -49,11 +60,10 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 			x.pausedUntil = now + x.g.Rules.WithdrawalPause
 		}
 		if pause := x.g.Rules.WithdrawalPause; was.opened && pause > 0 {
-			period := (now - start) / pause
+			period := (now-start)/pause - x.periodsSkipped
 			m.recent = append(slices.Clone(m.recent), pastIndex{was.index, period})
 			m.recent = slices.DeleteFunc(m.recent, func(p pastIndex) bool { return p.period < period-1 })
 		}
-		m.insured = m.insured.sub(accrued(of(m.InsurancePerDay), now-before, 24*hour)).max(zero)
 	}
 	faded := accrued(x.hourlyLimit(), now-before, hour).min(x.outflow.abs())
 	x.outflow = x.outflow.sub(faded.mul(of(x.outflow.sign())))

@@ -40,6 +40,12 @@ type exchange struct {
 	decreed *decreed
 	payouts charter.Payouts // of the charter that begins in this block
 
+	share      int         // of a block, in a plan's fills
+	settlement *settlement // or nil; its fills are those that are yet to be made
+	isSettling bool        // this block is one of several that a settlement takes
+
+	periodsSkipped unit.Time // of the volatility margin, which did not begin in such blocks
+
 	sizesInBook map[name]unit.Lots // on the matcher's word; see noteSizesInBook
 
 	fund, treasury, custody num

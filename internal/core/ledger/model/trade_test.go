@@ -102,6 +102,8 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 	switch {
 	case a == nil || !x.mayTrade(a, e.Signer):
 		return nil, "key"
+	case x.isParty(e.Account):
+		return nil, "settling"
 	case m.IsSettled():
 		return nil, "settled"
 	case o.Price < 1 || o.Price > m.highest() && !hasNoLimit || o.Size < 1 || o.Size > maxOrderLots:
