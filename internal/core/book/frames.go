@@ -143,7 +143,7 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 		f.note = readNote(r)
 	case deadlineFrame:
 		f.note = readNote(r)
-		knownScope := f.note.scope == DeadMan || f.note.scope == KeyExpiry || f.note.scope == QuoteSwitch
+		knownScope := f.note.scope == DeadMan || f.note.scope == KeyExpiry || f.note.scope == LaterKey || f.note.scope == QuoteSwitch
 		if !knownScope || f.note.id.Time() < 0 {
 			r.Fail("a bad deadline")
 		}

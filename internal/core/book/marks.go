@@ -33,6 +33,7 @@ var (
 	Emptied    = Scope{kind: 15} // only deferred: the orders that were open when the account had equity for none
 	Unswept    = Scope{kind: 16} // only deferred: one more than the account's dead orders, when they were last counted
 	OlderNoops = Scope{kind: 20} // only lasting, and set only by protocol 1: the highest ID voided by a noop that has lost its own mark
+	LaterKey   = Scope{kind: 32} // only a deadline: KeyExpiry, while that one has passed and is still in the book
 	LastExcess = Scope{kind: 30} // the highest ID that has a mark in an Excess scope
 
 	QuoteSwitch    = Scope{kind: 40} // DeadMan, for the switch that reaches quotes alone
@@ -282,7 +283,7 @@ func (b *Book) MarkedLasting(a *Account, scope Scope, span unit.Time) unit.ID {
 // Marked returns an account's mark in a scope, or zero.
 func (b *Book) Marked(a *Account, scope Scope) unit.ID { return b.marks.get(a.address, scope) }
 
-// SetDeadline replaces an account's deadline in the scope DeadMan, QuoteSwitch or KeyExpiry. Zero removes it.
+// SetDeadline replaces an account's deadline in the scope DeadMan, QuoteSwitch, KeyExpiry or LaterKey. Zero removes it.
 func (b *Book) SetDeadline(a *Account, scope Scope, deadline unit.Time) {
 	n := note{account: a.address, scope: scope, id: unit.ID(deadline)}
 	b.deadlines.set(n)

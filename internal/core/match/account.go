@@ -125,7 +125,7 @@ func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 	if r.room.actions == 0 {
 		return refusal.BlockFull
 	}
-	if x.Action.Kind == envelope.GrantKey && !x.IsRevocation() && t.holdsOrdersOfLostKey {
+	if x.Action.Kind == envelope.GrantKey && !x.IsRevocation() && (t.holdsOrdersOfLostKey || r.hasLapsedKey(t)) {
 		return refusal.BlockFull // granting that key again would bring its orders back to life
 	}
 	code := r.draft.Act(x)

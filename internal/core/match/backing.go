@@ -218,6 +218,9 @@ func (r *reviewer) watchCarriedKeys(d *desk) {
 
 // watchKeys has the book wake an account with open orders when its next key expires.
 func (r *reviewer) watchKeys(t *trader) {
+	if r.hasLapsedKey(t) {
+		return // That deadline has yet to fire.
+	}
 	var next unit.Time
 	if t.OpenCount() > 0 && r.funds(t) != nil {
 		next = t.funds.NextKeyExpiry()

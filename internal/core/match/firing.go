@@ -6,49 +6,67 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A dead-man switch kills its orders in the first block at or after its deadline. To fire it is to hand them to a sweep, which
-// takes the account up, and a million switches can share one deadline. So a block fires only so many, and the others stay
+// A deadline kills its orders in the first block at or after it. To fire it is to hand them to a sweep or a review, which
+// takes the account up, and a million accounts can share one moment. So a block fires only so many, and the others stay
 // in the book, lapsed. Nobody can tell the difference but by when the outcomes come:
 //
-//   - The orders of a lapsed switch are dead, as deathIn says, and the block of the deadline marks them so.
+//   - The orders of a lapsed deadline are over, as endOf says, and the block of the deadline marks them so.
 //   - It fires before anything else is done for its account that could change it, or that must know of its orders.
 
-// noteLapsedSwitches says that the deadlines up to a time have passed, and looks for any that are still in the book.
-func (r *switchKeeper) noteLapsedSwitches(upTo unit.Time) {
+// deadlineScopes are the kinds of deadline: the dead-man switch, the switch for quotes, and the expiry of an account's next key.
+// While that one is lapsed, the key after it has the last scope.
+var deadlineScopes = [...]book.Scope{book.DeadMan, book.QuoteSwitch, book.KeyExpiry, book.LaterKey}
+
+func isOfKey(scope book.Scope) bool { return scope == book.KeyExpiry || scope == book.LaterKey }
+
+// noteLapsedDeadlines says that the deadlines up to a time have passed, and looks for any that are still in the book.
+func (r *switchKeeper) noteLapsedDeadlines(upTo unit.Time) {
 	r.deadlinesPassed = upTo
-	r.hasLapsedSwitches = r.book.CountDue(upTo, 1) > 0
-	if r.hasLapsedSwitches {
+	r.hasLapsedDeadlines = r.book.CountDue(upTo, 1) > 0
+	if r.hasLapsedDeadlines {
 		r.sweeper.mayHoldDeadOrders = true
 	}
 }
 
-// lapsedSwitch returns the deadline of an account's switch if it has lapsed, and otherwise 0.
-func (r *frame) lapsedSwitch(a *book.Account) unit.Time {
-	if r.hasLapsedSwitches {
-		if deadline := r.book.Deadline(a, book.DeadMan); deadline <= r.deadlinesPassed {
+// lapsedDeadline returns an account's deadline in a scope if it has lapsed, and otherwise 0.
+func (r *frame) lapsedDeadline(a *book.Account, scope book.Scope) unit.Time {
+	if r.hasLapsedDeadlines {
+		if deadline := r.book.Deadline(a, scope); deadline <= r.deadlinesPassed {
 			return deadline
 		}
 	}
 	return 0
 }
 
-// fire cancels the trader's orders from before a deadline, whether they are open or on their way.
-func (r *switchKeeper) fire(t *trader, deadline unit.Time) {
-	r.book.SetDeadline(t.Account, book.DeadMan, 0)
-	r.ids.mark(t, book.DeadMan, unit.ID(deadline))
-	t.kill(book.DeadMan, unit.ID(deadline))
+// hasLapsedKey reports whether one of a trader's keys has expired, and no review has yet been called for.
+func (r *frame) hasLapsedKey(t *trader) bool { return r.lapsedDeadline(t.Account, book.KeyExpiry) != 0 }
+
+// fire has the orders of an expired key reviewed. A switch cancels those from before its deadline, whether they are open or on their way.
+func (r *switchKeeper) fire(t *trader, scope book.Scope, deadline unit.Time) {
+	r.book.SetDeadline(t.Account, scope, 0)
+	if isOfKey(scope) {
+		t.keysChanged = true
+		if r.book.Deadline(t.Account, book.LaterKey) != 0 { // watchKeys takes over again
+			r.book.SetDeadline(t.Account, book.LaterKey, 0)
+		}
+		return
+	}
+	r.ids.mark(t, scope, unit.ID(deadline))
+	t.kill(scope, unit.ID(deadline))
 }
 
-// fireIfDue fires the trader's switch, if it has one with a deadline up to a time.
+// fireIfDue fires the trader's deadlines up to a time.
 func (r *switchKeeper) fireIfDue(t *trader, upTo unit.Time) {
-	if deadline := r.book.Deadline(t.Account, book.DeadMan); deadline != 0 && deadline <= upTo {
-		r.fire(t, deadline)
+	for _, scope := range deadlineScopes {
+		if deadline := r.book.Deadline(t.Account, scope); deadline != 0 && deadline <= upTo {
+			r.fire(t, scope, deadline)
+		}
 	}
 }
 
 func (r *switchKeeper) fireIfLapsed(t *trader) {
-	if deadline := r.lapsedSwitch(t.Account); deadline != 0 {
-		r.fire(t, deadline)
+	if r.hasLapsedDeadlines {
+		r.fireIfDue(t, r.deadlinesPassed)
 	}
 }
 
@@ -63,52 +81,57 @@ func (r *switchKeeper) fireForSenders(d *desk, upTo unit.Time) {
 
 // fireBeforeCancels keeps a renewal that comes too late from saving any order.
 func (r *switchKeeper) fireBeforeCancels(d *desk) {
-	if r.hasLapsedSwitches {
+	if r.hasLapsedDeadlines {
 		r.fireForSenders(d, r.lastTime)
 	}
 }
 
-// fireDeadlines fires the switches that this block did not renew, earliest first, and notes the accounts with a key that has expired.
+// fireDeadlines fires those that this block did not renew, earliest first.
 func (r *switchKeeper) fireDeadlines(d *desk) {
-	room := max(r.room.firings-len(d.carried), r.room.firings/8) // or the sweeps that wait would pile up
+	room := max(r.room.firings-len(d.carried)-d.deferredWork, r.room.firings/8) // or the sweeps and reviews that wait would pile up
 	for fired := 0; fired < room || r.isProtocol1(); fired++ {
 		account, scope, deadline, ok := r.book.NextDeadline(d.shard)
-		switch {
-		case !ok || deadline > r.time:
+		if !ok || deadline > r.time {
 			return
-		case scope == book.KeyExpiry:
-			r.expireKey(account)
-		case scope == book.QuoteSwitch:
-			r.fireQuoteSwitch(account)
-		default:
-			r.fire(r.trader(account), deadline)
 		}
+		r.fire(r.trader(account), scope, deadline)
 	}
 	r.fireForSenders(d, r.time)
-	r.fireOtherQuoteSwitches(d)
-	var expired []unit.Address
-	for account := range r.book.Deadlines(d.shard, book.KeyExpiry, r.lastTime, r.time) {
-		expired = append(expired, account)
-	}
-	for _, account := range expired {
-		r.expireKey(account)
-	}
 }
 
-func (r *switchKeeper) expireKey(account unit.Address) {
-	t := r.trader(account)
-	r.book.SetDeadline(t.Account, book.KeyExpiry, 0)
-	t.keysChanged = true
-}
-
-// listLapsedOrders lists for markDead the orders of the switches that have lapsed since the last block.
+// listLapsedOrders lists for markDead the orders of the deadlines that have lapsed since the last block.
 func (r *switchKeeper) listLapsedOrders(d *desk) {
-	if !r.hasLapsedSwitches {
+	if !r.hasLapsedDeadlines {
 		return
 	}
-	for account, deadline := range r.book.Deadlines(d.shard, book.DeadMan, r.lastTime, r.time) {
-		for h := range r.book.Account(account).Before(unit.ID(deadline)) {
-			d.dying = grow.Append(d.dying, h)
+	var withLaterKeys []unit.Address
+	for _, scope := range deadlineScopes {
+		for account, deadline := range r.book.Deadlines(d.shard, scope, r.lastTime, r.time) {
+			if isOfKey(scope) && r.draft.NextKeyExpiry(account) != 0 {
+				withLaterKeys = append(withLaterKeys, account)
+			}
+			for h, o := range r.book.Account(account).Before(unit.MaxID + 1) {
+				if r.isEndedBy(scope, deadline, h, o.ID, d) {
+					d.dying = grow.Append(d.dying, h)
+				}
+			}
 		}
 	}
+	for _, account := range withLaterKeys {
+		r.book.SetDeadline(r.book.Account(account), book.LaterKey, r.draft.NextKeyExpiry(account))
+	}
+}
+
+// isEndedBy reports whether a deadline of an order's account ends that order. It does not take the account up.
+func (r *switchKeeper) isEndedBy(scope book.Scope, deadline unit.Time, h book.Handle, id unit.ID, d *desk) bool {
+	switch scope {
+	case book.KeyExpiry, book.LaterKey:
+		_, owner := r.book.Order(h)
+		d.evidence = r.book.AppendEvidence(d.evidence[:0], h)
+		return !r.draft.MayTrade(owner.Address(), d.signers.Of(d.evidence))
+	case book.QuoteSwitch:
+		o, _ := r.book.Order(h)
+		return id < unit.ID(deadline) && tagged(o.Tag).isQuote()
+	}
+	return id < unit.ID(deadline)
 }

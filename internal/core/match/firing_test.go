@@ -145,3 +145,115 @@ func TestLapsedSwitchesSurviveRestoresAndUndos(t *testing.T) {
 		t.Error("no switch ever lapsed")
 	}
 }
+
+// The switch for quotes and the expiry of a key lapse as the dead-man switch does. Each maker has a quote that its key signed,
+// which must end, and a plain bid of its own, which must stay.
+func TestOtherDeadlinesThatWaitToFireHaveKilledTheirOrders(t *testing.T) {
+	const makers, deadline, price = 40, 5, 99_900
+	maker, taker, bot := unit.Key{0}, unit.Key{makers}, unit.Key{1: 1}
+	when := new(floor).timeOf
+	quoteID := unit.ID(when(1)) + 2
+	grant := func(until unit.Time) envelope.Action {
+		return envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: bot.Address(), Until: until}}
+	}
+	arm := func(until unit.Time) envelope.Action {
+		return envelope.Action{Kind: envelope.CancelQuotesAfter, Deadline: until}
+	}
+	for reason, set := range map[refusal.Code]func(unit.Time) envelope.Action{refusal.KeyNotAllowed: grant, refusal.DeadMan: arm} {
+		late := unit.ID(when(deadline + 1))
+		sell := func(how envelope.TimeInForce) []*envelope.Envelope {
+			ask := envelope.Order{Side: unit.Sell, TimeInForce: how, Price: price, Size: 10, Expiry: deadline + 2}
+			return []*envelope.Envelope{unsigned(taker, taker.Address(), late, testkit.Place(ask))}
+		}
+		for name, sent := range map[string][]*envelope.Envelope{
+			"nothing":         nil,
+			"a late renewal":  {unsigned(maker, maker.Address(), late, set(when(500)))},
+			"a taker":         sell(envelope.IOC),
+			"a post-only ask": sell(envelope.PostOnly),
+		} {
+			t.Run(fmt.Sprint(reason, ", ", name), func(t *testing.T) {
+				g := testkit.Genesis(1, 1)
+				envelopes := map[unit.Height][]*envelope.Envelope{deadline + 1: sent}
+				for i := range byte(makers + 1) {
+					g.Accounts = append(g.Accounts, genesis.Account{Address: unit.Key{i}.Address(), Collateral: 1000 * unit.USD})
+				}
+				for i := range byte(makers) {
+					owner, signer := unit.Key{i}, unit.Key{i}
+					if reason == refusal.KeyNotAllowed {
+						signer = bot
+					}
+					bid := envelope.Order{Price: price - 1, Size: 10, Expiry: 1000}
+					quote := envelope.Order{TimeInForce: envelope.PostOnly, Price: price, Size: 10, Expiry: 1000}
+					envelopes[1] = append(envelopes[1],
+						unsigned(owner, owner.Address(), quoteID-2, set(when(deadline)), testkit.Place(bid)),
+						unsigned(signer, owner.Address(), quoteID, testkit.Place(quote)))
+				}
+				f := &floor{genesis: g, matcher: New(g), state: ledger.New(g)}
+				f.matcher.limits.firings = 0
+				ended := 0
+				for f.height = 1; f.height < deadline+3+makers; f.height++ {
+					now := when(f.height)
+					if f.height == deadline+3 {
+						if f.matcher.book.CountDue(now, makers) < makers-1 {
+							t.Fatal("the deadlines did not wait")
+						}
+						f.matcher.limits.firings = 1
+					}
+					r, _ := f.follow(Input{Height: f.height, Time: now, Cut: f.state.Cut(), Reports: testkit.Reports(g, now), Envelopes: envelopes[f.height]})
+					bids, _ := f.matcher.Depth(0, 10)
+					shown := 1
+					if f.height < deadline {
+						shown = 2
+					}
+					if len(r.Fills) > 0 || len(bids) != shown || len(f.matcher.OpenOrders(maker.Address())) != shown {
+						t.Fatalf("block %d has %d fills, and leaves the bids %v", f.height, len(r.Fills), bids)
+					}
+					for _, s := range r.Statements {
+						for _, o := range s.Outcomes {
+							if o.Reason == refusal.WouldCross {
+								t.Error("a dead quote stood in the way of a post-only order")
+							}
+							if o.ID == quoteID && o.Status.Ends() && o.Reason == reason {
+								ended++
+							}
+						}
+					}
+				}
+				if left := f.matcher.Summary().Orders; ended != makers || left != makers {
+					t.Errorf("%d of %d quotes were ended by their deadlines, and %d orders are left", ended, makers, left)
+				}
+			})
+		}
+	}
+}
+
+func TestKeysThatExpireWhileAnEarlierOneWaitsKillTheirOrdersOnTime(t *testing.T) {
+	const keys, first = 3, 5
+	owner := unit.Key{}
+	g := testkit.Genesis(1, 1)
+	g.Accounts = []genesis.Account{{Address: owner.Address(), Collateral: 1000 * unit.USD}}
+	f := &floor{genesis: g, matcher: New(g), state: ledger.New(g)}
+	f.matcher.limits.firings = 0
+	var envelopes []*envelope.Envelope
+	for i := range unit.Height(keys) {
+		bot, id := unit.Key{1, byte(i)}, unit.ID(f.timeOf(1))+unit.ID(2*i)
+		grant := &envelope.AccountAction{Address: bot.Address(), Until: f.timeOf(first + i)}
+		envelopes = append(envelopes,
+			unsigned(owner, owner.Address(), id, envelope.Action{Kind: envelope.GrantKey, Account: grant}),
+			unsigned(bot, owner.Address(), id+1, testkit.Place(envelope.Order{Price: 99_900, Size: 10, Expiry: 1000})))
+	}
+	for f.height = 1; f.height <= first+keys; f.height, envelopes = f.height+1, nil {
+		if f.height == first+keys {
+			f.matcher.limits.firings = 1
+		}
+		now := f.timeOf(f.height)
+		f.follow(Input{Height: f.height, Time: now, Cut: f.state.Cut(), Reports: testkit.Reports(g, now), Envelopes: envelopes})
+		live := min(max(first+keys-1-int(f.height), 0), keys)
+		if shown := len(f.matcher.OpenOrders(owner.Address())); shown != live {
+			t.Errorf("block %d shows %d orders, and %d keys are live", f.height, shown, live)
+		}
+	}
+	if left, due := f.matcher.Summary().Orders, f.matcher.book.CountDue(f.timeOf(1000), 1); left != 0 || due != 0 {
+		t.Errorf("%d orders and %d deadlines are left", left, due)
+	}
+}

@@ -25,8 +25,8 @@ type frame struct {
 	newest   unit.ID   // the highest ID that is not too far ahead
 	room     limits    // what the block has left
 
-	deadlinesPassed   unit.Time // see firing.go
-	hasLapsedSwitches bool
+	deadlinesPassed    unit.Time // see firing.go
+	hasLapsedDeadlines bool
 
 	crew     shard.Crew
 	crewFor  func(envelopes int) shard.Crew
@@ -90,19 +90,20 @@ type desk struct {
 	cuts             []cut         // for reviewAt
 	shrunk           []subject     // for cutShrunk
 
-	massCancels    []massCancel   // for countDead
-	carried        []unswept      // the accounts whose sweeps earlier blocks have left in the book
-	sweeping       []*trader      // the traders with a sweep
-	toSweep        []unit.Address // the accounts that this block sweeps
-	chosen         []*trader      // the traders that it reviews
-	toReview       []dueReview    // for chooseReviews, in order
-	unsweptReviews []dueReview    // which must wait for a sweep
-	emptied        []*trader      // see isNewlyEmptied
-	switches       []block.Switch // for recordSwitches
-	lateQuoters    []unit.Address // for fireOtherQuoteSwitches
-	lostKeys       []*trader      // those that have lost a key in this block, and whose review must wait
-	dying          []book.Handle  // for markDead
-	examined       int            // orders that have been tested for being dead
+	massCancels    []massCancel     // for countDead
+	carried        []unswept        // the accounts whose sweeps earlier blocks have left in the book
+	sweeping       []*trader        // the traders with a sweep
+	toSweep        []unit.Address   // the accounts that this block sweeps
+	chosen         []*trader        // the traders that it reviews
+	toReview       []dueReview      // for chooseReviews, in order
+	unsweptReviews []dueReview      // which must wait for a sweep
+	emptied        []*trader        // see isNewlyEmptied
+	switches       []block.Switch   // for recordSwitches
+	deferredWork   int              // the notes of reviews that earlier blocks have left
+	signers        envelope.Signers // for isEndedBy
+	lostKeys       []*trader        // those that have lost a key in this block, and whose review must wait
+	dying          []book.Handle    // for markDead
+	examined       int              // orders that have been tested for being dead
 
 	scratch
 	_ shard.Padding

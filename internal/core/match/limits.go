@@ -30,7 +30,7 @@ type limits struct {
 	// sweepsEach is how many of one account's orders a sweep removes in a block, since one goroutine does
 	// all of that. An account that has more uses up the block's room for sweeps, and goes on in the next.
 	sweepsEach int
-	// firings is how many dead-man switches each shard fires, besides those of the accounts that act.
+	// firings is how many deadlines of switches and keys each shard fires, besides those of the accounts that act.
 	// The others fire in later blocks, and their orders are dead meanwhile: see firing.go.
 	firings int
 	// namesakes is how many orders one cancel by client ID ends in its turn. It leaves any others to a sweep.

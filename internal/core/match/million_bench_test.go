@@ -19,6 +19,7 @@ func BenchmarkMillionAccounts(b *testing.B) {
 	const accounts, moment, index = 1_000_000, 2000, 100_000 // It happens at that height.
 	when := new(floor).timeOf(moment)
 	bid := envelope.Order{Price: 99_000, Size: 1, Expiry: 2 * moment}
+	quote := envelope.Order{TimeInForce: envelope.PostOnly, Price: 99_000, Size: 1, Expiry: 2 * moment}
 	expiring := envelope.Order{Price: 99_000, Size: 1, Expiry: moment - 1}
 	stop := envelope.Order{
 		Side: unit.Sell, Price: 95_000, Size: 1, Expiry: 2 * moment, ReduceOnly: true, Trigger: envelope.Stop, TriggerPrice: 99_500,
@@ -34,6 +35,7 @@ func BenchmarkMillionAccounts(b *testing.B) {
 		{"nothing", nil, 100_000, bid, index},
 		{"orders expire", nil, 100_000, expiring, index},
 		{"switches fire", []envelope.Action{{Kind: envelope.CancelAfter, Deadline: when}}, block.MaxSwitches, bid, index},
+		{"switches for quotes fire", []envelope.Action{{Kind: envelope.CancelQuotesAfter, Deadline: when}}, 100_000, quote, index},
 		{"keys expire", []envelope.Action{{Kind: envelope.GrantKey, Account: grant}}, block.MaxActions, bid, index},
 		{"stops trigger", nil, 100_000, stop, 99_000},
 		{"pools are due", nil, 100_000, bid, 91_000},

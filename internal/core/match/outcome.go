@@ -139,15 +139,16 @@ func (r *frame) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead
 
 // deathIn is deathOf, given the trader's sweep, which may be nil.
 func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead bool) {
-	if r.hasLapsedSwitches {
+	var quotesLapsed unit.Time
+	if r.hasLapsedDeadlines {
 		_, owner := r.book.Order(h)
-		if limit := unit.ID(r.lapsedSwitch(owner)); o.ID < limit && (s == nil || s.all < limit) {
+		if limit := unit.ID(r.lapsedDeadline(owner, book.DeadMan)); o.ID < limit && (s == nil || s.all < limit) {
 			return death{block.Cancelled, refusal.DeadMan}, true
 		}
+		quotesLapsed = r.lapsedDeadline(owner, book.QuoteSwitch)
 	}
 	switch {
 	case s == nil:
-		return death{}, false
 	case o.ID < s.all:
 		return death{block.Cancelled, s.reason}, true
 	case o.ID < s.limits[book.InMarket(o.Market)]:
@@ -158,8 +159,9 @@ func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead 
 		return death{block.Dropped, refusal.PositionClosed}, true
 	case s.wasEmptied && unit.ID(r.book.Arrival(h)) < s.limits[book.Emptied]:
 		return death{block.Dropped, refusal.TooManyOrders}, true
-	case s.hasQuotes:
-		if reason, dead := r.quoteDeath(s, h, o); dead {
+	}
+	if quotesLapsed != 0 || s != nil && s.hasQuotes {
+		if reason, dead := r.quoteDeath(s, quotesLapsed, h, o); dead {
 			return death{block.Cancelled, reason}, true
 		}
 	}

@@ -62,9 +62,18 @@ func (r *prechecker) isClear(p *placement) bool {
 	return p.id >= c.from
 }
 
-// quoteDeath is quoteEnd for an order in the book, by its account's sweep.
-func (r *frame) quoteDeath(s *sweep, h book.Handle, listed book.Listing) (reason refusal.Code, isEnded bool) {
-	if reason, isEnded = quoteEnd(listed.ID, listed.Market, func(scope book.Scope) unit.ID { return s.limits[scope] }); !isEnded {
+// quoteDeath is quoteEnd for an order in the book, by its account's sweep, which may be nil, and its switch for quotes if that has lapsed.
+func (r *frame) quoteDeath(s *sweep, lapsed unit.Time, h book.Handle, listed book.Listing) (reason refusal.Code, isEnded bool) {
+	limitIn := func(scope book.Scope) (limit unit.ID) {
+		if s != nil {
+			limit = s.limits[scope]
+		}
+		if scope == book.QuoteSwitch {
+			limit = max(limit, unit.ID(lapsed))
+		}
+		return limit
+	}
+	if reason, isEnded = quoteEnd(listed.ID, listed.Market, limitIn); !isEnded {
 		return refusal.None, false
 	}
 	o, _ := r.book.Order(h)
@@ -78,29 +87,5 @@ func (r *switchKeeper) setQuoteDeadline(t *trader, id unit.ID, deadline unit.Tim
 	}
 	r.book.Mark(t.Account, book.QuoteRenewal, id)
 	r.book.SetDeadline(t.Account, book.QuoteSwitch, deadline)
-	if deadline != 0 && deadline <= r.time {
-		t.desk.lateQuoters = append(t.desk.lateQuoters, t.Address())
-	}
 	return refusal.None
-}
-
-// fireQuoteSwitch fires an account's switch for quotes, if it is due.
-func (r *switchKeeper) fireQuoteSwitch(account unit.Address) {
-	t := r.trader(account)
-	if deadline := r.book.Deadline(t.Account, book.QuoteSwitch); deadline != 0 && deadline <= r.time {
-		r.book.SetDeadline(t.Account, book.QuoteSwitch, 0)
-		r.ids.mark(t, book.QuoteSwitch, unit.ID(deadline))
-		t.kill(book.QuoteSwitch, unit.ID(deadline))
-	}
-}
-
-// fireOtherQuoteSwitches fires those that are due after the block's room for switches has run out. None is left to lapse.
-func (r *switchKeeper) fireOtherQuoteSwitches(d *desk) {
-	due := d.lateQuoters // whose deadlines may be from before the last block
-	for account := range r.book.Deadlines(d.shard, book.QuoteSwitch, r.lastTime, r.time) {
-		due = append(due, account)
-	}
-	for _, account := range due {
-		r.fireQuoteSwitch(account)
-	}
 }

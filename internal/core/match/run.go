@@ -89,7 +89,7 @@ func (r *run) play(in Input) {
 func (r *run) openBlock(in Input) {
 	r.lapsed, _ = expiringLots(r.book, 0, r.height)
 	r.resumeDeferredWork()
-	r.switches.noteLapsedSwitches(r.lastTime)
+	r.switches.noteLapsedDeadlines(r.lastTime)
 	r.draft.Open(in.Reports, r.impact.impacts())
 	r.genesis = r.draft.Terms()
 	r.draft.Fold(r.closedSpans())
@@ -179,7 +179,7 @@ func (r *run) prepare(in Input) {
 		r.sweeper.countDead(d)
 		r.prechecks.precheckUnlessSweeping(d)
 	})
-	r.switches.noteLapsedSwitches(r.time)
+	r.switches.noteLapsedDeadlines(r.time)
 	r.switches.recordSwitches()
 	if in.Shadowed {
 		r.draft.BeginShadow()
@@ -219,6 +219,7 @@ func (r *run) resumeDeferredWork() {
 	}
 	r.enlargeCrew(len(deferred))
 	r.byShard(func(d *desk) {
+		d.deferredWork = len(ofDesk[d.shard])
 		for _, work := range ofDesk[d.shard] {
 			t := r.trader(work.Account)
 			switch work.Scope {

@@ -175,7 +175,7 @@ func (r *sweeper) endOf(t *trader, h book.Handle) (_ death, isOver bool) {
 	if envelope.Expired(o.Expiry, r.height, r.time) {
 		return death{status: block.Expired}, true
 	}
-	if t.mayHoldUnsigned() && !r.isSigned(t, h, new(envelope.Signers)) {
+	if (t.mayHoldUnsigned() || r.hasLapsedKey(t)) && !r.isSigned(t, h, new(envelope.Signers)) {
 		return death{block.Dropped, refusal.KeyNotAllowed}, true
 	}
 	return death{}, false
