@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: The hot key may be unable to pay for a lock.
 
+      - alert: BridgeOutOfStep
+        expr: halyard_bridge_out_of_step == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The contract's signers are not the ledger's custodians, so a retired one may still sign.
+
       - alert: BridgeNotSeated
         expr: halyard_bridge_seated == 0
         for: 5m

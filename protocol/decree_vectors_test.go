@@ -36,14 +36,22 @@ func amendments(now unit.Time) []charter.Amendment {
 			Custodians:  charter.Custodians{Keys: []unit.Key{signature.KeyOf(key)}, Threshold: 1},
 		},
 		{Protocol: 3},
+		{Seats: charter.SeatChanges{Add: []charter.Seat{{
+			Name: "v1", Region: "tokyo", Power: 1, Key: keyOf(3), NodeKey: keyOf(4), OperatorKey: signature.KeyOf(key),
+			Contact: genesis.Contact{Consensus: "v1.example:7000", Control: "v1.example:7001", Orders: "v1.example:7002", API: "https://v1.example"},
+		}}}},
+		{Seats: charter.SeatChanges{Retire: []string{"v0"}}},
 	}
 }
 
+func keyOf(seed byte) unit.Key {
+	return signature.KeyOf(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize)))
+}
+
 func TestDecreeVectors(t *testing.T) {
-	validator := signature.KeyOf(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize)))
 	g := &genesis.Genesis{
 		ChainID: chainID, Time: time.UnixMicro(nonce).UTC(), Rules: genesis.DefaultRules(),
-		Validators: genesis.Validators{{Name: "v0", Key: validator, Power: 1}},
+		Validators: genesis.Validators{{Name: "v0", Key: keyOf(2), Power: 1}},
 		Markets:    []genesis.Market{genesis.NewMarket("BTC", unit.USD/10, 10, 64_000*unit.USD)},
 		Upgrade:    genesis.Upgrade{Operators: []unit.Key{signature.KeyOf(key)}},
 	}
@@ -52,7 +60,10 @@ func TestDecreeVectors(t *testing.T) {
 	for i, a := range amendments(nonce) {
 		height := unit.Height(1000 * (i + 1))
 		d := &charter.Decree{Genesis: g.Hash(), Amends: charters.Last(), Expires: nonce + 3600*unit.Second, Changes: a.Changes()}
-		d.Sign(chainID, 0, key)
+		d.Roll = charters.Roll(d.Amends)
+		for seat := range charters.Newest().Validators {
+			d.Sign(chainID, unit.Validator(seat), key)
+		}
 		file, err := d.Marshal()
 		if err == nil {
 			err = charters.Admit(d, g.Hash(), height, nonce)

@@ -6,8 +6,8 @@
 // number once and the contract pays each payment's number once, so any step is safe to repeat, and a
 // program that starts afresh finds its place in the contract.
 //
-// Six loops run side by side, so that a failure of one chain does not stop the work on the other:
-// followContract, followReceipts and watchBacking learn, creditDeposits and relay act, and guard locks.
+// Seven loops run side by side, so that a failure of one chain does not stop the work on the other:
+// followContract, followReceipts, watchBacking and watchSigners learn, creditDeposits and relay act, and guard locks.
 package bridge
 
 import (
@@ -90,7 +90,7 @@ func Run(ctx context.Context, c Custodian) error {
 	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", signature.KeyOf(c.Key))
 	var loops sync.WaitGroup
 	for name, step := range map[string]func(context.Context) error{
-		"contract": p.followContract, "receipts": p.followReceipts, "backing": p.watchBacking,
+		"contract": p.followContract, "receipts": p.followReceipts, "backing": p.watchBacking, "signers": p.watchSigners,
 		"deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })

@@ -19,8 +19,8 @@ type metrics struct {
 	succeeded              *prometheus.GaugeVec
 	failures, transactions *prometheus.CounterVec
 
-	locked, alarmed, unproved, shortfall, seated, gas, blockTime, finalTime prometheus.Gauge
-	balance, room, unpaid, overdue, uncredited, depositWait, unbatched      prometheus.Gauge
+	locked, alarmed, unproved, shortfall, seated, gas, blockTime, finalTime       prometheus.Gauge
+	balance, room, unpaid, overdue, uncredited, depositWait, unbatched, outOfStep prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -41,6 +41,7 @@ func newMetrics() *metrics {
 	m.unproved = gauge("unproved", "Numbers in batches that this program has not proved yet.")
 	m.shortfall = gauge("shortfall_usd", "How much more is owed than the contract holds, beyond the setting unbacked.")
 	m.seated = gauge("seated", "1 if the hot key is one of the contract's signers.")
+	m.outOfStep = gauge("out_of_step", "1 if the contract's signers are not the ledger's custodians, in their order.")
 	m.gas = gauge("gas_ether", "What the hot key has left for gas.")
 	m.blockTime = gauge("block_time_seconds", "The time of the EVM node's latest block.")
 	m.finalTime = gauge("finalized_time_seconds", "The time of the EVM node's finalized block.")

@@ -34,6 +34,29 @@ type Decree struct {
 	Expires    unit.Time // it must commit before this time
 	Changes    Changes
 	Signatures []Signature // in the order of their seats
+
+	// Roll lists the seats of the charter that it amends, if they are not the founders. It is only in the decree's file, where it
+	// tells an operator who is offline which seat to sign for. Nobody signs it, and a false one can only spoil a signature.
+	Roll []Signer
+}
+
+// A Signer is one seat on a Decree's Roll. It has no power if it is retired.
+type Signer struct {
+	Name        string   `json:"name"`
+	Power       int64    `json:"power"`
+	OperatorKey unit.Key `json:"operator_key"`
+}
+
+// Roll is that of a decree which amends charter n.
+func (h History) Roll(n Number) (roll []Signer) {
+	if len(h[:n+1].Seatings()) == 0 {
+		return nil
+	}
+	operators := h.Operators(n)
+	for seat, v := range h.Terms(n).Validators {
+		roll = append(roll, Signer{v.Name, v.Power, operators[seat]})
+	}
+	return roll
 }
 
 // A Signature is one operator's assent to a Decree.
@@ -137,7 +160,7 @@ func (h History) Admit(d *Decree, network unit.Hash, height unit.Height, now uni
 		return refusal.Errorf(refusal.Expired, "the decree expired at %v: draft it again", d.Expires.Clock())
 	}
 	if err := h.admitChanges(d.Changes, now); err != nil {
-		return refusal.Errorf(refusal.BadRequest, "%s", strings.TrimPrefix(err.Error(), genesis.ErrInvalid.Error()+": "))
+		return invalidChanges(err)
 	}
 	return nil
 }
@@ -156,10 +179,37 @@ func (h History) admitChanges(changes Changes, now unit.Time) error {
 	case a.Protocol != 0 && len(changes) > 1:
 		return errors.New("a decree that begins a protocol can change nothing else")
 	}
-	if err := changes.amend(h.Newest().Amendable()); err != nil {
+	after := h.Newest().Amendable()
+	if err := changes.amend(after); err != nil {
 		return err
 	}
+	if name, found := RetiredCustodian(after.Validators, after.Custodians); found {
+		return fmt.Errorf("the retired key of %q would still attest deposits: change the custodians in the same decree", name)
+	}
 	return a.Margins.checkNotice(h.Newest(), now)
+}
+
+// RetiredCustodian names a retired seat whose key is one of the custodians'.
+func RetiredCustodian(seats genesis.Validators, custodians genesis.Custodians) (name string, found bool) {
+	for _, key := range custodians.Keys {
+		if seat, isSeated := seats.Find(key); isSeated && seats.IsRetired(seat) {
+			return seats[seat].Name, true
+		}
+	}
+	return "", false
+}
+
+// AppliedTo gives the terms that cs would make of those, or a refusal if they would not be valid.
+func (cs Changes) AppliedTo(terms *genesis.Genesis) (*genesis.Genesis, error) {
+	after := terms.Amendable()
+	if err := cs.amend(after); err != nil {
+		return nil, invalidChanges(err)
+	}
+	return after, nil
+}
+
+func invalidChanges(why error) error {
+	return refusal.Errorf(refusal.BadRequest, "%s", strings.TrimPrefix(why.Error(), genesis.ErrInvalid.Error()+": "))
 }
 
 // Enact is the History after the block at a height has committed d, which Admit and CheckSignatures have passed.

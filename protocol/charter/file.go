@@ -28,6 +28,7 @@ type decreeFile struct {
 	Expires    time.Time       `json:"expires"`
 	Changes    Amendment       `json:"changes"`
 	Signatures []fileSignature `json:"signatures"`
+	Roll       []Signer        `json:"seats_that_sign,omitempty"`
 }
 
 type fileSignature struct {
@@ -42,7 +43,7 @@ func (d *Decree) Marshal() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.Changes = *a
+	f.Changes, f.Roll = *a, d.Roll
 	for _, s := range d.Signatures {
 		f.Signatures = append(f.Signatures, fileSignature{s.Seat, hex.EncodeToString(s.Signature[:])})
 	}
@@ -88,7 +89,11 @@ func parseDecree(text []byte) (*Decree, error) {
 			return nil, err
 		}
 	}
-	return wire.Decode[Decree](d.Append(nil)) // which holds it to the bounds of one that is sent
+	d, err := wire.Decode[Decree](d.Append(nil)) // which holds it to the bounds of one that is sent
+	if err == nil {
+		d.Roll = f.Roll
+	}
+	return d, err
 }
 
 func unhex(dst []byte, digits, what string) error {

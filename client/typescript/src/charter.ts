@@ -4,7 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Block } from "./block.js";
 import { badProof } from "./errors.js";
-import { type Genesis, type Margins, Market, type MarketTerms } from "./genesis.js";
+import { type Genesis, type Margins, Market, type MarketTerms, type Validator } from "./genesis.js";
 import type { Address, Micros, Time } from "./unit.js";
 import { provedIndex } from "./verifier.js";
 import { Reader } from "./wire.js";
@@ -34,6 +34,8 @@ export interface Changes {
   rules?: Partial<Record<RuleSettings, bigint>>;
   settlements?: { name: string; price: Micros }[];
   payouts?: { to: Address; amount: Micros }[];
+  /** Those that are added take the next numbers. Those that retire go by name, or by key. */
+  seats?: { add: Validator[]; retire: string[] };
   custodians?: { keys: string[]; threshold: number };
   withdrawalFee?: Micros;
   /** They replace all the earlier ones. */
@@ -92,6 +94,14 @@ const readMargins = (r: Reader): Margins => ({
   tiers: r.list(() => readAll(r, "above", "initialMargin", "maintenanceMargin")),
 });
 
+/** It leaves out what only other validators need: their addresses, the node key and the operator key. */
+function readSeat(r: Reader): Validator {
+  const [name, region] = Array.from({ length: 6 }, () => readName(r));
+  const seat = { name: name!, region: region!, power: r.int64(), key: r.hex(HASH_BYTES) };
+  r.raw(2 * HASH_BYTES);
+  return seat;
+}
+
 const MARKET_SETTINGS = ["makerFee", "takerFee", "band", "openInterestCap", "insurancePerDay"] as const;
 
 /** By kind. Any other kind is skipped. */
@@ -105,12 +115,30 @@ const TERMS: Record<number, (r: Reader) => Changes> = {
   6: (r) => ({ rules: readGiven(r, "insuranceShare", "liquidationFee", "maxPremium", "withdrawalShare", "withdrawalFloor") }),
   7: (r) => ({ settlements: r.list(() => ({ name: readName(r), price: r.int64() })) }),
   8: (r) => ({ payouts: r.list(() => ({ to: r.address(), amount: r.int64() })) }),
+  10: (r) => ({ seats: { add: r.list(readSeat), retire: r.list(readName) } }),
   11: (r) => ({ custodians: { keys: r.list(() => r.hex(HASH_BYTES)), threshold: r.uint() } }),
   12: (r) => ({
     ...readGiven(r, "withdrawalFee"),
     ...(r.bool() && { feeTiers: r.list(() => readAll(r, "volume", "makerFee", "takerFee")) }),
   }),
 };
+
+/** A validator, with the first height that it signs and, if it retires, the first that it does not. */
+export interface Seat extends Validator {
+  from: number;
+  until?: number;
+}
+
+/** Every seat that there has been, or that a pending charter adds, by number. */
+export function seatsOf({ validators }: Genesis, { all }: Pick<Charters, "all">): Seat[] {
+  const seats: Seat[] = validators.map((founder) => ({ ...founder, from: 1 }));
+  for (const { height, changes } of all) {
+    const { add = [], retire = [] } = changes.seats ?? {};
+    for (const seat of seats) if (retire.includes(seat.name) || retire.includes(seat.key)) seat.until ??= height;
+    seats.push(...add.map((newcomer) => ({ ...newcomer, from: height })));
+  }
+  return seats;
+}
 
 /**
  * The genesis as the charters have amended it for the block after theirs. Of a pending charter it has only the

@@ -13,7 +13,7 @@ export {
 export type { Block, Cursor, Fill, Header, IndexPrice, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
-export type { Changes, Charter, Charters } from "./charter.js";
+export { type Changes, type Charter, type Charters, type Seat, seatsOf } from "./charter.js";
 export { type Abortable, Client, type Config, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";

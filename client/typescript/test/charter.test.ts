@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { provedCharters, termsUnder } from "../src/charter.js";
-import { type Block, INSURANCE_ADDRESS, parseGenesis } from "../src/index.js";
+import { type Block, INSURANCE_ADDRESS, parseGenesis, seatsOf } from "../src/index.js";
 import { vectors } from "./support.js";
 
 const { genesis: file, decrees, proof, ledger_root } = vectors("decrees");
@@ -23,6 +23,13 @@ test("the published charters decode to their decrees", () => {
   assert.deepEqual(all[4]!.changes.payouts![1], { to: INSURANCE_ADDRESS, amount: 12_500_000n });
   assert.deepEqual(all[4]!.changes.custodians, decrees[2].file.changes.custodians);
   assert.deepEqual(all[5]!.changes, { protocol: 3 });
+});
+
+test("a seat keeps its number, from the charter that adds it to the one that retires it", () => {
+  assert.deepEqual(seatsOf(genesis, { all }), [
+    { ...genesis.validators[0], from: 1, until: 6256 },
+    { name: "v1", region: "tokyo", power: 1n, key: decrees[4].file.changes.change_seats.add[0].key, from: 5256 },
+  ]);
 });
 
 test("a proof with any byte changed is refused", () => {

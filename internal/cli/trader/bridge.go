@@ -64,7 +64,7 @@ func defineCrossing(cmd *cobra.Command, level needs, walletUsage string, run fun
 		if c.view, err = c.contract.Check(ctx, s.genesis.Hash()); err != nil {
 			return err
 		}
-		if c.ledger, err = bridge.NewLedger(client.Config{Genesis: s.genesis, Endpoints: s.directory.Endpoints}); err != nil {
+		if c.ledger, err = bridge.NewLedger(client.Config{Genesis: s.genesis, Endpoints: s.directory.Endpoints, Verifier: s.verifier}); err != nil {
 			return err
 		}
 		defer c.ledger.Close()

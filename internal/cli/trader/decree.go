@@ -28,7 +28,7 @@ var errNotReady = errors.New("not_ready")
 // DecreeCommand is the operators' way to change a running network. It is here because it reaches validators as a trader does.
 func DecreeCommand() *cobra.Command {
 	return usage.Family("decree", "Change a running network, with a quorum of its operators",
-		`A decree is a file that orders a change, such as a new market, fee or protocol. One operator drafts it, operators
+		`A decree is a file that orders a change, such as a new market, fee, validator or protocol. One operator drafts it, operators
 with over two thirds of the power sign it offline, and anyone sends it. It takes effect 256 blocks
 after it commits, and cannot be taken back.`,
 		draftDecreeCommand(),
@@ -51,6 +51,7 @@ func draftDecreeCommand() *cobra.Command {
 		Example: `  halyard decree draft doge.json --list DOGE --tick 0.00001 --lot 10 --price 0.2 --open-interest-cap 1000000
   halyard decree draft fees.json --market BTC,ETH --taker-fee 0.03%
   halyard decree draft end.json --settle SOL=150
+  halyard decree draft key.json --retire ana --add ana-2.card.json
   halyard decree draft protocol-3.json --protocol 3`,
 		Args: usage.Arguments(1, 1),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
@@ -70,25 +71,30 @@ func draftDecreeCommand() *cobra.Command {
 			return err
 		}
 		d := &charter.Decree{Genesis: s.genesis.Hash(), Amends: charters.Last(), Expires: expires, Changes: amendment.Changes()}
+		d.Roll = charters.Roll(d.Amends)
 		if len(d.Changes) == 0 {
-			return fmt.Errorf("%w: say what the decree changes, as with --list, --market, --settle or --protocol", usage.Err)
+			return fmt.Errorf("%w: say what the decree changes, as with --list, --market, --settle, --add, --retire or --protocol", usage.Err)
 		}
 		if err := d.CheckSize(terms.Validators); err != nil {
 			return err
 		}
-		earliest := max(asOf.Height+1, charters[d.Amends].Height) // It may be drafted while that charter is pending.
-		if err := charters.Admit(d, d.Genesis, earliest, asOf.Time); err != nil {
+		if err := admitOnceDue(charters, d, asOf); err != nil {
 			return err
 		}
 		if err := writeDecree(args[0], d); err != nil {
 			return err
 		}
-		view := s.viewDecree(d, terms)
+		view := s.viewDecree(d, terms, terms.Validators)
 		return s.report(view, "%v\nWrote %s. Each operator signs it with `halyard decree sign %[2]s --key operator.key`.", view, args[0])
 	})
 	changes.define(cmd.Flags())
 	cmd.Flags().DurationVar(&life, "expires-in", 7*24*time.Hour, "how long it may be sent for")
 	return cmd
+}
+
+// admitOnceDue is Admit for the first block that could take d, since it may be drafted while a charter is pending.
+func admitOnceDue(charters charter.History, d *charter.Decree, asOf client.Block) error {
+	return charters.Admit(d, d.Genesis, max(asOf.Height+1, charters[charters.Last()].Height), asOf.Time)
 }
 
 func signDecreeCommand() *cobra.Command {
@@ -113,10 +119,10 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkSignersOffline(d); err != nil {
+	seats, operators, err := s.signersOffline(d)
+	if err != nil {
 		return err
 	}
-	operators := s.genesis.Upgrade.Operators
 	if !slices.Contains(operators, signature.KeyOf(key)) {
 		return fmt.Errorf("%w: %v is not an operator's key on %s", errKey, signature.KeyOf(key), s.genesis.ChainID)
 	}
@@ -128,17 +134,27 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	if err := writeDecree(args[0], d); err != nil {
 		return err
 	}
-	view := s.viewDecree(d, nil)
+	view := s.viewDecree(d, nil, seats)
 	return s.report(view, "%v\nAdded your signature to %s.", view, args[0])
 }
 
-// checkSignersOffline loads the operators' keys from beside the genesis, and refuses a signature that is not theirs.
-func (s *session) checkSignersOffline(d *charter.Decree) error {
-	if _, err := config.LoadUpgrade(s.genesisDir, s.genesis); err != nil {
-		return err
+// signersOffline gives the seats that may sign d, and their operators' keys, and refuses a signature that is not theirs.
+// They come from beside the genesis or, once the validators have changed, from the decree's own roll. A retired seat has no key.
+func (s *session) signersOffline(d *charter.Decree) (seats genesis.Validators, operators []unit.Key, err error) {
+	for _, signer := range d.Roll {
+		if signer.Power == 0 {
+			signer.OperatorKey = unit.Key{}
+		}
+		seats, operators = append(seats, genesis.Validator{Name: signer.Name, Power: signer.Power}), append(operators, signer.OperatorKey)
 	}
-	_, err := d.SignedPower(s.genesis, s.genesis.Upgrade.Operators)
-	return err
+	if len(d.Roll) == 0 {
+		if _, err := config.LoadUpgrade(s.genesisDir, s.genesis); err != nil {
+			return nil, nil, err
+		}
+		seats, operators = s.genesis.Validators, s.genesis.Upgrade.Operators
+	}
+	_, err = d.SignedPower(&genesis.Genesis{ChainID: s.genesis.ChainID, Validators: seats}, operators)
+	return seats, operators, err
 }
 
 func showDecree(ctx context.Context, s *session, args []string) error {
@@ -146,9 +162,11 @@ func showDecree(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	view := s.viewDecree(d, nil)
+	var view *decreeView
 	if s.client == nil {
-		err = s.checkSignersOffline(d)
+		var seats genesis.Validators
+		seats, _, err = s.signersOffline(d)
+		view = s.viewDecree(d, nil, seats)
 	} else {
 		view, err = s.reviewDecree(ctx, d)
 	}
@@ -164,38 +182,59 @@ func sendDecreeCommand() *cobra.Command {
 		Use: "send FILE...", Short: "Enact a decree that a quorum has signed",
 		Long: `Send a decree, and say at which height it takes effect. This needs no key and no account. Several files
 must be copies of one decree, whose signatures are then added up. A new protocol is sent only
-if validators with five sixths of the power are voting and have it.`,
+if validators with five sixths of the power are voting and have it, and a change of validators only if
+those that stay and vote are a quorum.`,
 		Example: "  halyard decree send protocol-3.json", Args: usage.Arguments(1, genesis.MaxValidators),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		d, err := s.readDecree(args)
 		if err != nil {
 			return err
 		}
-		view, err := s.reviewDecree(ctx, d)
+		view, err := s.clearDecree(ctx, d, withoutMargin)
 		if err != nil {
 			return err
 		}
-		if view.refusal != nil {
-			return view.refusal
+		if s.hasBridge() && view.leavingCustodian != "" {
+			return fmt.Errorf("%w: %q is a custodian, and its keys must leave the contract with its seat. Use `halyard bridge order draft --decree %s`, and send both together",
+				errBridge, view.leavingCustodian, args[0])
 		}
-		if ready := view.Readiness; ready != nil && ready.Power < ready.Safe && !withoutMargin {
-			return fmt.Errorf("%w: %v Those would stop, and few more faults would halt the chain. Wait for them, or use --without-margin", errNotReady, ready)
-		}
-		_, key, err := ed25519.GenerateKey(nil) // The sender's key proves nothing.
-		if err != nil {
-			return err
-		}
-		height, err := s.enact(ctx, d, key)
-		if err != nil {
-			return err
-		}
-		view.Begins, view.Sender = height+view.noticeBlocks, signature.KeyOf(key).Address()
-		return doneInPart(s.report(view, "%v\nEnacted at height %d.", view, height))
+		return s.sendDecree(ctx, d, view)
 	})
-	// This lets an upgrade go ahead while over a sixth of the validators are away or lying; there is no gain to measure. It is
-	// off because the network then has little room for faults. Turn it on when those will not be ready soon. See journal/decrees.md.
-	cmd.Flags().BoolVar(&withoutMargin, "without-margin", false, "send a new protocol as soon as a bare quorum has it")
+	defineWithoutMargin(cmd, &withoutMargin)
 	return cmd
+}
+
+func defineWithoutMargin(cmd *cobra.Command, value *bool) {
+	// This lets an upgrade go ahead while over a sixth of the validators are away or lying, and lets a network of one or two grow; there is
+	// no gain to measure. It is off because the network then has little room for faults. Turn it on when waiting would not help. See journal/decrees.md.
+	cmd.Flags().BoolVar(value, "without-margin", false, "send a new protocol as soon as a bare quorum has it, or seats with which the chain must wait for a newcomer")
+}
+
+// clearDecree is reviewDecree, but returns an error unless the decree should be sent now.
+func (s *session) clearDecree(ctx context.Context, d *charter.Decree, withoutMargin bool) (*decreeView, error) {
+	view, err := s.reviewDecree(ctx, d)
+	switch {
+	case err != nil:
+		return nil, err
+	case view.refusal != nil:
+		return nil, view.refusal
+	case view.risk != nil && !withoutMargin:
+		return nil, fmt.Errorf("%w. Wait for them, or use --without-margin", view.risk)
+	}
+	return view, nil
+}
+
+func (s *session) sendDecree(ctx context.Context, d *charter.Decree, view *decreeView) error {
+	_, key, err := ed25519.GenerateKey(nil) // The sender's key proves nothing.
+	if err != nil {
+		return err
+	}
+	height, err := s.enact(ctx, d, key)
+	if err != nil {
+		return err
+	}
+	view.Begins, view.Sender = height+view.noticeBlocks, signature.KeyOf(key).Address()
+	return doneInPart(s.report(view, "%v\nEnacted at height %d.", view, height))
 }
 
 // enact sends a decree through the nodes that have its protocol, and returns the height of the block that commits it.

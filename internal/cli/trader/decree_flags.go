@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -36,6 +37,8 @@ type changeFlags struct {
 	fees                    charter.FeeChanges
 	settle, pay, custodians []string
 	threshold               int
+
+	seats seatFlags
 }
 
 func (f *changeFlags) define(flags *pflag.FlagSet) {
@@ -69,8 +72,9 @@ func (f *changeFlags) define(flags *pflag.FlagSet) {
 	dollars(&f.fees.Withdrawal, "withdrawal-fee", "the `DOLLARS` that each withdrawal pays to the treasury")
 	flags.Func("fee-tiers", "all the fee tiers, each as `VOLUME:MAKER:TAKER`, with commas between them; or none", setTo(&f.fees.Tiers, parseFeeTiers))
 	flags.StringSliceVar(&f.pay, "pay", nil, "pay from the treasury to an address, or to insurance: `TO=DOLLARS`")
-	flags.StringSliceVar(&f.custodians, "custodians", nil, "replace all custodians by these public `KEYS`")
-	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half)")
+	flags.StringSliceVar(&f.custodians, "custodians", nil, "replace all custodians by these public `KEYS`, or by the "+validatorsName)
+	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half, or over two thirds of validators)")
+	f.seats.define(flags)
 	flags.StringVar(&f.file, "changes", "", "start from a JSON `FILE` that is like the \"changes\" of a decree")
 }
 
@@ -134,7 +138,7 @@ func (f *changeFlags) amendment(terms *genesis.Genesis, now, raisesFrom unit.Tim
 	}
 	a.Rules = cmp.Or(f.rules, a.Rules)
 	a.Fees = charter.FeeChanges{Withdrawal: cmp.Or(f.fees.Withdrawal, a.Fees.Withdrawal), Tiers: cmp.Or(f.fees.Tiers, a.Fees.Tiers)}
-	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.addCustodians(a)); err != nil {
+	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.seats.addTo(a, terms), f.addCustodians(a, terms)); err != nil {
 		return nil, err
 	}
 	for i := range a.Margins {
@@ -239,12 +243,17 @@ func (f *changeFlags) addPayouts(a *charter.Amendment) error {
 	return nil
 }
 
-func (f *changeFlags) addCustodians(a *charter.Amendment) error {
+func (f *changeFlags) addCustodians(a *charter.Amendment, terms *genesis.Genesis) error {
 	if f.custodians == nil && f.threshold == 0 {
-		return nil
+		return seatCustodians(a, terms, false)
 	}
 	if f.custodians == nil || f.threshold < 0 {
 		return fmt.Errorf("%w: --threshold is a positive number, and needs --custodians", usage.Err)
+	}
+	if slices.Equal(f.custodians, []string{validatorsName}) {
+		err := seatCustodians(a, terms, true)
+		a.Custodians.Threshold = cmp.Or(f.threshold, a.Custodians.Threshold)
+		return err
 	}
 	a.Custodians = charter.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: cmp.Or(f.threshold, len(f.custodians)/2+1)}
 	for i, text := range f.custodians {

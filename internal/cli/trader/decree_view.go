@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,10 +34,13 @@ type decreeView struct {
 	Readiness *readiness   `json:"readiness,omitempty"`
 	Obstacle  string       `json:"obstacle,omitempty"` // the text of refusal
 
-	reviewed     bool  // against the network
-	refusal      error // why it cannot be sent now
-	noticeBlocks unit.Height
-	notice       time.Duration // the least time that those take
+	reviewed         bool   // against the network
+	refusal          error  // why it cannot be sent now
+	risk             error  // why it takes --without-margin
+	leavingCustodian string // the name of one whose seat it retires
+	isByRoll         bool   // the signers are those that the file names
+	noticeBlocks     unit.Height
+	notice           time.Duration // the least time that those take
 }
 
 func protocolOf(d *charter.Decree) genesis.Protocol {
@@ -44,12 +48,12 @@ func protocolOf(d *charter.Decree) genesis.Protocol {
 	return t.Protocol()
 }
 
-// viewDecree is given the terms that d amends, or nil if they are not known.
-func (s *session) viewDecree(d *charter.Decree, before *genesis.Genesis) *decreeView {
-	validators, notice := s.genesis.Validators, charter.NoticeOf(&s.genesis.Rules)
+// viewDecree is given the terms that d amends, or nil if they are not known, and the seats that sign it.
+func (s *session) viewDecree(d *charter.Decree, before *genesis.Genesis, validators genesis.Validators) *decreeView {
+	notice := charter.NoticeOf(&s.genesis.Rules)
 	v := &decreeView{
 		Hash: d.Hash().String(), ChainID: s.genesis.ChainID, Amends: d.Amends, Protocol: protocolOf(d), Expires: d.Expires.Clock(),
-		Changes: d.Changes.Describe(before), Signers: []string{}, QuorumPower: validators.Quorum(),
+		Changes: d.Changes.Describe(before), Signers: []string{}, QuorumPower: validators.Quorum(), isByRoll: before == nil && len(d.Roll) > 0,
 		noticeBlocks: notice, notice: time.Duration(notice) * s.genesis.Rules.BlockInterval.Duration(),
 	}
 	for _, signed := range d.Signatures {
@@ -67,23 +71,23 @@ func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeV
 	if err != nil {
 		return nil, err
 	}
-	operators := charters.Operators(charters.Last())
-	if _, err := d.SignedPower(s.genesis, operators); err != nil {
+	amended := max(min(d.Amends, charters.Last()), charter.OfUpgrade)
+	before, operators := charters.Terms(amended), charters.Operators(amended)
+	if _, err := d.SignedPower(before, operators); err != nil {
 		return nil, err // so that nobody is shown as having signed who has not
 	}
-	v := s.viewDecree(d, charters.Terms(min(d.Amends, charters.Last())))
+	v := s.viewDecree(d, before, before.Validators)
 	v.reviewed = true
-	if v.Protocol != 0 {
-		network, err := s.client.Network(ctx)
-		if err != nil {
+	if after, invalid := d.Changes.AppliedTo(before); invalid == nil { // or else Admit says why
+		v.leavingCustodian, _ = charter.RetiredCustodian(after.Validators, before.Custodians)
+		if err := s.weighRisk(ctx, v, before.Validators, after.Validators); err != nil {
 			return nil, err
 		}
-		v.Readiness = new(readinessFor(v.Protocol, s.genesis.Validators, network))
 	}
 	if n, enacted := charters.MadeBy(d); enacted {
 		v.Begins = charters[n].Height
 	}
-	v.refusal = cmp.Or(charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time), d.CheckSignatures(s.genesis, operators))
+	v.refusal = cmp.Or(charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time), d.CheckSignatures(before, operators))
 	if v.refusal == nil && v.Readiness != nil && v.Readiness.Power < v.Readiness.Quorum {
 		v.refusal = fmt.Errorf("%w: the chain would halt. %v", errNotReady, v.Readiness)
 	}
@@ -91,6 +95,23 @@ func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeV
 		v.Obstacle = v.refusal.Error()
 	}
 	return v, nil
+}
+
+// weighRisk asks who is voting, if the decree begins a protocol or changes the seats.
+func (s *session) weighRisk(ctx context.Context, v *decreeView, before, after genesis.Validators) error {
+	if v.Protocol == 0 && slices.Equal(before, after) {
+		return nil
+	}
+	network, err := s.client.Network(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Protocol == 0 {
+		v.risk = checkSeatsVote(after, network)
+	} else if v.Readiness = new(readinessFor(v.Protocol, before, network)); v.Readiness.Power < v.Readiness.Safe {
+		v.risk = fmt.Errorf("%w: %v Those would stop, and few more faults would halt the chain", errNotReady, v.Readiness)
+	}
+	return nil
 }
 
 func (v *decreeView) String() string {
@@ -107,6 +128,9 @@ func (v *decreeView) String() string {
 		line("Expires:", "%s, unless it has been sent.", v.Expires.Format(time.RFC3339))
 	}
 	line("Signed:", "by %s: a power of %d, and it needs %d.", cmp.Or(strings.Join(v.Signers, ", "), "nobody"), v.SignedPower, v.QuorumPower)
+	if v.isByRoll {
+		line("", "That is by the seats which the file lists. Only the network can confirm them.")
+	}
 	if v.Readiness != nil {
 		line("Ready:", "%v", v.Readiness)
 	}
@@ -120,7 +144,7 @@ func (v *decreeView) sendable() string {
 	switch {
 	case v.refusal != nil:
 		return "no: " + v.Obstacle
-	case v.Readiness != nil && v.Readiness.Power < v.Readiness.Safe:
+	case v.risk != nil:
 		return "only with --without-margin."
 	}
 	return "yes."

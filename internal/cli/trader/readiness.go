@@ -29,7 +29,7 @@ func readinessFor(protocol genesis.Protocol, validators genesis.Validators, netw
 		votes := v.GetState() == "up" || v.GetState() == "lagging"
 		if votes && genesis.Protocol(v.GetNewestProtocol()) >= protocol {
 			r.Power += validators[i].Power
-		} else {
+		} else if validators[i].Power > 0 {
 			r.NotReady = append(r.NotReady, validators[i].Name)
 		}
 	}
@@ -62,7 +62,11 @@ func protocolStatusOf(g *genesis.Genesis, views []statusView) (p protocolStatus)
 	}
 	p.current, p.pending = genesis.Protocol(highest.GetProtocol()), genesis.Protocol(highest.GetPendingProtocol())
 	p.pendingHeight = highest.GetPendingHeight()
-	if next := readinessFor(p.current+1, g.Validators, network); network != nil && (next.Power > 0 || p.pending != 0) {
+	var seats genesis.Validators
+	for _, v := range network.GetValidators() {
+		seats = append(seats, genesis.Validator{Name: v.Name, Power: v.Power})
+	}
+	if next := readinessFor(p.current+1, seats, network); network != nil && (next.Power > 0 || p.pending != 0) {
 		p.next = &next
 	}
 	return p

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
@@ -89,6 +90,14 @@ func (c *Card) Verify(chainID string) error {
 // validator is the card's entry in a genesis.
 func (c *Card) validator(power int64) genesis.Validator {
 	return genesis.Validator{Name: c.Name, Key: c.Key, Power: power, Region: c.Region, NodeKey: c.NodeKey}
+}
+
+// Seat is the card's entry in a decree.
+func (c *Card) Seat(power int64) charter.Seat {
+	return charter.Seat{
+		Name: c.Name, Region: c.Region, Power: power, Key: c.Key, NodeKey: c.NodeKey, OperatorKey: c.OperatorKey,
+		Contact: genesis.Contact{Consensus: c.Peer.Consensus, Control: c.Peer.Control, Orders: c.Peer.Orders, API: c.API},
+	}
 }
 
 // ReadCard reads a card, and does not verify it.

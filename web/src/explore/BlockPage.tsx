@@ -1,3 +1,4 @@
+import { seatsOf } from "@halyard-exchange/client";
 import { useState } from "react";
 import { narrow, ONCE, usePoll } from "../data/poll";
 import { link } from "../data/route";
@@ -14,6 +15,7 @@ export function BlockPage({ height }: { height: number }) {
   const [shown, setShown] = useState(PAGE_OF_FILLS);
   const proved = usePoll(ONCE, (client, options) => client.block(height, options), [height]);
   const claimed = usePoll(ONCE, (client, options) => client.query.getBlock({ height: BigInt(height) }, options), [height]);
+  const charters = usePoll(ONCE, (client, options) => client.charters(options), []);
   const block = proved.data;
   const header = block?.header;
   return (
@@ -32,9 +34,12 @@ export function BlockPage({ height }: { height: number }) {
             <Fact label="Commit" tone="good">
               ✓ Verified by this browser: over two thirds of the validators signed it
             </Fact>
+            {client.isOutlived(block.height) && (
+              <Fact label="Signers">Many have retired since, and their keys could have forged this block</Fact>
+            )}
             <Fact label="Time">{dateTime(block.time)}</Fact>
             <Fact label="Proposer" hint="The validator's word">
-              {genesis.validators[claimed.data?.block?.proposer ?? -1]?.name}
+              {seatsOf(genesis, charters.data ?? { all: [] })[claimed.data?.block?.proposer ?? -1]?.name}
             </Fact>
             {!header && <Fact label="Contents">Empty: it raised the height and did nothing else</Fact>}
             {header?.reset && <Fact label="Book reset">Every order from before this block is gone</Fact>}

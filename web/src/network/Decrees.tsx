@@ -1,11 +1,10 @@
-import { type Changes, formatMicros, INSURANCE_ADDRESS, type Margins } from "@halyard-exchange/client";
-import { narrow, SLOW, usePoll } from "../data/poll";
+import { type Changes, type Charters, formatMicros, INSURANCE_ADDRESS, type Margins } from "@halyard-exchange/client";
+import { type Answer, narrow } from "../data/poll";
 import { fixed } from "../parts/format";
 import { Table } from "../parts/Table";
 
 /** Every decree that has committed, newest first. A block proves all that this shows. */
-export function Decrees() {
-  const charters = usePoll(SLOW, (client, options) => client.charters(options), []);
+export function Decrees({ charters }: { charters: Answer<Charters> }) {
   const next = (charters.data?.asOf.height ?? 0) + 1;
   return (
     <section className="card">
@@ -65,6 +64,7 @@ function sentencesOf({
   custodians,
   withdrawalFee,
   feeTiers,
+  seats,
 }: Changes): string[] {
   const from = (time: number) => (time ? `, from ${new Date(time / 1000).toLocaleString()}` : "");
   return [
@@ -75,6 +75,8 @@ function sentencesOf({
     rules && settingsOf("The", rules),
     settlements?.map(({ name, price }) => `${name} is settled at ${dollars(price)}.`),
     payouts?.map(({ to, amount }) => `The treasury pays ${dollars(amount)} to ${to === INSURANCE_ADDRESS ? "insurance" : to}.`),
+    seats?.retire.map((name) => `Validator ${name} retires.`),
+    seats?.add.map(({ name, power }) => `Validator ${name} takes a new seat, with a power of ${power}.`),
     custodians && [
       `A deposit needs ${custodians.threshold} of ${custodians.keys.length} custodians, who replace the earlier ones.`,
     ],

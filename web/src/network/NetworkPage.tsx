@@ -1,11 +1,12 @@
 import type { api } from "@halyard-exchange/client";
-import { STEADY, usePoll } from "../data/poll";
+import { SLOW, STEADY, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { Fact, Facts } from "../parts/Facts";
 import { clock, fixed, words } from "../parts/format";
 import { Pending, Table } from "../parts/Table";
 import { Decrees } from "./Decrees";
+import { Seats } from "./Seats";
 
 const LISTED_BLOCKS = 10;
 const LEAST_SCALE_MS = 1000;
@@ -13,6 +14,7 @@ const LEAST_SCALE_MS = 1000;
 export function NetworkPage() {
   const { genesis } = useSession();
   const network = usePoll(STEADY, (client, options) => client.query.getNetwork({}, options), []);
+  const charters = usePoll(SLOW, (client, options) => client.charters(options), []);
   const { data } = network;
   return (
     <main className="page">
@@ -21,12 +23,13 @@ export function NetworkPage() {
         <div className={network.problem ? "sections stale" : "sections"}>
           <Summary network={data} />
           <Regions network={data} />
-          <Blocks blocks={data.blocks} />
+          <Blocks network={data} />
         </div>
       ) : (
         <Pending answer={network} what="the network" />
       )}
-      <Decrees />
+      <Seats charters={charters} />
+      <Decrees charters={charters} />
       <section className="card prose">
         <h2>What this browser trusts</h2>
         <p>
@@ -43,9 +46,12 @@ export function NetworkPage() {
   );
 }
 
+/** Seats that are retired, or still to come, have no power. */
+const sitting = (network: api.GetNetworkResponse) => network.validators.filter((v) => v.power > 0n);
+
 function Summary({ network }: { network: api.GetNetworkResponse }) {
-  const { validators } = network;
-  const name = (index: number) => validators[index]?.name ?? index;
+  const validators = sitting(network);
+  const name = (index: number) => network.validators[index]?.name ?? index;
   const count = (test: (v: api.NetworkValidator) => boolean) => validators.filter(test).length;
   const differing = count((v) => v.book === "differs");
   const liars = count((v) => v.caughtLying);
@@ -82,12 +88,12 @@ function Summary({ network }: { network: api.GetNetworkResponse }) {
 }
 
 function Regions({ network }: { network: api.GetNetworkResponse }) {
-  const regions = [...new Set(network.validators.map((v) => v.region))];
+  const regions = [...new Set(sitting(network).map((v) => v.region))];
   return regions.map((region) => (
     <section key={region} className="card">
       <h2>{region || (regions.length > 1 ? "No region given" : "Validators")}</h2>
       <ul className="validators">
-        {network.validators
+        {sitting(network)
           .filter((v) => v.region === region)
           .map((v) => (
             <Validator key={v.index} v={v} network={network} />
@@ -115,8 +121,7 @@ function Validator({ v, network }: { v: api.NetworkValidator; network: api.GetNe
   );
 }
 
-function Blocks({ blocks }: { blocks: api.Block[] }) {
-  const { genesis } = useSession();
+function Blocks({ network: { blocks, validators } }: { network: api.GetNetworkResponse }) {
   const timed = blocks.slice(1).map((block, i) => ({ block, ms: Math.max(0, Number(block.time - blocks[i]!.time) / 1000) }));
   const longest = Math.max(1, ...timed.map(({ ms }) => ms));
   return (
@@ -145,7 +150,7 @@ function Blocks({ blocks }: { blocks: api.Block[] }) {
             <td className="left">
               <a href={link.block(block.height)}>{fixed(block.height)}</a>
             </td>
-            <td className="left">{genesis.validators[block.proposer]?.name}</td>
+            <td className="left">{validators[block.proposer]?.name}</td>
             <td>{clock(block.time)}</td>
             <td>{fixed(ms)} ms</td>
             <td>{fixed(block.fills)}</td>

@@ -1,0 +1,26 @@
+package bridge
+
+import (
+	"context"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+// watchSigners finds out whether a decree has changed the custodians and no order the signers, or the other way round.
+// A program knows only its own keys for a pair, so it compares the lengths of the two lists and its own place in each.
+func (p *program) watchSigners(ctx context.Context) error {
+	s := p.chain.Load()
+	if s == nil {
+		return nil
+	}
+	terms, err := p.ledger.Terms(ctx)
+	if err != nil {
+		return err
+	}
+	custodians := terms.Custodians.Keys
+	onLedger, inContract := slices.Index(custodians, signature.KeyOf(p.Key)), s.committee.Seat(contract.Signer.HotKey, p.HotKey.Address())
+	p.metrics.outOfStep.Set(oneIf(len(custodians) != len(s.committee.Signers) || onLedger != inContract))
+	return nil
+}
