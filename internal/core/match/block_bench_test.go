@@ -24,6 +24,13 @@ var halfAMillion = []string{
 	"cross_share = 0.6", "cross_share = 0.8", "taker_size = 1.0", "taker_size = 2.0",
 }
 
+// quarterOfAFall gives each block a quarter of a second of the falls in crash-day.toml.
+var quarterOfAFall = append([]string{
+	"post_only = 0.46, limit = 0.04, ioc = 0.013, reduce_only = 0.002, cancel = 0.485",
+	"post_only = 0.44, limit = 0.04, ioc = 0.06, reduce_only = 0.01, cancel = 0.45",
+	"cross_share = 0.6", "cross_share = 0.8", "taker_size = 1.0", "taker_size = 2.0",
+}, quarterOfThePeak...)
+
 // BenchmarkPhases times each phase of a block that a voter matches. In a CPU profile, the
 // blocks that count have the label phase. It needs about 4 GiB:
 //
@@ -31,6 +38,7 @@ var halfAMillion = []string{
 func BenchmarkPhases(b *testing.B) {
 	go collector.Pace(b.Context(), 16<<30, slog.New(slog.DiscardHandler)) // as in a validator
 	b.Run("peak", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quarterOfThePeak...).open(b, false)) })
+	b.Run("fall", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quarterOfAFall...).open(b, false)) })
 	b.Run("half-a-million", func(b *testing.B) { benchmarkPhases(b, newFloor(b, halfAMillion...).open(b, false)) })
 }
 
