@@ -87,6 +87,9 @@ func LeafOf[P interface{ Append([]byte) []byte }](item P, scratch *[]byte) unit.
 	return unit.Sum(*scratch)
 }
 
+// ItemIn is the encoding of the item for which LeafOf has last used scratch.
+func ItemIn(scratch []byte) []byte { return scratch[1:] }
+
 // Len is the number of leaves.
 func (t Tree) Len() int { return t.leaves }
 

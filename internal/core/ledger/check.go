@@ -127,6 +127,7 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 	if err := d.replayOpening(&b.Body); err != nil {
 		return nil, err
 	}
+	d.BeginSurvey()
 	d.reserveTrades(len(b.Body.Matches), len(b.Body.Orders)) // both have been decoded, so neither is a mere claim
 	if err := d.replayMatches(b.Body.Orders, b.Body.Matches); err != nil {
 		return nil, err

@@ -48,6 +48,7 @@ type buffers struct {
 	steps     []step
 	forecasts []forecast // by demandIndex
 
+	encodedStatements            [shard.Count][]byte
 	encodedTerms, encodedEndings [shard.Count][]byte // see digestsOf
 
 	scratch

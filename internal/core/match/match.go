@@ -65,7 +65,8 @@ type Result struct {
 	Terms      []Terms       // of each outcome, by its sequence
 	Depth      []block.Level // the levels that differ from the block before
 
-	EncodedTerms []byte // what AppendTerms gives for those two; nil in protocol 1
+	EncodedStatements []byte // as a list
+	EncodedTerms      []byte // what AppendTerms gives for Terms and Depth; nil in protocol 1
 }
 
 // Matcher holds the book and matches blocks against it.
@@ -130,6 +131,13 @@ func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	r := m.begin(state, in)
 	r.play(in)
 	return r.finish()
+}
+
+// Tidy does the part of the last match that its Result does not depend on. The next Stack or Commit would
+// otherwise do that, while somebody waits. It changes nothing but speed.
+func (m *Matcher) Tidy() {
+	defer runtime.KeepAlive(m) // see package book
+	m.book.FileExpiries()
 }
 
 // Commit makes the oldest outstanding block final. One stacked on it stays outstanding.

@@ -114,6 +114,7 @@ func (r *run) expireAndCancel(in Input) {
 
 // placeOrders lets the block's new orders rest or trade.
 func (r *run) placeOrders() {
+	r.draft.BeginSurvey() // Until now the desks have kept every core busy.
 	r.placer.placeReplacedExits()
 	r.exits.settleExits()
 	r.triggers.keepRoomFor(book.Falling, book.Rising, book.Scheduled)
@@ -152,17 +153,18 @@ func (r *run) closeBlock() {
 
 // finish sums up the block. Its parts write nothing that another reads, except for the digests.
 func (r *run) finish() *Result {
+	r.book.LinkPostponed()
 	var result Result
 	var statements block.List
 	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
-	listOutcomes := sync.OnceFunc(func() { result.Statements, result.Terms, statements = r.statements() })
+	listOutcomes := sync.OnceFunc(func() { statements = r.statements(&result) })
 	// This does itself whatever the crew has not begun, so a crew of one does not wait for ever.
 	digests := func() block.BookDigests {
 		listOutcomes()
 		listDepth()
 		return r.digestsOf(&result)
 	}
-	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, r.book.FileExpiries, listDepth, listOutcomes)
+	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, listOutcomes, listDepth)
 	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
 	return &result
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// statements groups the outcomes by account, in one allocation, lists their terms
+// statements groups a result's outcomes by account, in one allocation, lists their terms
 // in the same order, and empties the desks. The shards are ranges of addresses,
 // so each desk writes and hashes its own stretch of the lists.
-func (r *run) statements() ([]block.Statement, []Terms, block.List) {
+func (r *run) statements(result *Result) block.List {
 	var accountsBefore, outcomesBefore [shard.Count + 1]int
 	for i := range r.desks {
 		d := &r.desks[i]
@@ -29,12 +29,17 @@ func (r *run) statements() ([]block.Statement, []Terms, block.List) {
 	r.crew.Each(shard.Count, func(i int) {
 		d := &r.desks[i]
 		d.state(statements[accountsBefore[i]:], outcomes, terms, uint32(outcomesBefore[i]))
+		encoded := r.encodedStatements[i][:0]
 		for j := accountsBefore[i]; j < accountsBefore[i+1]; j++ {
 			hashes[j] = merkle.LeafOf(&statements[j], &d.evidence)
+			encoded = append(encoded, merkle.ItemIn(d.evidence)...)
 		}
+		r.encodedStatements[i] = encoded
 		d.empty()
 	})
-	return statements, terms, block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
+	result.Statements, result.Terms = statements, terms
+	result.EncodedStatements = joinList(accounts, r.encodedStatements[:])
+	return block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
 }
 
 // state writes a desk's statements, and their outcomes and terms from first on.

@@ -152,9 +152,9 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	}
 	d.timing.matched(took)
 	d.Lanes.Spread(head.State.Cut(), q.Cut)
-	d.Rehearse(d.proposer, head.State, matched.Result)
 	d.noteWitnessed(matched.Header.Hash())
 	q.answer(matched, nil)
+	d.Replica.Tidy()
 	if took >= longMatch {
 		d.prepareNext(ctx, turns, voter.Head{Height: q.Height, State: matched.State})
 	}
@@ -236,6 +236,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	resumeGossip()
 	took := time.Since(began)
 	if err == nil {
+		d.Rehearse(d.proposer, head.State, matched.Result) // The check runs while the outcomes are written.
 		err = d.SaveOutcomes(matched)
 	}
 	if err := errors.Join(err, awaitSaved()); err != nil {

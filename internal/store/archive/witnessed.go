@@ -139,7 +139,10 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 	if rest == nil {
 		rest = book.appendRest(nil)
 	}
-	statements := book.bytes()
+	statements := append(wire.AppendUint(nil, c.height), matched.EncodedStatements...)
+	if matched.EncodedStatements == nil {
+		statements = book.bytes()
+	}
 	var stowed stowedBook
 	err := a.bookStore.write(func(b *batch) {
 		stowed = stowedBook{b.stow(c.key(), statements), b.stow(c.key(), rest)}

@@ -30,13 +30,6 @@ type writer struct {
 	failure  error // After one, nothing more is written: what a failed sync has dropped, a later one would not report.
 }
 
-func newEncoder() *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, // fails only for a bad option
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(512<<10),
-		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
-	return encoder
-}
-
 // Append adds a value and returns the reference to it, which must not be made durable before Sync has returned.
 func (s *Set) Append(key []byte, position uint64, value []byte) (reference []byte, err error) {
 	if len(value) > MaxValueBytes {
@@ -50,7 +43,7 @@ func (s *Set) Append(key []byte, position uint64, value []byte) (reference []byt
 		}
 		s.frame = wire.AppendBytes(s.frame[:0], key)
 		start := len(s.frame)
-		s.frame = s.encoder().EncodeAll(value, s.frame)
+		s.frame = s.appendCompressed(s.frame, value)
 		compressed := s.frame[start:]
 		reference = ref{s.open.id, s.open.size + int64(start), uint32(len(compressed)), uint32(len(value)), digestOf(compressed)}.encode()
 		span := Span{min(s.open.span.Low, position), max(s.open.span.High, position)}
