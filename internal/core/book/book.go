@@ -176,6 +176,12 @@ func (b *Book) Order(h Handle) (Order, *Account) {
 	return rec.Order, b.owner(rec.account)
 }
 
+// Offer is the price of a resting order, and what is left of it. Unlike Order, it does not look for the owner.
+func (b *Book) Offer(h Handle) (unit.Ticks, unit.Lots) {
+	rec := b.orders.at(ref(h))
+	return rec.Price, rec.Left
+}
+
 // Add rests an order behind all others at its price. It is Stage and then Arrive.
 func (b *Book) Add(a *Account, o Order, evidence Evidence) {
 	staged := b.Stage(a, o, evidence)

@@ -37,7 +37,10 @@ type idRun struct {
 	entries []entry
 }
 
-const runLength = 128
+const (
+	runLength    = 128
+	searchStride = 4 // entries to a cache line
+)
 
 // run returns the run to which id belongs, and its place among the runs.
 func (l *idList) run(id unit.ID) (*[]entry, int) {
@@ -65,13 +68,12 @@ func search(run []entry, id unit.ID) (int, bool) {
 		return n - 1, true
 	}
 	// The orders of one envelope have neighbouring IDs, so the guess can be far out. Strides of a cache line come first.
-	const stride = 4
 	i := guess(run, id)
-	for i+stride < len(run) && run[i+stride].id <= id {
-		i += stride
+	for i+searchStride < len(run) && run[i+searchStride].id <= id {
+		i += searchStride
 	}
-	for i >= stride && run[i-stride].id >= id {
-		i -= stride
+	for i >= searchStride && run[i-searchStride].id >= id {
+		i -= searchStride
 	}
 	for run[i].id < id {
 		i++

@@ -3,6 +3,7 @@ package book
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -274,4 +275,33 @@ func (s *section) prefetchRooms(rooms []ref, length uint16) {
 		sum += touchBytes(s.view.bytes(r, length))
 	}
 	s.prefetched += sum
+}
+
+// PlanAccount adds to a plan what a new order in that market reads of its account.
+func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) {
+	prefetch.Add(plan, &b.sectionOf(a.slot).slots[a.slot/shard.Count])
+	prefetch.Add(plan, a)
+	if i, found := a.totals.find(market); found {
+		prefetch.Add(plan, &a.totals.sides[i])
+	}
+}
+
+// PlanRemoval adds to a plan what filling or removing an order reads. Within ByShard it must be of the caller's shard.
+func (b *Book) PlanRemoval(plan *prefetch.Plan, h Handle) {
+	rec := b.orders.at(ref(h))
+	a := b.owner(rec.account)
+	prefetch.Add(plan, rec)
+	b.PlanAccount(plan, a, rec.Market)
+	if rec.level != 0 {
+		prefetch.Add(plan, b.levels.at(rec.level))
+	}
+	const recentRuns = 2
+	prefetch.AddSlice(plan, a.ids.older[max(len(a.ids.older)-recentRuns, 0):])
+	at, _ := a.ids.run(rec.ID)
+	run := *at
+	guessed := guess(run, rec.ID)
+	found, _ := search(run, rec.ID)
+	prefetch.Add(plan, &run[0])
+	prefetch.Add(plan, &run[len(run)-1])
+	prefetch.AddSlice(plan, run[max(min(guessed, found)-searchStride, 0):min(max(guessed, found)+searchStride+1, len(run))])
 }

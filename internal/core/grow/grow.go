@@ -1,16 +1,29 @@
 // Package grow appends to lists that one block can make many times longer.
 package grow
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+)
 
 // Append is append, but doubles a full slice. Left to append, a long one grows
 // by a quarter, and is copied four times as much.
+//
+// It also asks for the room of later items. A block appends to more lists in turn than the processor follows by itself.
 func Append[T any](s []T, item T) []T {
 	if len(s) == cap(s) {
 		s = slices.Grow(s, len(s))
 	}
+	if later := len(s) + 1 + bytesAhead/max(int(unsafe.Sizeof(item)), 1); later < cap(s) {
+		prefetch.Of(&s[:cap(s)][later])
+	}
 	return append(s, item)
 }
+
+// bytesAhead is about how far on that room is.
+const bytesAhead = 128
 
 // maxReused is the most items for which Reuse keeps room.
 const maxReused = 1 << 15

@@ -109,13 +109,22 @@ func (a *Account) setPosition(p margin.Position) {
 	case found:
 		a.positions[i] = p
 	case !blank:
-		a.setPositions(slices.Insert(a.positions, i, p))
+		a.positions = slices.Insert(a.positions, i, p)
+		a.held |= 1 << p.Market // which is no bit beyond heldBits
 	}
 }
 
-func (a *Account) clone() *Account {
+func (a *Account) clone() *Account { return a.cloneWithRoom(0) }
+
+// cloneWithRoom leaves room for so many more positions.
+func (a *Account) cloneWithRoom(room int) *Account {
 	c := *a
-	c.positions, c.keys = slices.Clone(a.positions), slices.Clone(a.keys)
+	c.keys = slices.Clone(a.keys)
+	if room > 0 {
+		c.positions = slices.Grow(slices.Clip(a.positions), room)
+	} else {
+		c.positions = slices.Clone(a.positions)
+	}
 	return &c
 }
 

@@ -82,6 +82,7 @@ type Draft struct {
 	// These change nothing but speed: see prefetch.go and ExpectTraders.
 	tradersPerShard int
 	replayTickets   []*Ticket // of the first orders of the body that a voter is checking
+	hints           []*Ticket // see hintsForShadow
 	prefetched      uint64
 }
 

@@ -8,6 +8,7 @@ package ledger
 import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -135,8 +136,24 @@ type Expected struct {
 	ID     unit.ID
 }
 
-// PrefetchRecords prepares for ExpectFill, and may be called wherever that may.
-func (d *Draft) PrefetchRecords(orders []Expected) (sum uint64) {
+// PrefetchFills prepares for ExpectFill, and may be called wherever that may.
+func (d *Draft) PrefetchFills(orders []Expected) uint64 {
+	for _, o := range orders {
+		prefetch.Of(o.Trader)
+	}
+	for _, o := range orders {
+		prefetch.Of(o.Trader.account)
+	}
+	for _, o := range orders {
+		if !o.Trader.isCopy {
+			prefetch.Slice(o.Trader.account.positions)
+		}
+	}
+	return d.prefetchRecords(orders)
+}
+
+// prefetchRecords prepares for making the orders' Tickets.
+func (d *Draft) prefetchRecords(orders []Expected) (sum uint64) {
 	var room [ahead]orderKey
 	for first := 0; first < len(orders); first += ahead {
 		keys := room[:0]
@@ -150,33 +167,114 @@ func (d *Draft) PrefetchRecords(orders []Expected) (sum uint64) {
 	return sum
 }
 
+// Plan adds to a plan what a trade of k's order reads of the ledger.
+func (k *Ticket) Plan(plan *prefetch.Plan, market unit.Market) {
+	a := k.trader.account
+	prefetch.Add(plan, k)
+	prefetch.Add(plan, k.trader)
+	prefetch.Add(plan, a)
+	prefetch.AddSlice(plan, a.touchedByFill(market))
+}
+
+// touchedByFill is the position in that market, or else those that must make room for it.
+func (a *Account) touchedByFill(market unit.Market) []margin.Position {
+	i, isHeld := a.find(market)
+	if isHeld {
+		return a.positions[i : i+1]
+	}
+	return a.positions[i:cap(a.positions)]
+}
+
+// PrefetchTraders prepares for reading all the positions of some Traders, of which any may be nil.
+func PrefetchTraders(traders []*Trader) {
+	for _, t := range traders {
+		if t != nil {
+			prefetch.Of(t)
+		}
+	}
+	for _, t := range traders {
+		if t != nil {
+			prefetch.Of(t.account)
+		}
+	}
+	for _, t := range traders {
+		if t != nil {
+			prefetch.Slice(t.account.positions)
+		}
+	}
+}
+
 // prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
 func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
-	if len(d.replayTickets) > len(d.body.Orders)+1 || len(d.replayTickets) >= len(orders) {
+	first := len(d.replayTickets)
+	if first > len(d.body.Orders)+1 || first >= len(orders) {
 		return
 	}
-	orders = orders[len(d.replayTickets):]
-	orders = orders[:min(len(orders), ahead)]
+	orders = orders[first:min(len(orders), first+ahead)]
+	var room [ahead]*Ticket
+	tickets := room[:len(orders)]
+	copy(tickets, d.hints[min(first, len(d.hints)):])
+	prefetchHinted(orders, tickets)
+	for i := range orders {
+		if !tickets[i].isOf(d, &orders[i]) {
+			tickets[i] = nil
+		}
+	}
+	d.findTickets(orders, tickets)
+	for _, k := range tickets {
+		d.replayTickets = grow.Append(d.replayTickets, k)
+	}
+}
+
+// prefetchHinted prepares for the trades of some orders, as far as their Tickets are not nil.
+func prefetchHinted(orders []envelope.Excerpt, tickets []*Ticket) {
+	for i, k := range tickets {
+		if k != nil {
+			prefetch.Of(k)
+			prefetch.Of(&orders[i])
+		}
+	}
+	for i, k := range tickets {
+		if k != nil {
+			prefetch.Of(k.trader)
+			prefetch.Slice(orders[i].Path)
+		}
+	}
+	for _, k := range tickets {
+		if k != nil {
+			prefetch.Of(k.trader.account)
+		}
+	}
+	for i, k := range tickets {
+		if k != nil {
+			prefetch.Slice(k.trader.account.touchedByFill(orders[i].Action.Order.Market))
+		}
+	}
+}
+
+// findTickets sets those that are nil, unless the order has no account.
+func (d *Draft) findTickets(orders []envelope.Excerpt, tickets []*Ticket) {
 	unknown, expected := make([]unit.Address, 0, ahead), make([]Expected, 0, ahead)
 	for i := range orders {
-		if account := orders[i].Account; d.traders[shard.Of(account)][account] == nil {
+		if account := orders[i].Account; tickets[i] == nil && d.traders[shard.Of(account)][account] == nil {
 			unknown = append(unknown, account)
 		}
 	}
 	d.prefetched += d.PrefetchAccounts(unknown)
 	var traders [ahead]*Trader
 	for i := range orders {
+		if tickets[i] != nil {
+			continue
+		}
 		if traders[i] = d.Trader(orders[i].Account); traders[i] != nil {
 			expected = append(expected, Expected{traders[i], orders[i].ID()})
 		}
 	}
-	d.prefetched += d.PrefetchRecords(expected)
+	d.prefetched += d.prefetchRecords(expected)
 	for i, t := range traders[:len(orders)] {
-		var ticket *Ticket
 		if t != nil {
-			ticket = t.ticket(orders[i].ID())
+			tickets[i] = t.ticket(orders[i].ID())
 		}
-		d.replayTickets = grow.Append(d.replayTickets, ticket)
 	}
 }
 

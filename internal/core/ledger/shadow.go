@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -21,7 +22,10 @@ const tradesPerOffer = 128
 
 // A shadow checks a block while another Draft makes it. It knows the parent and the body, and nothing else.
 type shadow struct {
-	offeredMatches int // belongs to the other Draft's goroutine
+	// These belong to the other Draft's goroutine.
+	offeredMatches int
+	isWaiting      bool      // for its first trades, so that ExpectFill may use its Draft
+	hints          []*Ticket // for each order that has been offered, its own Ticket, or nil
 
 	mu      sync.Mutex
 	pending func() error // the next stretch of steps, or nil; a later offer covers an earlier one
@@ -57,6 +61,15 @@ func appendOpening(b []byte, body *block.Body) []byte {
 	return opening.Append(b)
 }
 
+// AwaitShadow waits until the shadow, if there is one, has opened the block, so that ExpectFill can prepare it too.
+// It changes nothing but speed.
+func (d *Draft) AwaitShadow() {
+	if s := d.shadow; s != nil && !d.settling() { // A settlement has a long opening, and no trade.
+		s.idle.Wait()
+		s.isWaiting = s.err == nil
+	}
+}
+
 // Confirm says that no trade so far will be rolled back, so that the shadow, if there is one, may check them.
 func (d *Draft) Confirm() {
 	s := d.shadow
@@ -66,7 +79,9 @@ func (d *Draft) Confirm() {
 	orders, matches := d.body.Orders, d.body.Matches // The Draft only appends to these.
 	s.offeredMatches = len(matches)
 	expected := cap(matches)
+	hints := d.hintsForShadow()
 	s.offer(func() error {
+		s.draft.hints = hints
 		s.draft.reserveTrades(expected, cap(orders))
 		return s.draft.replayTrades(orders, matches)
 	})
@@ -76,15 +91,28 @@ func (d *Draft) Confirm() {
 func (d *Draft) offerTheRest() {
 	if s := d.shadow; s != nil {
 		orders, matches := d.body.Orders, d.body.Matches
-		s.offer(func() error { return s.draft.replayMatches(orders, matches) })
+		hints := d.hintsForShadow()
+		s.offer(func() error {
+			s.draft.hints = hints
+			return s.draft.replayMatches(orders, matches)
+		})
 	}
+}
+
+// hintsForShadow spares the shadow the search for the Tickets of the body's orders. It uses none without checking whose it is.
+func (d *Draft) hintsForShadow() []*Ticket {
+	s := d.shadow
+	for _, r := range d.records[len(s.hints):] {
+		s.hints = grow.Append(s.hints, r.twin)
+	}
+	return s.hints
 }
 
 // offer never waits. No goroutine outlives the steps that were offered, so a Draft can simply be dropped.
 func (s *shadow) offer(steps func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pending = steps
+	s.pending, s.isWaiting = steps, false
 	if !s.busy {
 		s.busy = true
 		s.idle.Go(s.work)

@@ -17,7 +17,8 @@ type Ticket struct {
 	traderOrder
 	stored   orderRecord // what the table has for that ID, if isStored
 	isStored bool
-	index    uint32 // of its order in the body, or notInBlock
+	index    uint32  // of its order in the body, or notInBlock
+	twin     *Ticket // the same order's in the shadow, or nil
 }
 
 type traderOrder struct {
@@ -42,12 +43,27 @@ type Order struct {
 }
 
 // ExpectFill does now what an order's first trade would otherwise do on the one goroutine that trades: it makes
-// the order's Ticket, and copies its account. It changes nothing but speed. The account's shard may call it, but only after Fold.
-func (t *Trader) ExpectFill(id unit.ID) *Ticket {
-	if !t.owned && t.spare == nil {
-		t.spare = t.account.clone()
+// the order's Ticket, and copies its account. After AwaitShadow it has the shadow do the same, while the account is in the cache.
+// It changes nothing but speed. The account's shard may call it, but only after Fold.
+func (t *Trader) ExpectFill(id unit.ID, market unit.Market) *Ticket {
+	if _, isHeld := t.account.find(market); isHeld {
+		t.copyAccount(0)
+	} else {
+		t.copyAccount(1)
 	}
-	return t.ticket(id)
+	k := t.ticket(id)
+	if s := t.draft.shadow; s != nil && s.isWaiting && t.before != nil {
+		if t.twin == nil {
+			t.twin = s.draft.traderOf(addressedAccount{t.address, t.before})
+		}
+		k.twin = t.twin.ExpectFill(id, market)
+	}
+	return k
+}
+
+// isOf reports whether k, which may be nil, is the Ticket that d has for an order.
+func (k *Ticket) isOf(d *Draft, x *envelope.Excerpt) bool {
+	return k != nil && k.trader.draft == d && k.trader.address == x.Account && k.id == x.ID()
 }
 
 // ticket finds or makes one. The table gains no record between Fold and Seal, so it is searched only once.

@@ -37,10 +37,10 @@ func (d *Draft) TradeRoom() int {
 	return max(min(byCount, byBytes), 0)
 }
 
-// ExpectTrades makes room for about that many trades by that many takers. It changes nothing but speed.
-func (d *Draft) ExpectTrades(trades, takers int) {
-	trades = min(trades+trades/4, MaxTrades)
-	d.reserveTrades(trades, trades+min(takers, trades))
+// ExpectTrades makes room for the trades of about so many makers and takers. It changes nothing but speed.
+func (d *Draft) ExpectTrades(makers, takers int) {
+	orders := min(makers+makers/4+takers, 2*MaxTrades)
+	d.reserveTrades(min(orders, MaxTrades), orders) // Nearly every trade ends one of its orders.
 }
 
 func (d *Draft) reserveTrades(trades, orders int) {

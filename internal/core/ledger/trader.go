@@ -25,8 +25,9 @@ type Trader struct {
 	draft   *Draft
 	address unit.Address
 	account *Account
-	owned   bool     // account is this Draft's own copy
-	spare   *Account // a copy that edit may take, or nil; see ExpectFill
+	owned   bool     // this Draft may have changed account
+	isCopy  bool     // account is this Draft's own copy, changed or not
+	twin    *Trader  // the same account in the shadow, or nil; see ExpectFill
 	before  *Account // as the block found it, or nil if the block has opened it
 	standing
 
@@ -188,13 +189,18 @@ func messageRate(equity unit.Micros, rules *genesis.Rules) int {
 // edit returns the account for changing. The caller keeps standing up to date.
 func (t *Trader) edit() *Account {
 	if !t.owned {
-		if t.spare == nil {
-			t.spare = t.account.clone()
-		}
-		t.account, t.owned, t.spare = t.spare, true, nil
+		t.copyAccount(0)
+		t.owned = true
 		t.draft.edited = append(t.draft.edited, t)
 	}
 	return t.account
+}
+
+// copyAccount gives t its own copy, with room for so many more positions, unless it has one.
+func (t *Trader) copyAccount(room int) {
+	if !t.isCopy {
+		t.account, t.isCopy = t.account.cloneWithRoom(room), true
+	}
 }
 
 // credit adds to the cross pool's balance.

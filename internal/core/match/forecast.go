@@ -1,24 +1,31 @@
 package match
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Trades are made one at a time, because each may change what the next one's accounts can afford.
-// But most of a trade's time goes in fetching its maker: the order's evidence, its account and its
-// record in the ledger. So before the first trade, the crew forecasts which resting orders the block's
-// takers will meet, and fetches those shard by shard. A wrong forecast changes nothing but speed.
+// But most of a trade's time would go in fetching its two orders: their evidence, their accounts and their
+// records in the ledger. So once the block's makers rest, the crew forecasts which of them its takers
+// will meet, and fetches both shard by shard.
+//
+// That leaves each order's memory in the cache of another core. So the crew also writes down where that memory is,
+// and the goroutine that trades asks for it a few orders ahead. A wrong forecast changes nothing but speed.
 
-// A forecaster fetches the makers that a block's takers are likely to meet.
+// A forecaster fetches a block's takers, and the makers that they are likely to meet.
 type forecaster struct {
 	*frame
+
+	lastForeseen uint64 // the arrival number of the last order that the forecasts could see
 }
 
 // A demand is what takers want from one side of a market.
@@ -43,146 +50,130 @@ func (d *demand) add(takerSide unit.Side, more demand) {
 // demandIndex is where a desk keeps the demand of takers of that side.
 func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(market) + int(takerSide) }
 
-// noteIfTaker adds an order to the demand if it is likely to trade. An order that its account
-// cannot afford does not count, or anybody could inflate the forecast.
-func (r *forecaster) noteIfTaker(p *placement) {
+// ordersAhead is by how many takers, and by how many makers of each ladder, the goroutine that trades reads ahead.
+const ordersAhead = 2
+
+// expectNoTakers has the ladders link only their best orders at once. The crew links the others before the forecast.
+func (r *forecaster) expectNoTakers() {
+	for market := range unit.Market(len(r.genesis.Markets)) {
+		for _, ladder := range []book.Ladder{book.Bids, book.Asks} {
+			if best, exists := r.book.BestPrice(market, ladder); exists {
+				r.book.ExpectTakersUpTo(market, ladder, best)
+			}
+		}
+	}
+}
+
+// fetchTakers has each desk list its accounts that are likely to take, and fetch their orders in the queue.
+func (r *forecaster) fetchTakers() {
+	r.takerPlans = slices.Grow(grow.Reuse(r.takerPlans), len(r.queue))[:len(r.queue)]
+	r.book.LinkPostponed() // while the shadow opens the block
+	r.draft.AwaitShadow()
+	r.byShard(r.fetchTakersAt)
+}
+
+func (r *forecaster) fetchTakersAt(d *desk) {
+	for i, q := range r.queue {
+		if int(q.desk) == d.shard {
+			r.takerPlans[i].Clear()
+		}
+	}
+	mayCross := func(t *turn) bool { // This spares reading the placement.
+		return !t.approved() || r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price)
+	}
+	for i, p := range r.queuedAt(d, mayCross) {
+		if !r.isLikelyToTake(&p.order) {
+			continue
+		}
+		if t := p.trader; !t.takes {
+			t.takes = true
+			t.tradeShare.stake = stakeOf(t.funds.Equity())
+			d.takers = append(d.takers, t)
+		}
+		r.fetchTaker(i, p)
+	}
+	slices.SortFunc(d.takers, byAddress)
+}
+
+// queuedAt yields the placements of some of a desk's turns, with their places in the queue. It reads ahead in them.
+func (r *forecaster) queuedAt(d *desk, wanted func(*turn) bool) iter.Seq2[int, *placement] {
+	return func(yield func(int, *placement) bool) {
+		var places []int
+		var placements []*placement
+		for i, q := range r.queue {
+			if int(q.desk) == d.shard && wanted(&d.turns[q.index]) {
+				places, placements = append(places, i), append(placements, &d.placements[d.turns[q.index].placement])
+			}
+		}
+		for i, p := range placements {
+			if i%placementsAhead == 0 {
+				r.prefetchNew(d, placements[i:])
+			}
+			if !yield(places[i], p) {
+				return
+			}
+		}
+	}
+}
+
+// isLikelyToTake reports whether an order may take, and either cannot rest or crosses the book as it is now.
+func (r *forecaster) isLikelyToTake(o *envelope.Order) bool {
+	mayTake := o.TimeInForce != envelope.PostOnly && o.Trigger == envelope.NoTrigger
+	return mayTake && (!o.TimeInForce.Rests() || r.crosses(o.Market, o.Side, o.Price))
+}
+
+// fetchTaker adds an order to the demand. One that its account cannot afford does not count, or anybody could inflate the forecast.
+func (r *forecaster) fetchTaker(i int, p *placement) {
 	t, o := p.trader, &p.order
-	if o.TimeInForce == envelope.PostOnly || o.Trigger != envelope.NoTrigger {
-		return
-	}
-	if o.TimeInForce.Rests() && !r.crosses(o.Market, o.Side, o.Price) {
-		return
-	}
 	if r.draft.CheckOrder(t.funds, p.id, o) != refusal.None {
 		return
 	}
-	p.ticket = t.funds.ExpectFill(p.id)
-	wanted := demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price}
-	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, wanted)
+	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price})
+	r.fetchTurn(i, p)
 }
 
-// A forecast is what takers are expected to meet on one ladder.
-type forecast struct {
-	resting [shard.Count][]book.Handle // orders from earlier blocks, by their owners' shards
-	count   int                        // of those
-	reach   unit.Ticks                 // the furthest price; 0 if there are no takers
-}
-
-// maxOrdersPerTaker is several times what a taker meets on average, even on a crash day.
-const maxOrdersPerTaker = 12
-
-// fetchMakers makes the forecasts, and fetches their orders.
-func (r *forecaster) fetchMakers() {
-	r.book.LinkPostponed() // so that the forecasts only read the ladders
-	demands := make([]demand, len(r.forecasts))
-	takers := 0
-	for i := range demands {
-		for j := range r.desks {
-			demands[i].add(unit.Side(i%2), r.desks[j].demands[i])
-		}
-		takers += demands[i].takers
-	}
-	ordersPerTaker := min(1+r.room.trades/max(takers, 1), maxOrdersPerTaker) // so the work is bounded, as that of the trades is
-	r.crew.Each(len(demands), func(i int) {
-		r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], demands[i].takers*ordersPerTaker)
-	})
-	if takers == 0 {
-		return
-	}
-	trades := 0
-	for i := range r.forecasts {
-		trades += r.forecasts[i].count
-	}
-	r.draft.ExpectTrades(trades, takers)
-	r.byShard(r.fetchMakersAt)
-}
-
-// foresee lists up to limit orders that would meet a demand if no new order came before them.
-func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Side, wanted demand, limit int) {
-	for i := range f.resting {
-		f.resting[i] = f.resting[i][:0]
-	}
-	f.count = 0
-	f.reach = wanted.limit
-	ladder := book.LadderOf(takerSide.Opposite())
-	if _, exists := r.book.BestPrice(market, ladder); !exists {
-		return
-	}
-	var last unit.Ticks // a taker looks at one order more than it takes
-	for h := range r.book.Orders(market, ladder) {
-		o, _ := r.book.Order(h)
-		last = o.Price
-		if f.count == limit || wanted.lots <= 0 || !takerSide.Accepts(wanted.limit, o.Price) {
-			break
-		}
-		wanted.lots -= o.Left
-		i := r.book.ShardOf(h)
-		f.resting[i] = append(f.resting[i], h)
-		f.count++
-		if f.count == limit || wanted.lots <= 0 {
-			f.reach = o.Price
-		}
-	}
-	r.book.ExpectTakersUpTo(market, ladder, last)
-}
-
-func (r *forecaster) fetchMakersAt(d *desk) {
-	var makers []book.Handle
-	for i := range r.forecasts {
-		makers = append(makers, r.forecasts[i].resting[d.shard]...)
-	}
-	for makers := range slices.Chunk(makers, dropsAhead) {
-		r.prefetchMakers(d, makers)
-		for _, h := range makers {
-			r.fetchMaker(d, h)
-		}
-	}
-	for i := range d.turns {
-		if t := &d.turns[i]; t.approved() && r.isWithinReach(&t.staged) {
-			fetchNewMaker(d, t)
-		}
+// fetchTurn fetches the placement of the queue's i-th turn, and makes the plan for that turn.
+func (r *forecaster) fetchTurn(i int, p *placement) {
+	_, turn := r.turnOf(r.queue[i])
+	t, plan := p.trader, &r.takerPlans[i]
+	p.fetch()
+	prefetch.Add(plan, p)
+	prefetch.Add(plan, p.Envelope)
+	planTrade(plan, t, p.fetched)
+	if turn.approved() {
+		r.book.PlanRemoval(plan, turn.staged.Handle)
+	} else {
+		r.book.PlanAccount(plan, t.Account, p.order.Market)
 	}
 }
 
-func (r *forecaster) isWithinReach(o *book.Staged) bool {
-	takerSide := unit.Side(o.Ladder).Opposite()
-	reach := r.forecasts[demandIndex(o.Market, takerSide)].reach
-	return reach != 0 && takerSide.Accepts(reach, o.Price)
-}
-
-// fetchNewMaker needs no decoding, since the order's envelope is at hand.
-func fetchNewMaker(d *desk, t *turn) {
-	p := &d.placements[t.placement]
+// fetch makes the proof and the ticket of an order whose envelope is at hand.
+func (p *placement) fetch() {
+	d := p.trader.desk
 	x := d.excerptRoom.New()
 	*x = p.excerpt(&d.scratch)
 	x.Path = append(d.pathRoom.Take(len(x.Path))[:0], x.Path...)
-	d.makers[t.staged.Handle] = maker{p.trader, ledger.Order{Excerpt: x, Ticket: p.trader.funds.ExpectFill(p.id)}}
+	p.fetched = ledger.Order{Excerpt: x, Ticket: p.trader.funds.ExpectFill(p.id, p.order.Market)}
 }
 
-func (r *forecaster) fetchMaker(d *desk, h book.Handle) {
-	o, owner := r.book.Order(h)
-	t := r.trader(owner.Address())
-	var ticket *ledger.Ticket
-	if funds := r.funds(t); funds != nil {
-		ticket = funds.ExpectFill(o.ID)
-	}
-	d.evidence = r.book.AppendEvidence(d.evidence[:0], h)
-	if len(d.evidence) < longEvidence { // the excerptReader decodes a long one only once for all its siblings
-		d.makers[h] = maker{t, ledger.Order{Excerpt: mustDecodeInto(d.excerptRoom.New(), d.evidence), Ticket: ticket}}
+// planTrade adds to a plan what a trade reads of one of its orders, apart from the book.
+func planTrade(plan *prefetch.Plan, t *trader, o ledger.Order) {
+	prefetch.Add(plan, t)
+	prefetch.Add(plan, o.Excerpt)
+	prefetch.AddSlice(plan, o.Path)
+	if o.Ticket != nil {
+		o.Ticket.Plan(plan, o.Action.Order.Market)
 	}
 }
 
-// A maker is a resting order that a taker meets.
-type maker struct {
-	trader *trader
-	order  ledger.Order
-}
-
-// maker fetches one, unless the forecast has.
-func (r *forecaster) maker(h book.Handle) maker {
-	if m, fetched := r.desks[r.book.ShardOf(h)].makers[h]; fetched {
-		return m
+// readAheadOfTurn prepares for the turns that follow the i-th of the takers' queue.
+func (r *forecaster) readAheadOfTurn(i int) {
+	if next := i + ordersAhead; next < len(r.takerPlans) {
+		r.takerPlans[next].Run()
 	}
-	x := r.excerpts.read(h)
-	return maker{r.trader(x.Account), ledger.Order{Excerpt: x}}
+	if later := i + 2*ordersAhead; later < len(r.takerPlans) {
+		_, turn := r.turnOf(r.queue[later])
+		prefetch.Of(turn)
+		prefetch.Of(&r.takerPlans[later])
+	}
 }

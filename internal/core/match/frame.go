@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -42,11 +43,12 @@ type subject struct {
 
 // buffers are kept from block to block, to spare the garbage collector.
 type buffers struct {
-	desks     [shard.Count]desk
-	routes    []uint8      // the shard of each envelope
-	queue     []queuedTurn // in the block's order
-	steps     []step
-	forecasts []forecast // by demandIndex
+	desks      [shard.Count]desk
+	routes     []uint8      // the shard of each envelope
+	queue      []queuedTurn // in the block's order
+	steps      []step
+	takerPlans []prefetch.Plan // of each turn in the takers' queue
+	forecasts  []forecast      // by demandIndex
 
 	encodedStatements            [shard.Count][]byte
 	encodedTerms, encodedEndings [shard.Count][]byte // see digestsOf
@@ -75,9 +77,10 @@ type desk struct {
 	passedOver  marketSets            // where the present pass has left an order of each trader
 	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
 	demands     []demand              // by demandIndex
-	makers      map[book.Handle]maker // see fetchMakers
+	takers      []*trader             // those with a placement that is likely to trade, by address
+	lateMakers  map[book.Handle]maker // see fetchLateMakers
 	traderRoom  grow.Slab[trader]
-	excerptRoom grow.Slab[envelope.Excerpt] // for makers
+	excerptRoom grow.Slab[envelope.Excerpt] // see forecast.go
 	pathRoom    grow.Slab[unit.Hash]        // likewise
 	reports     []report
 	ended       []ending
@@ -125,7 +128,7 @@ func newBuffers() *buffers {
 	for i := range b.desks {
 		b.desks[i].shard = i
 		b.desks[i].traders = map[unit.Address]*trader{}
-		b.desks[i].makers = map[book.Handle]maker{}
+		b.desks[i].lateMakers = map[book.Handle]maker{}
 		b.desks[i].empty()
 	}
 	return b
@@ -149,7 +152,7 @@ func (d *desk) empty() {
 	clear(d.roster)
 	clear(d.placements)
 	clear(d.demands)
-	clear(d.makers)
+	clear(d.lateMakers)
 	d.traderRoom.Reuse()
 	d.excerptRoom.Reuse()
 	d.pathRoom.Reuse()
@@ -160,7 +163,7 @@ func (d *desk) empty() {
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
-		demands: d.demands, makers: d.makers, scratch: d.scratch,
+		demands: d.demands, lateMakers: d.lateMakers, scratch: d.scratch,
 		traderRoom: d.traderRoom, excerptRoom: d.excerptRoom, pathRoom: d.pathRoom,
 	}
 }

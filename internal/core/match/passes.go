@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -38,7 +39,7 @@ func firstPassFor(o *envelope.Order) pass {
 // A queuedTurn is a turn that has yet to be taken: its desk, and its index there.
 type queuedTurn struct{ desk, index uint32 }
 
-func (r *placer) turnOf(q queuedTurn) (*desk, *turn) {
+func (r *frame) turnOf(q queuedTurn) (*desk, *turn) {
 	d := &r.desks[q.desk]
 	return d, &d.turns[q.index]
 }
@@ -47,12 +48,16 @@ func (r *placer) turnOf(q queuedTurn) (*desk, *turn) {
 func (r *placer) place() {
 	r.queueTurns()
 	if !r.isProtocol1() {
+		r.forecaster.expectNoTakers()
 		r.placeMakers(postOnlyPass)
 		r.placeMakers(limitPass)
 		r.book.BeginTakers()
 	}
+	r.forecaster.fetchTakers()
+	r.forecaster.fetchMakers()
 	r.reserveRoomForTakers()
-	for _, q := range r.queue {
+	for i, q := range r.queue {
+		r.forecaster.readAheadOfTurn(i)
 		r.takeTurn(q)
 	}
 	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
@@ -63,6 +68,9 @@ func (r *placer) queueTurns() {
 	r.queue = grow.Reuse(r.queue)
 	for position, i := range r.routes {
 		d := &r.desks[i]
+		if next := d.turnsQueued + turnsAhead; next < len(d.turns) {
+			prefetch.Slice(d.turns[next:min(next+2, len(d.turns))])
+		}
 		for d.turnsQueued < len(d.turns) && d.turns[d.turnsQueued].position == uint32(position) {
 			r.queue = grow.Append(r.queue, queuedTurn{desk: uint32(i), index: uint32(d.turnsQueued)})
 			d.turnsQueued++
@@ -141,32 +149,11 @@ func (s *marketSets) hasAny(trader uint32) bool { return slices.Max(s.of(trader)
 // reserveRoomForTakers shares some of that room among the accounts with a placement that is likely to trade.
 // Otherwise a few dollars of wash trades early in the block could shut them all out.
 func (r *placer) reserveRoomForTakers() {
-	var takers []*trader
-	for _, q := range r.queue {
-		if t := r.likelyTaker(r.turnOf(q)); t != nil && !t.takes {
-			t.takes = true
-			takers = append(takers, t)
+	var shares []*share // by address, as the shards are
+	for i := range r.desks {
+		for _, t := range r.desks[i].takers {
+			shares = grow.Append(shares, &t.tradeShare)
 		}
 	}
-	slices.SortFunc(takers, byAddress)
-	shares := make([]*share, len(takers))
-	for i, t := range takers {
-		t.tradeShare.stake = r.stakeAt(t.Address())
-		shares[i] = &t.tradeShare
-	}
 	r.capacity.takersRation.reserve(shares, min(r.capacity.unkeptTrades(), r.capacity.unkeptRequests())/reservedPart)
-}
-
-// likelyTaker is the owner of a turn's order, if that cannot rest or crosses the book as it is now. Otherwise it is nil.
-func (r *placer) likelyTaker(d *desk, t *turn) *trader {
-	if t.approved() && !r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price) {
-		return nil // which spares reading the placement
-	}
-	p := &d.placements[t.placement]
-	o := &p.order
-	mayTake := o.TimeInForce != envelope.PostOnly && o.Trigger == envelope.NoTrigger
-	if mayTake && (!o.TimeInForce.Rests() || r.crosses(o.Market, o.Side, o.Price)) {
-		return p.trader
-	}
-	return nil
 }

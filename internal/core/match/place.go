@@ -13,10 +13,11 @@ import (
 // A placer lets orders meet the book, and rests what is left of them.
 type placer struct {
 	*frame
-	capacity  *capacity
-	exits     *exitKeeper
-	walker    *walker
-	protector *protector
+	capacity   *capacity
+	forecaster *forecaster
+	exits      *exitKeeper
+	walker     *walker
+	protector  *protector
 }
 
 // A placement is an order in an envelope, waiting for the cancels to finish. It has a copy
@@ -29,7 +30,7 @@ type placement struct {
 	order        envelope.Order
 	bracket      unit.ID          // or 0, if it is in none
 	source       unit.Fingerprint // of the envelope; zero for an order that was armed
-	ticket       *ledger.Ticket   // nil unless it is likely to trade
+	fetched      ledger.Order     // zero unless it is likely to trade
 	claimed      bool             // a replacement uses its ID among the cancels
 	concluded    bool
 	dormant      bool // it is an exit whose entry has yet to fill
@@ -52,6 +53,9 @@ func (e posting) placement(t *trader, i int) placement {
 func (p *placement) excerpt(s *scratch) envelope.Excerpt {
 	if p.fired != nil {
 		return *p.fired
+	}
+	if p.fetched.Excerpt != nil {
+		return *p.fetched.Excerpt
 	}
 	s.path = p.Tree.AppendPath(s.path[:0], p.index)
 	return envelope.Excerpt{Seal: p.Seal, Index: uint8(p.index), Action: p.Actions[p.index], Path: s.path}

@@ -20,9 +20,8 @@ import (
 // A prechecker makes those checks.
 type prechecker struct {
 	*frame
-	ids        *idKeeper
-	forecaster *forecaster
-	cancels    *canceller
+	ids     *idKeeper
+	cancels *canceller
 }
 
 // A turn is a placement's place in the block's order. The goroutine that goes through
@@ -89,7 +88,6 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
 	}
-	r.forecaster.noteIfTaker(p)
 	t.desk.turns = grow.Append(t.desk.turns, next)
 }
 

@@ -3,6 +3,7 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -13,6 +14,7 @@ const (
 	envelopesAhead  = 32
 	placementsAhead = 48
 	dropsAhead      = 64
+	turnsAhead      = 6
 )
 
 // prefetchSenders looks over envelopes whose senders are about to be found.
@@ -94,8 +96,28 @@ func (r *frame) prefetchPlacements(d *desk, placements []placement) {
 	d.prefetched += sum
 }
 
-// prefetchMakers looks over resting orders of one desk that the forecast is about to fetch.
-func (r *frame) prefetchMakers(d *desk, makers []book.Handle) {
+// prefetchNew looks over the first of some placements that the forecast is about to fetch.
+func (r *frame) prefetchNew(d *desk, placements []*placement) {
+	placements = placements[:min(len(placements), placementsAhead)]
+	for _, p := range placements {
+		prefetch.Of(p)
+	}
+	for _, p := range placements {
+		prefetch.Of(p.Envelope)
+		prefetch.Of(p.trader)
+	}
+	d.hints, d.expected = d.hints[:0], d.expected[:0]
+	for _, p := range placements {
+		prefetch.Of(&p.Actions[p.index])
+		d.path = p.Tree.AppendPath(d.path[:0], p.index)
+		d.hints = append(d.hints, book.Hint{Account: p.trader.Account, ID: p.id})
+		d.expected = append(d.expected, ledger.Expected{Trader: p.trader.funds, ID: p.id})
+	}
+	r.prefetchExpected(d)
+}
+
+// prefetchResting looks over orders of earlier blocks that the forecast is about to fetch.
+func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 	r.book.PrefetchEvidence(makers)
 	d.addresses = d.addresses[:0]
 	for _, h := range makers {
@@ -104,13 +126,20 @@ func (r *frame) prefetchMakers(d *desk, makers []book.Handle) {
 		}
 	}
 	d.prefetched += r.prefetchAccounts(d.addresses)
-	d.expected = d.expected[:0]
+	d.hints, d.expected = d.hints[:0], d.expected[:0]
 	for _, h := range makers {
 		o, owner := r.book.Order(h)
+		d.hints = append(d.hints, book.Hint{Account: owner, ID: o.ID})
 		if funds := r.funds(r.trader(owner.Address())); funds != nil {
 			d.expected = append(d.expected, ledger.Expected{Trader: funds, ID: o.ID})
 		}
 	}
-	d.prefetched += uint32(r.draft.PrefetchRecords(d.expected))
+	r.prefetchExpected(d)
+}
+
+// prefetchExpected looks over the orders that a desk has just listed for the book and for the ledger.
+func (r *frame) prefetchExpected(d *desk) {
+	r.book.PrefetchCancels(d.hints)
+	d.prefetched += uint32(r.draft.PrefetchFills(d.expected))
 	clear(d.expected) // or the buffers would hold on to this block's draft
 }

@@ -65,9 +65,9 @@ func newRun(f *frame) *run {
 	r.accounts = &accountActor{frame: f, ids: r.ids}
 	r.exits = &exitKeeper{frame: f, sweeper: r.sweeper}
 	r.cancels = &canceller{frame: f, ids: r.ids, sweeper: r.sweeper, switches: r.switches, accounts: r.accounts, protector: r.protector}
-	r.prechecks = &prechecker{frame: f, ids: r.ids, forecaster: r.forecaster, cancels: r.cancels}
+	r.prechecks = &prechecker{frame: f, ids: r.ids, cancels: r.cancels}
 	r.walker = &walker{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits, protector: r.protector}
-	r.placer = &placer{frame: f, capacity: r.capacity, exits: r.exits, walker: r.walker, protector: r.protector}
+	r.placer = &placer{frame: f, capacity: r.capacity, forecaster: r.forecaster, exits: r.exits, walker: r.walker, protector: r.protector}
 	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
 	r.liquidator = &liquidator{frame: f, exits: r.exits, walker: r.walker}
 	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches}
@@ -118,7 +118,6 @@ func (r *run) placeOrders() {
 	r.placer.placeReplacedExits()
 	r.exits.settleExits()
 	r.triggers.keepRoomFor(book.Falling, book.Rising, book.Scheduled)
-	r.forecaster.fetchMakers()
 	r.placer.place()
 }
 
@@ -154,6 +153,7 @@ func (r *run) closeBlock() {
 // finish sums up the block. Its parts write nothing that another reads, except for the digests.
 func (r *run) finish() *Result {
 	r.book.LinkPostponed()
+	r.forecaster.forget()
 	var result Result
 	var statements block.List
 	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })

@@ -1,7 +1,6 @@
 package match
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -106,18 +105,28 @@ func sharesIn[W waiter](queue []W) (shares []*share) {
 // largest, one each: left unreserved, it would go to whoever stands first.
 func (q *ration) reserve(shares []*share, room int) {
 	var total int64
-	for _, s := range shares {
+	stakes := make([]int64, len(shares))
+	for i, s := range shares {
+		stakes[i] = s.stake
 		total += s.stake
 	}
 	for _, s := range shares {
 		s.reserve = int(int64(room) * s.stake / max(total, 1))
 		q.reserved += s.reserve
 	}
-	slices.SortStableFunc(shares, func(x, y *share) int { return cmp.Compare(y.stake, x.stake) })
-	for _, s := range shares {
-		if q.reserved < room && s.stake > 0 {
-			s.reserve++
-			q.reserved++
+	left := min(room-q.reserved, len(shares))
+	if left <= 0 {
+		return
+	}
+	// Of equal stakes, the earlier come first. To find the least that gets any is much faster than to sort the shares.
+	slices.Sort(stakes)
+	least := max(stakes[len(stakes)-left], 1)
+	for _, wantsLeast := range []bool{false, true} {
+		for _, s := range shares {
+			if q.reserved < room && s.stake >= least && (s.stake == least) == wantsLeast {
+				s.reserve++
+				q.reserved++
+			}
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 	case r.isOwn(account, owner.Address()):
 		return r.meetOwn(account, h, r.trader(owner.Address()))
 	}
-	m := r.forecaster.maker(h)
+	m := r.forecaster.maker(h, &o)
 	s := step{maker: h, owner: m.trader, status: block.Dropped}
 	signed := &m.order.Action.Order
 	offered := r.tradable(m.trader, signed, o.Left)
@@ -293,7 +293,7 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	}
 	k := &r.taker
 	*k = arrival{
-		walker: r, trader: t, excerpt: p.excerpt(&r.scratch), ticket: p.ticket,
+		walker: r, trader: t, excerpt: p.excerpt(&r.scratch), ticket: p.fetched.Ticket,
 		share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled,
 	}
 	k.firstRoom = k.room(0)

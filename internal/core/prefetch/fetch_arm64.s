@@ -1,0 +1,9 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// func fetchLine(address uintptr)
+TEXT ·fetchLine(SB), NOSPLIT, $0-8
+	MOVD address+0(FP), R0
+	PRFM (R0), PLDL1KEEP
+	RET
