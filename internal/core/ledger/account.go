@@ -130,23 +130,38 @@ func (a *Account) cloneWithRoom(room int) *Account {
 
 // standing is an account valued at the index.
 type standing struct {
-	cross    margin.Health
-	isolated wide.Int // the equity of all other pools
+	cross         margin.Health
+	isolated      wide.Int // the equity of all other pools
+	isolatedPools int
 }
 
 func (s standing) equity() wide.Int { return s.cross.Equity.Add(s.isolated) }
 
-func (h *head) standing(a *Account) standing {
-	s := standing{cross: margin.Health{Equity: a.balance}}
+func (h *head) standing(a *Account) (s standing) {
+	s.cross.Equity = a.balance
 	for i := range a.positions {
 		p := &a.positions[i]
-		if health := p.Health(&h.markets[p.Market].mark); p.Isolated {
-			s.isolated = s.isolated.Add(health.Equity)
-		} else {
-			s.cross = s.cross.Add(health)
-		}
+		s.include(p, &h.markets[p.Market].mark)
 	}
 	return s
+}
+
+func (s *standing) include(p *margin.Position, m *margin.Mark) {
+	if p.Isolated {
+		s.isolated = s.isolated.Add(p.Equity(m))
+		s.isolatedPools++
+	} else {
+		s.cross.Include(p, m)
+	}
+}
+
+func (s *standing) exclude(p *margin.Position, m *margin.Mark) {
+	if p.Isolated {
+		s.isolated = s.isolated.Sub(p.Equity(m))
+		s.isolatedPools--
+	} else {
+		s.cross.Exclude(p, m)
+	}
 }
 
 func (a *Account) flat() bool {

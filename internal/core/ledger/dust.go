@@ -14,7 +14,7 @@ import (
 
 // aboveDust is how much of its equity the account of s may lose by a fill's price.
 func (s *stake) aboveDust() wide.Int {
-	return s.standing().equity().Sub(wide.Of(s.trader.draft.rules.DustBelow()))
+	return s.equity().Sub(wide.Of(s.trader.draft.rules.DustBelow()))
 }
 
 // givesAwayItsLast reports whether the fill that has just been tried on s, with that slippage and fee, must be refused for that reason.

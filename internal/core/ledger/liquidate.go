@@ -150,7 +150,7 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 	}
 	var changed []addressedAccount
 	for _, t := range d.edited {
-		if d.anyDue(t.account) {
+		if t.mayBeDue() && d.anyDue(t.account) {
 			changed = append(changed, addressedAccount{t.address, t.account})
 		}
 	}

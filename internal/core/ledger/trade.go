@@ -166,7 +166,8 @@ func (d *Draft) checkLeg(l *leg, x Order, size unit.Lots, arriving bool) refusal
 		x.Ticket = t.ticket(x.ID())
 	}
 	record, closed := x.Ticket.record(o.Expiry)
-	*l = leg{stake: t.stake(o.Market), excerpt: x.Excerpt, ticket: x.Ticket, orderRecord: record}
+	l.excerpt, l.ticket, l.orderRecord = x.Excerpt, x.Ticket, record
+	l.take(t, o.Market)
 	switch {
 	case closed || x.ID() < t.account.since:
 		return refusal.OrderClosed

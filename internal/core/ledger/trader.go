@@ -161,6 +161,9 @@ func (t *Trader) Changed() bool { return t.owned }
 // Equity is that of all the account's pools.
 func (t *Trader) Equity() unit.Micros { return t.equity().Micros() }
 
+// mayBeDue is false if none of the account's pools is below its maintenance margin. It reads no position.
+func (t *Trader) mayBeDue() bool { return t.isolatedPools > 0 || t.cross.Due() }
+
 // Position is the size held in m.
 func (t *Trader) Position(m unit.Market) unit.Lots {
 	if i, ok := t.account.find(m); ok {
@@ -219,34 +222,47 @@ type stake struct {
 	rest     standing // without position and balance
 }
 
-func (t *Trader) stake(m unit.Market) stake {
-	s := stake{trader: t, market: &t.draft.markets[m], position: t.account.position(m), balance: t.account.balance, rest: t.standing}
-	s.rest.cross.Equity = s.rest.cross.Equity.Sub(s.balance)
-	if own := s.position.Health(&s.market.mark); s.position.Isolated {
-		s.rest.isolated = s.rest.isolated.Sub(own.Equity)
-	} else {
-		s.rest.cross = s.rest.cross.Sub(own)
-	}
+func (t *Trader) stake(m unit.Market) (s stake) {
+	s.take(t, m)
 	return s
 }
 
-func (s *stake) standing() standing {
-	all := s.rest
-	all.cross.Equity = all.cross.Equity.Add(s.balance)
-	if own := s.position.Health(&s.market.mark); s.position.Isolated {
-		all.isolated = all.isolated.Add(own.Equity)
+// take makes s a Trader's stake. It spares a trade the copying of one.
+func (s *stake) take(t *Trader, m unit.Market) {
+	s.trader, s.market, s.balance, s.rest = t, &t.draft.markets[m], t.account.balance, t.standing
+	if i, isHeld := t.account.find(m); isHeld {
+		s.position = t.account.positions[i]
+		s.rest.exclude(&s.position, &s.market.mark)
 	} else {
-		all.cross = all.cross.Add(own)
+		s.position = margin.Position{Market: m}
 	}
+	s.rest.cross.Equity = s.rest.cross.Equity.Sub(s.balance)
+}
+
+func (s *stake) standing() (all standing) {
+	s.putStanding(&all)
 	return all
 }
 
+func (s *stake) putStanding(all *standing) {
+	*all = s.rest
+	all.cross.Equity = all.cross.Equity.Add(s.balance)
+	all.include(&s.position, &s.market.mark)
+}
+
+// equity is that of all the account's pools.
+func (s *stake) equity() wide.Int {
+	return s.rest.cross.Equity.Add(s.rest.isolated).Add(s.balance).Add(s.position.Equity(&s.market.mark))
+}
+
 // health is that of the pool that the position is in.
-func (s *stake) health() margin.Health {
-	if s.position.Isolated {
-		return s.position.Health(&s.market.mark)
+func (s *stake) health() (h margin.Health) {
+	if !s.position.Isolated {
+		h = s.rest.cross
+		h.Equity = h.Equity.Add(s.balance)
 	}
-	return s.standing().cross
+	h.Include(&s.position, &s.market.mark)
+	return h
 }
 
 // credit adds to the balance of the pool that the position is in.
@@ -331,7 +347,8 @@ func (s *stake) store() {
 	s.market.openInterest += s.longsAdded()
 	a := s.trader.edit()
 	a.setPosition(s.position)
-	a.balance, s.trader.standing = s.balance, s.standing()
+	a.balance = s.balance
+	s.putStanding(&s.trader.standing)
 }
 
 // Owner is the account of which t is a subaccount, or else t's own.

@@ -59,15 +59,38 @@ func (p *Position) Unrealised(m *Mark) wide.Int { return wide.Product(p.Size, m.
 // FundingOwed is the funding not yet settled, and negative if it is to be received.
 func (p *Position) FundingOwed(m *Mark) wide.Int { return m.Funding.Sub(p.Funding).Mul(int64(p.Size)) }
 
-// Health is that of an isolated position's pool, or else the position's part of the cross pool's.
-func (p *Position) Health(m *Mark) Health {
-	unrealised := p.Unrealised(m)
-	return Health{
-		Equity:      p.Margin.Add(unrealised).Sub(p.FundingOwed(m)),
-		Unrealised:  unrealised,
-		Initial:     wide.Max(m.InitialOf(p.Lots(), p.Leverage), m.VolatilityOf(p.Size)),
-		Maintenance: m.MaintenanceOf(p.Lots()),
-	}
+// Health is what the position adds to its pool.
+func (p *Position) Health(m *Mark) (h Health) {
+	h.Include(p, m)
+	return h
+}
+
+// Equity is that of Health.
+func (p *Position) Equity(m *Mark) wide.Int {
+	return p.Margin.Add(p.Unrealised(m)).Sub(p.FundingOwed(m))
+}
+
+// value gives the fields of Health apart, so that they stay in registers. A Health is too large for that,
+// and to copy one that has just been written stalls the processor for longer than the arithmetic takes.
+func (p *Position) value(m *Mark) (equity, unrealised, initial, maintenance wide.Int) {
+	lots := p.Lots()
+	initial, maintenance = wide.Max(m.InitialOf(lots, p.Leverage), m.VolatilityOf(p.Size)), m.MaintenanceOf(lots)
+	unrealised = p.Unrealised(m)
+	return p.Margin.Add(unrealised).Sub(p.FundingOwed(m)), unrealised, initial, maintenance
+}
+
+// Include adds a position's Health to h.
+func (h *Health) Include(p *Position, m *Mark) {
+	equity, unrealised, initial, maintenance := p.value(m)
+	h.Equity, h.Unrealised = h.Equity.Add(equity), h.Unrealised.Add(unrealised)
+	h.Initial, h.Maintenance = h.Initial.Add(initial), h.Maintenance.Add(maintenance)
+}
+
+// Exclude reverses Include.
+func (h *Health) Exclude(p *Position, m *Mark) {
+	equity, unrealised, initial, maintenance := p.value(m)
+	h.Equity, h.Unrealised = h.Equity.Sub(equity), h.Unrealised.Sub(unrealised)
+	h.Initial, h.Maintenance = h.Initial.Sub(initial), h.Maintenance.Sub(maintenance)
 }
 
 // Excess is Health's equity less its maintenance margin, at a fraction of the cost.

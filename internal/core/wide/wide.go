@@ -110,6 +110,9 @@ func Ceil(a, b, c Int) Int { return Max(Floor(a.Neg(), b, c), Highest.Neg()).Neg
 
 // divide is a/n for a ≥ 0.
 func (a Int) divide(n uint64) Int {
+	if a.hi == 0 { // the usual case, which needs one division and not two
+		return Int{0, a.lo / n}
+	}
 	hi := uint64(a.hi)
 	lo, _ := bits.Div64(hi%n, a.lo, n)
 	return Int{int64(hi / n), lo}
