@@ -5,7 +5,9 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -133,6 +135,33 @@ func (e *recordEditor) apply(edits []recordEdit) {
 		e.store(orderKey{account, bound}, edited)
 		edits, prefetched = edits[n:], prefetched-n
 	}
+}
+
+// recordsPerWorker is the least editing that pays for a goroutine.
+const recordsPerWorker = 256
+
+// applySideBySide is apply for many edits. It also hashes each part of the table, while that is in the cache.
+func (e *recordEditor) applySideBySide(edits []recordEdit) {
+	crew := min(shard.Crew(len(edits)/recordsPerWorker), scanCrew)
+	if crew <= 1 {
+		e.apply(edits)
+		return
+	}
+	parts := e.pages.Split()
+	var added atomic.Int64
+	crew.Each(len(parts), func(i int) {
+		own := make([]recordEdit, 0, 2*len(edits)/len(parts))
+		for j := range edits {
+			if trie.PartOf(edits[j].key.account[:]) == i {
+				own = append(own, edits[j])
+			}
+		}
+		part := recordEditor{pages: parts[i]}
+		part.apply(own)
+		added.Add(int64(part.freeze().count))
+	})
+	e.pages.Join(parts)
+	e.count += int(added.Load())
 }
 
 // prefetchFirst prepares for the first of some edits, and says for how many.

@@ -79,6 +79,7 @@ func laterExpiry(a, b unit.Height) unit.Height {
 // A filledOrder is an order that has had a fill in this block.
 type filledOrder struct {
 	*Ticket
+	key orderKey // The Ticket gives it too, but from scattered memory.
 	orderRecord
 }
 
@@ -87,9 +88,9 @@ type filledOrder struct {
 func (d *Draft) storeRecords() {
 	edits := make([]recordEdit, len(d.records))
 	for i, r := range d.records {
-		edits[i] = recordEdit{key: orderKey{r.trader.address, r.id}, record: r.orderRecord}
+		edits[i] = recordEdit{key: r.key, record: r.orderRecord}
 	}
-	d.filled.apply(edits)
+	d.filled.applySideBySide(edits)
 }
 
 // raiseUnrecorded keeps each account's bound above the records that storeRecords adds.

@@ -256,7 +256,7 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 		l.ticket.index = index
 		d.body.Orders = grow.Append(d.body.Orders, *x)
 		d.body.Orders[index].Path = d.copyPath(x.Path)
-		d.records = grow.Append(d.records, filledOrder{Ticket: l.ticket})
+		d.records = grow.Append(d.records, filledOrder{Ticket: l.ticket, key: orderKey{x.Account, x.ID()}})
 		d.requests.add(x.Request)
 		d.orderBytes += block.OrderBytes(x, &d.orderScratch)
 	}
