@@ -93,6 +93,9 @@ func ItemIn(scratch []byte) []byte { return scratch[1:] }
 // Len is the number of leaves.
 func (t Tree) Len() int { return t.leaves }
 
+// Nodes is all the hashes that the tree holds. The caller must not change them.
+func (t Tree) Nodes() []unit.Hash { return t.nodes }
+
 // Root is the tree's hash, and all zeros if it has no leaves.
 func (t Tree) Root() unit.Hash {
 	if t.leaves == 0 {

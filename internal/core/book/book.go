@@ -251,7 +251,7 @@ func (b *Book) newRecord(s *section) ref {
 		b.storageMu.Lock()
 		s.spareRecords = b.orders.takeSpares(s.spareRecords)
 		b.storageMu.Unlock()
-		b.prefetchSpareRecords(s)
+		b.prefetchRecords(s.spareRecords)
 	}
 	return pop(&s.spareRecords)
 }

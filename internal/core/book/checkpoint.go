@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -29,8 +30,6 @@ type Checkpoint struct {
 	orders   slab[record]
 	evidence arena
 	released *atomic.Bool
-
-	prefetched uint64 // see prefetch.go
 
 	mu    sync.Mutex    // guards sizes, and Size, Left and Visibility in every record
 	sizes map[ref]sizes // of the orders reduced or marked since
@@ -217,10 +216,9 @@ func (c *Checkpoint) readingAhead(l *idList) iter.Seq[entry] {
 }
 
 func (c *Checkpoint) prefetch(run []entry) {
-	var sum uint64
 	for _, e := range run {
 		if e.order != 0 {
-			sum += c.orders.at(e.order).touch()
+			prefetch.Of(c.orders.at(e.order))
 		}
 	}
 	for _, e := range run {
@@ -228,12 +226,11 @@ func (c *Checkpoint) prefetch(run []entry) {
 			continue
 		}
 		evidence := &c.orders.at(e.order).evidence
-		sum += touchBytes(evidence.own.in(&c.evidence))
+		prefetch.Slice(evidence.own.in(&c.evidence))
 		if evidence.common.length > 0 {
-			sum += touchBytes(evidence.common.in(&c.evidence)[1:]) // The book may be writing the first byte.
+			prefetch.Slice(evidence.common.in(&c.evidence))
 		}
 	}
-	c.prefetched += sum
 }
 
 func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {

@@ -135,7 +135,7 @@ func (b *Book) fileExpiries(s *section) {
 		}
 	}
 	for removals := range slices.Chunk(s.filings[firstRemoval:], ordersAhead) {
-		b.prefetchExpiries(s, removals)
+		b.prefetchExpiries(removals)
 		for _, f := range removals {
 			b.unlinkExpiry(s, f.order)
 		}

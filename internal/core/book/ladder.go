@@ -55,8 +55,7 @@ type ladder struct {
 	leaving     []ref          // removed within ByShard
 	spareLevels []ref
 
-	prefetched uint64 // see prefetch.go
-	_          shard.Padding
+	_ shard.Padding
 }
 
 // A touch notes a level's size before a speculation first changed it. A price

@@ -26,8 +26,7 @@ type section struct {
 	sums    sums
 	leavers []leaver
 
-	prefetched uint64 // see prefetch.go
-	_          shard.Padding
+	_ shard.Padding
 }
 
 // A leaver is an order that its account has let go, and that its ladder still holds.

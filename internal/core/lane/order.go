@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -105,6 +106,8 @@ func (d draw) entrants(batches []Checked) (all []*entrant) {
 			all = append(all, lanes[c.Origin])
 		}
 		own := lanes[c.Origin]
+		own.envelopes = slices.Grow(own.envelopes, len(c.Contents.Envelopes))
+		own.origins = slices.Grow(own.origins, len(c.Contents.Envelopes))
 		for _, e := range c.Contents.Envelopes {
 			to := cmp.Or(accounts[e.Account], own)
 			to.envelopes = append(to.envelopes, e)
@@ -123,6 +126,9 @@ func inSeveralLanes(batches []Checked) (accounts []unit.Address) {
 	}
 	firstLane := make(map[unit.Address]unit.Validator, count)
 	for _, c := range batches {
+		for _, e := range c.Contents.Envelopes {
+			prefetch.Of(e)
+		}
 		for _, e := range c.Contents.Envelopes {
 			origin, seen := firstLane[e.Account]
 			if !seen {

@@ -83,7 +83,6 @@ type Draft struct {
 	tradersPerShard int
 	replayTickets   []*Ticket // of the first orders of the body that a voter is checking
 	hints           []*Ticket // see hintsForShadow
-	prefetched      uint64
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.

@@ -48,8 +48,6 @@ type recordTable struct {
 type recordEditor struct {
 	pages *trie.Editor[page]
 	count int
-
-	prefetched uint64 // see prefetch.go
 }
 
 // A recordEdit sets or deletes one record.
@@ -170,7 +168,7 @@ func (e *recordEditor) prefetchFirst(edits []recordEdit) int {
 	for i := range edits[:min(len(edits), ahead)] {
 		keys = append(keys, edits[i].key)
 	}
-	e.prefetched += e.prefetch(keys)
+	e.prefetch(keys)
 	return len(keys)
 }
 

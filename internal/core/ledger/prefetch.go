@@ -2,10 +2,12 @@ package ledger
 
 // A trade's time goes in waiting for memory: an account, its positions and an order's record are each at the
 // end of a chain of cold references. The functions here follow a few dozen such chains one link at a time, so that
-// the waits overlap, as those of package book do. They change nothing but speed. What they return means nothing:
-// the caller must keep it, or the compiler would drop the loads.
+// the waits overlap, as those of package book do. They change nothing but speed.
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -19,20 +21,30 @@ import (
 const ahead = trie.Ahead
 
 // PrefetchAccounts prepares for the first call of Trader with each address. Any goroutine may call it.
-func (d *Draft) PrefetchAccounts(addresses []unit.Address) (sum uint64) {
-	for first := 0; first < len(addresses); first += ahead {
-		sum += d.parent.directory.prefetch(addresses[first:min(first+ahead, len(addresses))])
+func (d *Draft) PrefetchAccounts(addresses []unit.Address) {
+	var room [ahead]pageSearch
+	for some := range slices.Chunk(addresses, ahead) {
+		d.parent.directory.findAll(some, &room)
 	}
-	return sum
 }
 
-// prefetchWatched prepares for valuing the first of some accounts.
-func (d directory) prefetchWatched(accounts []watched) uint64 {
-	addresses := make([]unit.Address, 0, ahead)
-	for _, w := range accounts[:min(len(accounts), ahead)] {
-		addresses = append(addresses, w.address)
+// peekAll yields those of some accounts that exist, and reads ahead in them. Each is valid only until the next.
+func (d directory) peekAll(accounts []watched) iter.Seq2[unit.Address, *Account] {
+	return func(yield func(unit.Address, *Account) bool) {
+		var searches [ahead]pageSearch
+		var addresses [ahead]unit.Address
+		var room Account
+		for some := range slices.Chunk(accounts, ahead) {
+			for i := range some {
+				addresses[i] = some[i].address
+			}
+			for i, s := range d.findAll(addresses[:len(some)], &searches) {
+				if s.found != nil && !yield(addresses[i], s.node.account(s.found, &room)) {
+					return
+				}
+			}
+		}
 	}
-	return d.prefetch(addresses)
 }
 
 // A pageSearch is a bisection of a page that has yet to be finished.
@@ -42,28 +54,26 @@ type pageSearch struct {
 	found     *pageEntry
 }
 
-func (d directory) prefetch(addresses []unit.Address) (sum uint64) {
-	var room [ahead]pageSearch
+// findAll searches for up to ahead addresses together, and asks for the accounts that it finds.
+func (d directory) findAll(addresses []unit.Address, room *[ahead]pageSearch) []pageSearch {
 	searches := room[:len(addresses)]
+	clear(searches)
 	d.findPages(addresses, searches)
-	sum = findEntries(addresses, searches)
-	var positions [ahead][]margin.Position
-	for i := range searches {
-		if e := searches[i].found; e != nil && e.isPacked {
-			positions[i] = searches[i].node.positions[e.first:][:e.positions]
-			sum += uint64(e.held) + uint64(e.unrecorded)
+	findEntries(addresses, searches)
+	for _, s := range searches {
+		if e := s.found; e != nil && e.isPacked {
+			prefetch.Of(e)
+			prefetch.Slice(s.node.positions[e.first:][:e.positions])
 		} else if e != nil {
-			a := &searches[i].node.unpacked[e.first]
-			positions[i] = a.positions
-			sum += uint64(a.held)
+			prefetch.Of(&s.node.unpacked[e.first])
 		}
 	}
-	for _, held := range positions[:len(addresses)] {
-		for i := range held {
-			sum += uint64(held[i].Size) + uint64(held[i].Margin.Int64())
+	for _, s := range searches {
+		if e := s.found; e != nil && !e.isPacked {
+			prefetch.Slice(s.node.unpacked[e.first].positions)
 		}
 	}
-	return sum
+	return searches
 }
 
 func (d directory) findPages(addresses []unit.Address, searches []pageSearch) {
@@ -85,12 +95,12 @@ func (d directory) findPages(addresses []unit.Address, searches []pageSearch) {
 	}
 }
 
-func findEntries(addresses []unit.Address, searches []pageSearch) (sum uint64) {
+func findEntries(addresses []unit.Address, searches []pageSearch) {
 	for searching := true; searching; {
 		searching = false
-		for i := range searches { // This loop has no branch on what it loads, which the next one has.
+		for i := range searches {
 			if s := &searches[i]; s.low < s.high {
-				sum += uint64(s.node.entries[(s.low+s.high)/2].address[0])
+				prefetch.Line(&s.node.entries[(s.low+s.high)/2])
 				searching = true
 			}
 		}
@@ -110,11 +120,10 @@ func findEntries(addresses []unit.Address, searches []pageSearch) (sum uint64) {
 			}
 		}
 	}
-	return sum
 }
 
 // prefetch prepares for finding the pages in which some keys belong. There must be no more than ahead.
-func (e *recordEditor) prefetch(keys []orderKey) (sum uint64) {
+func (e *recordEditor) prefetch(keys []orderKey) {
 	var room [ahead][orderKeyBytes]byte
 	var encoded [ahead][]byte
 	var pages [ahead]page
@@ -123,11 +132,8 @@ func (e *recordEditor) prefetch(keys []orderKey) (sum uint64) {
 	}
 	e.pages.Nearest(encoded[:len(keys)], pages[:])
 	for _, p := range pages[:len(keys)] {
-		for i := 0; i < len(p); i += 2 { // two records to a cache line
-			sum += uint64(p[i].id)
-		}
+		prefetch.Slice(p)
 	}
-	return sum
 }
 
 // An Expected order is likely to trade in this block.
@@ -137,23 +143,23 @@ type Expected struct {
 }
 
 // PrefetchFills prepares for ExpectFill, and may be called wherever that may.
-func (d *Draft) PrefetchFills(orders []Expected) uint64 {
+func (d *Draft) PrefetchFills(orders []Expected) {
 	for _, o := range orders {
 		prefetch.Of(o.Trader)
 	}
 	for _, o := range orders {
-		prefetch.Of(o.Trader.account)
+		o.Trader.PrefetchAccount()
 	}
 	for _, o := range orders {
 		if !o.Trader.isCopy {
-			prefetch.Slice(o.Trader.account.positions)
+			o.Trader.PrefetchPositions()
 		}
 	}
-	return d.prefetchRecords(orders)
+	d.prefetchRecords(orders)
 }
 
 // prefetchRecords prepares for making the orders' Tickets.
-func (d *Draft) prefetchRecords(orders []Expected) (sum uint64) {
+func (d *Draft) prefetchRecords(orders []Expected) {
 	var room [ahead]orderKey
 	for first := 0; first < len(orders); first += ahead {
 		keys := room[:0]
@@ -162,9 +168,8 @@ func (d *Draft) prefetchRecords(orders []Expected) (sum uint64) {
 				keys = append(keys, orderKey{o.Trader.address, o.ID})
 			}
 		}
-		sum += d.filled.prefetch(keys)
+		d.filled.prefetch(keys)
 	}
-	return sum
 }
 
 // Plan adds to a plan what a trade of k's order reads of the ledger.
@@ -185,24 +190,11 @@ func (a *Account) touchedByFill(market unit.Market) []margin.Position {
 	return a.positions[i:cap(a.positions)]
 }
 
-// PrefetchTraders prepares for reading all the positions of some Traders, of which any may be nil.
-func PrefetchTraders(traders []*Trader) {
-	for _, t := range traders {
-		if t != nil {
-			prefetch.Of(t)
-		}
-	}
-	for _, t := range traders {
-		if t != nil {
-			prefetch.Of(t.account)
-		}
-	}
-	for _, t := range traders {
-		if t != nil {
-			prefetch.Slice(t.account.positions)
-		}
-	}
-}
+// PrefetchAccount prepares for reading t's keys, and for PrefetchPositions.
+func (t *Trader) PrefetchAccount() { prefetch.Of(t.account) }
+
+// PrefetchPositions prepares for reading them all.
+func (t *Trader) PrefetchPositions() { prefetch.Slice(t.account.positions) }
 
 // prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
 func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
@@ -242,7 +234,7 @@ func prefetchHinted(orders []envelope.Excerpt, tickets []*Ticket) {
 	}
 	for _, k := range tickets {
 		if k != nil {
-			prefetch.Of(k.trader.account)
+			k.trader.PrefetchAccount()
 		}
 	}
 	for i, k := range tickets {
@@ -260,7 +252,7 @@ func (d *Draft) findTickets(orders []envelope.Excerpt, tickets []*Ticket) {
 			unknown = append(unknown, account)
 		}
 	}
-	d.prefetched += d.PrefetchAccounts(unknown)
+	d.PrefetchAccounts(unknown)
 	var traders [ahead]*Trader
 	for i := range orders {
 		if tickets[i] != nil {
@@ -270,7 +262,7 @@ func (d *Draft) findTickets(orders []envelope.Excerpt, tickets []*Ticket) {
 			expected = append(expected, Expected{traders[i], orders[i].ID()})
 		}
 	}
-	d.prefetched += d.prefetchRecords(expected)
+	d.prefetchRecords(expected)
 	for i, t := range traders[:len(orders)] {
 		if t != nil {
 			tickets[i] = t.ticket(orders[i].ID())
@@ -285,4 +277,11 @@ func (d *Draft) replayedOrder(orders []envelope.Excerpt, index uint32) Order {
 		o.Ticket = d.replayTickets[index]
 	}
 	return o
+}
+
+// PrefetchPosition prepares for reading the one in that market.
+func (t *Trader) PrefetchPosition(market unit.Market) {
+	if i, isHeld := t.account.find(market); isHeld {
+		prefetch.Line(&t.account.positions[i])
+	}
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
@@ -88,15 +87,9 @@ func (d *Draft) takeSurvey() survey {
 	suspects := make([][]addressedAccount, len(parts))
 	due, bankrupt := make([][]duePool, len(parts)), make([]bool, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
-		var room Account
-		var prefetched uint64
-		defer func() { runtime.KeepAlive(prefetched) }()
-		for j, w := range parts[i] {
-			if j%ahead == 0 {
-				prefetched += d.parent.directory.prefetchWatched(parts[i][j:])
-			}
-			if a := d.parent.directory.peek(w.address, &room); a != nil && (a.overdue > 0 || d.anyDue(a)) {
-				suspects[i] = grow.Append(suspects[i], addressedAccount{w.address, new(*a)})
+		for address, a := range d.parent.directory.peekAll(parts[i]) {
+			if a.overdue > 0 || d.anyDue(a) {
+				suspects[i] = grow.Append(suspects[i], addressedAccount{address, new(*a)})
 			}
 		}
 		due[i], bankrupt[i] = d.rateDue(suspects[i])

@@ -83,7 +83,8 @@ func (r *reviewer) tidyAccounts() {
 
 // listReviews lists the accounts whose orders must be gone through one by one, which is a review.
 func (r *reviewer) listReviews(d *desk) {
-	for _, t := range d.roster {
+	for i, t := range d.roster {
+		prefetchRoster(d.roster[i:])
 		r.disarmIfEmptied(t)
 		if !r.needsReview(t) {
 			continue

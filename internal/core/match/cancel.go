@@ -1,8 +1,6 @@
 package match
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -23,9 +21,10 @@ type canceller struct {
 
 // cancelAt carries out the cancels in a desk's inbox, and lists its placements.
 func (r *canceller) cancelAt(d *desk) {
-	for postings := range slices.Chunk(d.inbox, envelopesAhead) {
+	for first := 0; first < len(d.inbox); first += envelopesAhead {
+		postings := d.inbox[first:min(first+envelopesAhead, len(d.inbox))]
 		var senders [envelopesAhead]*trader
-		r.prefetchSenders(d, postings)
+		r.prefetchSenders(d, d.inbox[first:])
 		for i, e := range postings {
 			senders[i] = r.sender(e.Envelope)
 		}

@@ -115,12 +115,11 @@ type desk struct {
 
 // scratch is room for one goroutine, whose contents mean nothing between uses.
 type scratch struct {
-	evidence   []byte
-	path       []unit.Hash
-	hints      []book.Hint
-	expected   []ledger.Expected
-	addresses  []unit.Address
-	prefetched uint32 // see prefetch.go
+	evidence  []byte
+	path      []unit.Hash
+	hints     []book.Hint
+	expected  []ledger.Expected
+	addresses []unit.Address
 }
 
 func newBuffers() *buffers {

@@ -1,8 +1,6 @@
 package match
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -57,13 +55,9 @@ func (r *prechecker) precheckAt(d *desk) {
 			p.trader.placing += uint32(p.weight())
 		}
 	}
-	index := uint32(0)
-	for placements := range slices.Chunk(d.placements, placementsAhead) {
-		r.prefetchPlacements(d, placements)
-		for i := range placements {
-			r.precheck(&placements[i], index)
-			index++
-		}
+	for i := range d.placements {
+		prefetchPlacements(d.placements[i:])
+		r.precheck(&d.placements[i], uint32(i))
 	}
 }
 

@@ -14,41 +14,38 @@ const (
 	envelopesAhead  = 32
 	placementsAhead = 48
 	dropsAhead      = 64
+	linkAhead       = 2
 	turnsAhead      = 6
 )
 
-// prefetchSenders looks over envelopes whose senders are about to be found.
+// prefetchSenders looks over the first of some envelopes, whose senders are about to be found. It also asks for the next ones.
 func (r *frame) prefetchSenders(d *desk, envelopes []posting) {
+	envelopes, next := envelopes[:min(len(envelopes), envelopesAhead)], envelopes[min(len(envelopes), envelopesAhead):]
 	var known [envelopesAhead]*trader
-	var sum uint32
-	for _, e := range envelopes {
-		sum += uint32(e.Account[0]) + uint32(len(e.Actions))
-	}
-	for i, e := range envelopes {
-		sum += uint32(e.Actions[0].Kind)
-		known[i] = d.traders[e.Account]
-	}
 	d.addresses = d.addresses[:0]
-	for i, t := range known[:len(envelopes)] {
-		if t != nil {
-			sum += t.number
+	for i, e := range envelopes {
+		prefetch.Slice(e.Actions)
+		if known[i] = d.traders[e.Account]; known[i] != nil {
+			prefetch.Of(known[i])
 		} else {
-			d.addresses = append(d.addresses, envelopes[i].Account)
+			d.addresses = append(d.addresses, e.Account)
 		}
 	}
-	sum += r.prefetchAccounts(d.addresses)
-	for i, t := range known {
-		if t != nil && t.funds != nil && t.funds.MayTrade(envelopes[i].Signer) {
-			sum += uint32(t.funds.Equity())
+	r.prefetchAccounts(d.addresses)
+	for _, t := range known {
+		if t != nil {
+			prefetch.Of(t.funds)
 		}
 	}
-	d.prefetched += sum
+	for _, e := range next[:min(len(next), envelopesAhead)] {
+		prefetch.Of(e.Envelope)
+	}
 }
 
 // prefetchAccounts looks over accounts of one desk that the block is about to come upon for the first time.
-func (r *frame) prefetchAccounts(accounts []unit.Address) uint32 {
+func (r *frame) prefetchAccounts(accounts []unit.Address) {
 	r.book.PrefetchAccounts(accounts)
-	return uint32(r.draft.PrefetchAccounts(accounts))
+	r.draft.PrefetchAccounts(accounts)
 }
 
 // prefetchCancels looks over envelopes whose cancels are about to run.
@@ -73,27 +70,50 @@ func (r *frame) prefetchDrops(d *desk, drops []drop) {
 	r.book.PrefetchCancels(d.hints)
 }
 
-// prefetchPlacements looks over orders that are about to have their pre-trade checks.
-func (r *frame) prefetchPlacements(d *desk, placements []placement) {
-	var sum uint32
-	for i := range placements {
-		p := &placements[i]
-		sum += uint32(p.Key[0]+p.Account[0]+p.Count+p.Signature[63]) + uint32(p.Tree.Len())
-		sum += uint32(p.trader.funds.Markets())
+// prefetchPlacements is called before the pre-trade check of the first of some orders. Each of the orders
+// that follow it comes one link nearer to being in the cache, and the checks between hide the wait.
+func prefetchPlacements(placements []placement) {
+	if len(placements) > 3*linkAhead {
+		p := &placements[3*linkAhead]
+		prefetch.Of(p.Envelope)
+		prefetch.Of(p.trader)
 	}
-	for i := range placements {
-		p := &placements[i]
-		sum += uint32(p.Actions[p.index].Kind) + uint32(p.Actions[p.index].Deadline)
-		d.path = p.Tree.AppendPath(d.path[:0], p.index)
+	if len(placements) > 2*linkAhead {
+		p := &placements[2*linkAhead]
+		prefetch.Of(&p.Actions[p.index])
+		if before := &placements[2*linkAhead-1]; before.Envelope != p.Envelope {
+			prefetch.Slice(p.Tree.Nodes())
+			prefetch.Of(p.trader.Account)
+			prefetch.Of(p.trader.funds)
+		}
 	}
-	d.hints = d.hints[:0]
-	for i := range placements {
-		p := &placements[i]
-		sum += uint32(p.trader.funds.Position(p.order.Market))
-		d.hints = append(d.hints, book.Hint{Account: p.trader.Account, ID: p.id, Market: p.order.Market})
+	if len(placements) > linkAhead {
+		p := &placements[linkAhead]
+		p.trader.PrefetchStaging(p.order.Market)
+		p.trader.funds.PrefetchAccount()
 	}
-	r.book.PrefetchStaging(d.hints)
-	d.prefetched += sum
+	if len(placements) > 1 {
+		placements[1].trader.funds.PrefetchPosition(placements[1].order.Market)
+	}
+}
+
+// prefetchRoster is prefetchPlacements for the review of the first of some traders.
+func prefetchRoster(traders []*trader) {
+	if len(traders) > 4*linkAhead {
+		t := traders[4*linkAhead]
+		prefetch.Of(t.Account)
+		prefetch.Of(t.funds)
+	}
+	if len(traders) > 2*linkAhead && traders[2*linkAhead].funds != nil {
+		traders[2*linkAhead].funds.PrefetchAccount()
+	}
+	if len(traders) <= linkAhead {
+		return
+	}
+	if t := traders[linkAhead]; t.mayBePoorer && t.funds != nil {
+		t.PrefetchTotals()
+		t.funds.PrefetchPositions()
+	}
 }
 
 // prefetchNew looks over the first of some placements that the forecast is about to fetch.
@@ -125,7 +145,7 @@ func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 			d.addresses = append(d.addresses, owner.Address())
 		}
 	}
-	d.prefetched += r.prefetchAccounts(d.addresses)
+	r.prefetchAccounts(d.addresses)
 	d.hints, d.expected = d.hints[:0], d.expected[:0]
 	for _, h := range makers {
 		o, owner := r.book.Order(h)
@@ -140,6 +160,6 @@ func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 // prefetchExpected looks over the orders that a desk has just listed for the book and for the ledger.
 func (r *frame) prefetchExpected(d *desk) {
 	r.book.PrefetchCancels(d.hints)
-	d.prefetched += uint32(r.draft.PrefetchFills(d.expected))
+	r.draft.PrefetchFills(d.expected)
 	clear(d.expected) // or the buffers would hold on to this block's draft
 }
