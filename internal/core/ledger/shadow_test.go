@@ -119,3 +119,46 @@ func TestShadowLetsNoBadBlockPass(t *testing.T) {
 		}
 	}
 }
+
+func TestShadowUsesOnlyTheHintsThatAreRight(t *testing.T) {
+	b := newBusyBlock()
+	match := func(spoil func(sell, buy *Ticket)) (_ *Result, hintsUsed int) {
+		d := b.parent.Begin(1, b.now, b.parent.Cut())
+		d.Open(testkit.Reports(b.parent.Genesis(), b.now), nil)
+		d.BeginShadow()
+		d.AwaitShadow()
+		expect := func(x *envelope.Excerpt) Order { return Order{x, d.Trader(x.Account).ExpectFill(x.ID(), 0)} }
+		var trades [][2]Order
+		for i := range b.sells {
+			sell, buy := expect(&b.sells[i]), expect(&b.buys[i])
+			spoil(sell.Ticket, buy.Ticket)
+			trades = append(trades, [2]Order{sell, buy})
+		}
+		for _, orders := range trades {
+			d.TradeOrders(orders[0], orders[1], 1)
+			d.Confirm()
+		}
+		result := d.Seal()
+		for i, k := range d.shadow.draft.replayTickets {
+			if k == d.shadow.hints[i] {
+				hintsUsed++
+			}
+		}
+		return result, hintsUsed
+	}
+	want, _ := match(func(sell, buy *Ticket) { sell.twin, buy.twin = nil, nil })
+	for name, c := range map[string]struct {
+		spoil func(sell, buy *Ticket)
+		used  int // of each trade's two
+	}{
+		"right":             {func(_, _ *Ticket) {}, 2},
+		"the matcher's own": {func(sell, _ *Ticket) { sell.twin = sell }, 1},
+		"another account's": {func(sell, buy *Ticket) { sell.twin = buy.twin.trader.ticket(sell.id) }, 1},
+		"another ID's":      {func(sell, _ *Ticket) { sell.twin = sell.twin.trader.ticket(sell.id + 1) }, 1},
+	} {
+		got, used := match(c.spoil)
+		if got.Header != want.Header || got.replayed == nil || used != c.used*len(b.sells) {
+			t.Errorf("with hints that are %s, %d are used and the header is %+v, not %+v", name, used, got.Header, want.Header)
+		}
+	}
+}

@@ -1,0 +1,23 @@
+package volume
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAValueOfManyPiecesIsReadWhole(t *testing.T) {
+	s := must(Open("volumes/books", Options{FS: vfs.NewMem()}))
+	for _, length := range []int{0, pieceBytes, pieceBytes + 1, 9 * pieceBytes} {
+		for _, noise := range []int{0, length / 3, length} { // which cannot be compressed
+			value := make([]byte, length)
+			must(rand.NewChaCha8([32]byte{}).Read(value[length-noise:]))
+			reference := must(s.Append([]byte("key"), 1, value))
+			if got, err := s.Read(reference); err != nil || !bytes.Equal(got, value) {
+				t.Errorf("%d bytes, of which %d are noise, come back as %d others: %v", length, noise, len(got), err)
+			}
+		}
+	}
+}
