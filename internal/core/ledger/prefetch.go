@@ -206,20 +206,15 @@ func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
 	var room [ahead]*Ticket
 	tickets := room[:len(orders)]
 	copy(tickets, d.hints[min(first, len(d.hints)):])
-	prefetchHinted(orders, tickets)
-	for i := range orders {
-		if !tickets[i].isOf(d, &orders[i]) {
-			tickets[i] = nil
-		}
-	}
+	d.checkHints(orders, tickets)
 	d.findTickets(orders, tickets)
 	for _, k := range tickets {
 		d.replayTickets = grow.Append(d.replayTickets, k)
 	}
 }
 
-// prefetchHinted prepares for the trades of some orders, as far as their Tickets are not nil.
-func prefetchHinted(orders []envelope.Excerpt, tickets []*Ticket) {
+// checkHints drops those of the Tickets that are not d's own for their orders, and prepares for the trades of the others.
+func (d *Draft) checkHints(orders []envelope.Excerpt, tickets []*Ticket) {
 	for i, k := range tickets {
 		if k != nil {
 			prefetch.Of(k)
@@ -232,9 +227,11 @@ func prefetchHinted(orders []envelope.Excerpt, tickets []*Ticket) {
 			prefetch.Slice(orders[i].Path)
 		}
 	}
-	for _, k := range tickets {
-		if k != nil {
+	for i, k := range tickets {
+		if k.isOf(d, &orders[i]) {
 			k.trader.PrefetchAccount()
+		} else {
+			tickets[i] = nil
 		}
 	}
 	for i, k := range tickets {
