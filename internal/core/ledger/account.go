@@ -114,8 +114,6 @@ func (a *Account) setPosition(p margin.Position) {
 	}
 }
 
-func (a *Account) clone() *Account { return a.cloneWithRoom(0) }
-
 // cloneWithRoom leaves room for so many more positions.
 func (a *Account) cloneWithRoom(room int) *Account {
 	c := *a

@@ -76,7 +76,7 @@ func (e *Editor[V]) Nearest(keys [][]byte, values []V) {
 func (e *Editor[V]) Set(key []byte, value V) {
 	e.edits++
 	if e.draft.root == nil {
-		e.draft = Trie[V]{root: newLeaf(key, value), size: 1}
+		e.draft = Trie[V]{root: newLeaf(key, value), size: e.draft.size + 1} // A part's size may be below zero.
 		return
 	}
 	near := e.draft.root.nearest(key)
