@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -120,6 +121,8 @@ func (s shared) Depth(m unit.Market, levels int) (bids, asks []block.Level, heig
 	}
 	return bids, asks, height, err
 }
+
+func (s shared) Mirrors() *mirror.Set { return s.replica.Mirrors }
 
 func (s shared) OwesOutcome(account unit.Address) bool { return s.replica.OwesOutcome(account) }
 

@@ -1804,6 +1804,405 @@ func (x *DepthChange) GetSize() string {
 	return ""
 }
 
+type BookOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookOrdersRequest) Reset() {
+	*x = BookOrdersRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookOrdersRequest) ProtoMessage() {}
+
+func (x *BookOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookOrdersRequest.ProtoReflect.Descriptor instead.
+func (*BookOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *BookOrdersRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+// BookOrdersPage is all or part of a snapshot, or of one block's changes. Like
+// depth, it is taken on this validator's word.
+type BookOrdersPage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The orders are the whole book: the bids and then the asks, as they would
+	// fill. Otherwise they are those that the block changed, by arrival.
+	Snapshot bool `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The next page is of this height too.
+	More          bool         `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Orders        []*BookOrder `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookOrdersPage) Reset() {
+	*x = BookOrdersPage{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookOrdersPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookOrdersPage) ProtoMessage() {}
+
+func (x *BookOrdersPage) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookOrdersPage.ProtoReflect.Descriptor instead.
+func (*BookOrdersPage) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *BookOrdersPage) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *BookOrdersPage) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+func (x *BookOrdersPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *BookOrdersPage) GetOrders() []*BookOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// BookOrder is a bid or an ask that is in the depth.
+type BookOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the order in a copy of the book, and is the same at every validator.
+	// At one price, the lowest fills first.
+	Arrival  uint64 `protobuf:"varint,1,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	Account  string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Id       uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	ClientId string `protobuf:"bytes,4,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Side     string `protobuf:"bytes,5,opt,name=side,proto3" json:"side,omitempty"`
+	Price    string `protobuf:"bytes,6,opt,name=price,proto3" json:"price,omitempty"`
+	// All that is left to fill; "0" removes the order.
+	Size          string `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookOrder) Reset() {
+	*x = BookOrder{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookOrder) ProtoMessage() {}
+
+func (x *BookOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookOrder.ProtoReflect.Descriptor instead.
+func (*BookOrder) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BookOrder) GetArrival() uint64 {
+	if x != nil {
+		return x.Arrival
+	}
+	return 0
+}
+
+func (x *BookOrder) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *BookOrder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BookOrder) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *BookOrder) GetSide() string {
+	if x != nil {
+		return x.Side
+	}
+	return ""
+}
+
+func (x *BookOrder) GetPrice() string {
+	if x != nil {
+		return x.Price
+	}
+	return ""
+}
+
+func (x *BookOrder) GetSize() string {
+	if x != nil {
+		return x.Size
+	}
+	return ""
+}
+
+type StreamIndexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 starts with the next block.
+	FromHeight    uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamIndexRequest) Reset() {
+	*x = StreamIndexRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamIndexRequest) ProtoMessage() {}
+
+func (x *StreamIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamIndexRequest.ProtoReflect.Descriptor instead.
+func (*StreamIndexRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *StreamIndexRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+type AccountUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       *GetAccountResponse    `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Rate          *Rate                  `protobuf:"bytes,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountUpdate) Reset() {
+	*x = AccountUpdate{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountUpdate) ProtoMessage() {}
+
+func (x *AccountUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountUpdate.ProtoReflect.Descriptor instead.
+func (*AccountUpdate) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AccountUpdate) GetAccount() *GetAccountResponse {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *AccountUpdate) GetRate() *Rate {
+	if x != nil {
+		return x.Rate
+	}
+	return nil
+}
+
+// Rate is what is left of an account's message rate at the node that answers.
+// It does not count what the account has sent through other nodes.
+type Rate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Orders and all other actions but cancels. It grows by actions_per_second,
+	// up to max_actions.
+	ActionsLeft      uint32 `protobuf:"varint,2,opt,name=actions_left,json=actionsLeft,proto3" json:"actions_left,omitempty"`
+	ActionsPerSecond uint32 `protobuf:"varint,3,opt,name=actions_per_second,json=actionsPerSecond,proto3" json:"actions_per_second,omitempty"`
+	MaxActions       uint32 `protobuf:"varint,4,opt,name=max_actions,json=maxActions,proto3" json:"max_actions,omitempty"`
+	CancelsLeft      uint32 `protobuf:"varint,5,opt,name=cancels_left,json=cancelsLeft,proto3" json:"cancels_left,omitempty"`
+	// Reduce-only IOC orders that would still pass once no actions are left.
+	ClosesLeft    uint32 `protobuf:"varint,6,opt,name=closes_left,json=closesLeft,proto3" json:"closes_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rate) Reset() {
+	*x = Rate{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rate) ProtoMessage() {}
+
+func (x *Rate) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rate.ProtoReflect.Descriptor instead.
+func (*Rate) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Rate) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Rate) GetActionsLeft() uint32 {
+	if x != nil {
+		return x.ActionsLeft
+	}
+	return 0
+}
+
+func (x *Rate) GetActionsPerSecond() uint32 {
+	if x != nil {
+		return x.ActionsPerSecond
+	}
+	return 0
+}
+
+func (x *Rate) GetMaxActions() uint32 {
+	if x != nil {
+		return x.MaxActions
+	}
+	return 0
+}
+
+func (x *Rate) GetCancelsLeft() uint32 {
+	if x != nil {
+		return x.CancelsLeft
+	}
+	return 0
+}
+
+func (x *Rate) GetClosesLeft() uint32 {
+	if x != nil {
+		return x.ClosesLeft
+	}
+	return 0
+}
+
 type ListFillsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pages []*FillsPage           `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"`
@@ -1816,7 +2215,7 @@ type ListFillsResponse struct {
 
 func (x *ListFillsResponse) Reset() {
 	*x = ListFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2227,7 @@ func (x *ListFillsResponse) String() string {
 func (*ListFillsResponse) ProtoMessage() {}
 
 func (x *ListFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2240,7 @@ func (x *ListFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{23}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFillsResponse) GetPages() []*FillsPage {
@@ -1877,7 +2276,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2288,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2301,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{24}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListOutcomesResponse) GetPages() []*OutcomesPage {
@@ -1934,7 +2333,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2345,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2358,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{25}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
 }
 
 type GetGenesisResponse struct {
@@ -1976,7 +2375,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2387,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2400,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{26}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -2033,7 +2432,7 @@ type ListLiesRequest struct {
 
 func (x *ListLiesRequest) Reset() {
 	*x = ListLiesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2444,7 @@ func (x *ListLiesRequest) String() string {
 func (*ListLiesRequest) ProtoMessage() {}
 
 func (x *ListLiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2457,7 @@ func (x *ListLiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiesRequest.ProtoReflect.Descriptor instead.
 func (*ListLiesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{27}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
 }
 
 type ListLiesResponse struct {
@@ -2070,7 +2469,7 @@ type ListLiesResponse struct {
 
 func (x *ListLiesResponse) Reset() {
 	*x = ListLiesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2481,7 @@ func (x *ListLiesResponse) String() string {
 func (*ListLiesResponse) ProtoMessage() {}
 
 func (x *ListLiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2494,7 @@ func (x *ListLiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiesResponse.ProtoReflect.Descriptor instead.
 func (*ListLiesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{28}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListLiesResponse) GetLies() []*Lie {
@@ -2122,7 +2521,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2533,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2546,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{29}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lie) GetValidator() uint32 {
@@ -2195,7 +2594,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2606,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2619,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{30}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetEvidenceRequest) GetValidator() uint32 {
@@ -2250,7 +2649,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2661,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2674,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetEvidenceResponse) GetProof() [][]byte {
@@ -2293,7 +2692,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2704,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2717,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
 }
 
 type GetStatusResponse struct {
@@ -2372,7 +2771,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2783,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2796,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatusResponse) GetChainId() string {
@@ -2604,7 +3003,7 @@ type GossipTotals struct {
 
 func (x *GossipTotals) Reset() {
 	*x = GossipTotals{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +3015,7 @@ func (x *GossipTotals) String() string {
 func (*GossipTotals) ProtoMessage() {}
 
 func (x *GossipTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +3028,7 @@ func (x *GossipTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipTotals.ProtoReflect.Descriptor instead.
 func (*GossipTotals) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GossipTotals) GetBatches() uint64 {
@@ -2673,7 +3072,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +3084,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +3097,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Milestone) GetName() string {
@@ -2730,7 +3129,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +3141,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +3154,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 // GetNetworkResponse is one validator's opinion. None of it is proven.
@@ -2785,7 +3184,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3196,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3209,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetNetworkResponse) GetValidator() uint32 {
@@ -2925,7 +3324,7 @@ type NetworkValidator struct {
 
 func (x *NetworkValidator) Reset() {
 	*x = NetworkValidator{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3336,7 @@ func (x *NetworkValidator) String() string {
 func (*NetworkValidator) ProtoMessage() {}
 
 func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3349,7 @@ func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkValidator.ProtoReflect.Descriptor instead.
 func (*NetworkValidator) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NetworkValidator) GetIndex() uint32 {
@@ -3073,7 +3472,7 @@ type GetMarketsRequest struct {
 
 func (x *GetMarketsRequest) Reset() {
 	*x = GetMarketsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3484,7 @@ func (x *GetMarketsRequest) String() string {
 func (*GetMarketsRequest) ProtoMessage() {}
 
 func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3497,7 @@ func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsRequest.ProtoReflect.Descriptor instead.
 func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 type GetMarketsResponse struct {
@@ -3129,7 +3528,7 @@ type GetMarketsResponse struct {
 
 func (x *GetMarketsResponse) Reset() {
 	*x = GetMarketsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3540,7 @@ func (x *GetMarketsResponse) String() string {
 func (*GetMarketsResponse) ProtoMessage() {}
 
 func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3553,7 @@ func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsResponse.ProtoReflect.Descriptor instead.
 func (*GetMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetMarketsResponse) GetHeight() uint64 {
@@ -3239,7 +3638,7 @@ type FeeTier struct {
 
 func (x *FeeTier) Reset() {
 	*x = FeeTier{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3650,7 @@ func (x *FeeTier) String() string {
 func (*FeeTier) ProtoMessage() {}
 
 func (x *FeeTier) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3663,7 @@ func (x *FeeTier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeeTier.ProtoReflect.Descriptor instead.
 func (*FeeTier) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeeTier) GetVolume() string {
@@ -3339,7 +3738,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3750,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3763,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -3563,7 +3962,7 @@ type ScheduledMargins struct {
 
 func (x *ScheduledMargins) Reset() {
 	*x = ScheduledMargins{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3974,7 @@ func (x *ScheduledMargins) String() string {
 func (*ScheduledMargins) ProtoMessage() {}
 
 func (x *ScheduledMargins) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3987,7 @@ func (x *ScheduledMargins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduledMargins.ProtoReflect.Descriptor instead.
 func (*ScheduledMargins) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ScheduledMargins) GetFrom() int64 {
@@ -3638,7 +4037,7 @@ type MarginTier struct {
 
 func (x *MarginTier) Reset() {
 	*x = MarginTier{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +4049,7 @@ func (x *MarginTier) String() string {
 func (*MarginTier) ProtoMessage() {}
 
 func (x *MarginTier) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +4062,7 @@ func (x *MarginTier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginTier.ProtoReflect.Descriptor instead.
 func (*MarginTier) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MarginTier) GetAbove() string {
@@ -3698,7 +4097,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +4109,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +4122,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -3753,7 +4152,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +4164,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +4177,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -3812,7 +4211,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +4223,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +4236,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Level) GetPrice() string {
@@ -3863,7 +4262,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +4274,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +4287,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -3942,7 +4341,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4353,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4366,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -4129,7 +4528,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4540,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4553,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Position) GetMarket() string {
@@ -4254,7 +4653,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4665,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4678,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Key) GetAddress() string {
@@ -4318,7 +4717,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4729,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4742,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -4388,7 +4787,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4799,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4812,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -4478,7 +4877,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4889,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4902,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -4654,7 +5053,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +5065,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +5078,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Schedule) GetSlices() uint32 {
@@ -4725,7 +5124,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +5136,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +5149,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -4796,7 +5195,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +5207,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +5220,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -4878,7 +5277,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +5289,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +5302,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -4944,7 +5343,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4956,7 +5355,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4969,7 +5368,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -5029,7 +5428,7 @@ type SignedOrder struct {
 
 func (x *SignedOrder) Reset() {
 	*x = SignedOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5041,7 +5440,7 @@ func (x *SignedOrder) String() string {
 func (*SignedOrder) ProtoMessage() {}
 
 func (x *SignedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5054,7 +5453,7 @@ func (x *SignedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
 func (*SignedOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SignedOrder) GetTerms() *OpenOrder {
@@ -5086,7 +5485,7 @@ type GetChartersRequest struct {
 
 func (x *GetChartersRequest) Reset() {
 	*x = GetChartersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5497,7 @@ func (x *GetChartersRequest) String() string {
 func (*GetChartersRequest) ProtoMessage() {}
 
 func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5510,7 @@ func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
 func (*GetChartersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 type GetChartersResponse struct {
@@ -5130,7 +5529,7 @@ type GetChartersResponse struct {
 
 func (x *GetChartersResponse) Reset() {
 	*x = GetChartersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5142,7 +5541,7 @@ func (x *GetChartersResponse) String() string {
 func (*GetChartersResponse) ProtoMessage() {}
 
 func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5155,7 +5554,7 @@ func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersResponse.ProtoReflect.Descriptor instead.
 func (*GetChartersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetChartersResponse) GetHeight() uint64 {
@@ -5203,7 +5602,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5614,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,7 +5627,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Charter) GetNumber() uint32 {
@@ -5276,7 +5675,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5288,7 +5687,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +5700,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListHandoversRequest) GetFromHeight() uint64 {
@@ -5323,7 +5722,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5335,7 +5734,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5348,7 +5747,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -5378,7 +5777,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5789,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5802,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Handover) GetSignedHeader() []byte {
@@ -5431,7 +5830,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5842,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5855,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Member) GetKey() []byte {
@@ -5482,7 +5881,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5893,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5906,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -5532,7 +5931,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5544,7 +5943,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5557,7 +5956,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -5593,7 +5992,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5605,7 +6004,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5618,7 +6017,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -5655,7 +6054,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5667,7 +6066,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5680,7 +6079,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -5716,7 +6115,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +6127,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +6140,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -5782,7 +6181,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5794,7 +6193,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5807,7 +6206,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -5861,7 +6260,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +6272,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +6285,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -5925,7 +6324,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5937,7 +6336,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5950,7 +6349,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -5984,7 +6383,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6395,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6009,7 +6408,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -6036,7 +6435,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6447,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6460,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -6088,7 +6487,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6100,7 +6499,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6113,7 +6512,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -6163,7 +6562,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6175,7 +6574,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6188,7 +6587,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -6313,7 +6712,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6325,7 +6724,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6338,7 +6737,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -6373,7 +6772,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6385,7 +6784,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6398,7 +6797,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -6474,7 +6873,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6486,7 +6885,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6499,7 +6898,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -6549,7 +6948,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6561,7 +6960,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6574,7 +6973,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Order) GetId() uint64 {
@@ -6722,7 +7121,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6734,7 +7133,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6747,7 +7146,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -6783,7 +7182,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6795,7 +7194,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6808,7 +7207,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -6837,7 +7236,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6849,7 +7248,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6862,7 +7261,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -6897,7 +7296,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6909,7 +7308,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6922,7 +7321,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -6958,7 +7357,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6970,7 +7369,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6983,7 +7382,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -7050,7 +7449,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7062,7 +7461,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7075,7 +7474,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
 }
 
 type GetDayResponse struct {
@@ -7089,7 +7488,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7101,7 +7500,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7114,7 +7513,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -7143,7 +7542,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7155,7 +7554,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7168,7 +7567,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -7202,7 +7601,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7214,7 +7613,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7227,7 +7626,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -7263,7 +7662,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7275,7 +7674,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7288,7 +7687,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -7357,7 +7756,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7369,7 +7768,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7382,7 +7781,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -7420,7 +7819,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7432,7 +7831,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7445,7 +7844,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -7521,7 +7920,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7533,7 +7932,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7546,7 +7945,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -7567,7 +7966,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7579,7 +7978,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7592,7 +7991,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -7753,7 +8152,37 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x12\n" +
 	"\x04side\x18\x03 \x01(\tR\x04side\x12\x14\n" +
 	"\x05price\x18\x04 \x01(\tR\x05price\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\tR\x04size\"|\n" +
+	"\x04size\x18\x05 \x01(\tR\x04size\"+\n" +
+	"\x11BookOrdersRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\"\x87\x01\n" +
+	"\x0eBookOrdersPage\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\bR\bsnapshot\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12-\n" +
+	"\x06orders\x18\x04 \x03(\v2\x15.halyard.v1.BookOrderR\x06orders\"\xaa\x01\n" +
+	"\tBookOrder\x12\x18\n" +
+	"\aarrival\x18\x01 \x01(\x04R\aarrival\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x1b\n" +
+	"\tclient_id\x18\x04 \x01(\tR\bclientId\x12\x12\n" +
+	"\x04side\x18\x05 \x01(\tR\x04side\x12\x14\n" +
+	"\x05price\x18\x06 \x01(\tR\x05price\x12\x12\n" +
+	"\x04size\x18\a \x01(\tR\x04size\"5\n" +
+	"\x12StreamIndexRequest\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\"o\n" +
+	"\rAccountUpdate\x128\n" +
+	"\aaccount\x18\x01 \x01(\v2\x1e.halyard.v1.GetAccountResponseR\aaccount\x12$\n" +
+	"\x04rate\x18\x02 \x01(\v2\x10.halyard.v1.RateR\x04rate\"\xd4\x01\n" +
+	"\x04Rate\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
+	"\factions_left\x18\x02 \x01(\rR\vactionsLeft\x12,\n" +
+	"\x12actions_per_second\x18\x03 \x01(\rR\x10actionsPerSecond\x12\x1f\n" +
+	"\vmax_actions\x18\x04 \x01(\rR\n" +
+	"maxActions\x12!\n" +
+	"\fcancels_left\x18\x05 \x01(\rR\vcancelsLeft\x12\x1f\n" +
+	"\vcloses_left\x18\x06 \x01(\rR\n" +
+	"closesLeft\"|\n" +
 	"\x11ListFillsResponse\x12+\n" +
 	"\x05pages\x18\x01 \x03(\v2\x15.halyard.v1.FillsPageR\x05pages\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.halyard.v1.CursorR\x04next\x12\x12\n" +
@@ -8244,7 +8673,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xba\x13\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xe8\x15\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -8257,7 +8686,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"GetMarkets\x12\x1d.halyard.v1.GetMarketsRequest\x1a\x1e.halyard.v1.GetMarketsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetDepth\x12\x1b.halyard.v1.GetDepthRequest\x1a\x1c.halyard.v1.GetDepthResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
-	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12?\n" +
+	"\aGetRate\x12\x1d.halyard.v1.GetAccountRequest\x1a\x10.halyard.v1.Rate\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12J\n" +
@@ -8268,9 +8698,12 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\fStreamBlocks\x12\x1f.halyard.v1.StreamBlocksRequest\x1a\x11.halyard.v1.Block0\x01\x12@\n" +
-	"\vStreamFills\x12\x18.halyard.v1.FillsRequest\x1a\x15.halyard.v1.FillsPage0\x01\x12I\n" +
+	"\vStreamFills\x12\x18.halyard.v1.FillsRequest\x1a\x15.halyard.v1.FillsPage0\x01\x12M\n" +
+	"\vStreamIndex\x12\x1e.halyard.v1.StreamIndexRequest\x1a\x1c.halyard.v1.GetIndexResponse0\x01\x12I\n" +
 	"\x0eStreamOutcomes\x12\x1b.halyard.v1.OutcomesRequest\x1a\x18.halyard.v1.OutcomesPage0\x01\x12@\n" +
-	"\vStreamDepth\x12\x18.halyard.v1.DepthRequest\x1a\x15.halyard.v1.DepthPage0\x01\x12I\n" +
+	"\vStreamDepth\x12\x18.halyard.v1.DepthRequest\x1a\x15.halyard.v1.DepthPage0\x01\x12O\n" +
+	"\x10StreamBookOrders\x12\x1d.halyard.v1.BookOrdersRequest\x1a\x1a.halyard.v1.BookOrdersPage0\x01\x12K\n" +
+	"\rStreamAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x19.halyard.v1.AccountUpdate0\x01\x12I\n" +
 	"\tListFills\x12\x18.halyard.v1.FillsRequest\x1a\x1d.halyard.v1.ListFillsResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fListOutcomes\x12\x1b.halyard.v1.OutcomesRequest\x1a .halyard.v1.ListOutcomesResponse\"\x03\x90\x02\x01\x12`\n" +
 	"\x10ListAccountFills\x12!.halyard.v1.AccountHistoryRequest\x1a$.halyard.v1.ListAccountFillsResponse\"\x03\x90\x02\x01\x12S\n" +
@@ -8299,7 +8732,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -8325,81 +8758,87 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*DepthRequest)(nil),             // 21: halyard.v1.DepthRequest
 	(*DepthPage)(nil),                // 22: halyard.v1.DepthPage
 	(*DepthChange)(nil),              // 23: halyard.v1.DepthChange
-	(*ListFillsResponse)(nil),        // 24: halyard.v1.ListFillsResponse
-	(*ListOutcomesResponse)(nil),     // 25: halyard.v1.ListOutcomesResponse
-	(*GetGenesisRequest)(nil),        // 26: halyard.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),       // 27: halyard.v1.GetGenesisResponse
-	(*ListLiesRequest)(nil),          // 28: halyard.v1.ListLiesRequest
-	(*ListLiesResponse)(nil),         // 29: halyard.v1.ListLiesResponse
-	(*Lie)(nil),                      // 30: halyard.v1.Lie
-	(*GetEvidenceRequest)(nil),       // 31: halyard.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),      // 32: halyard.v1.GetEvidenceResponse
-	(*GetStatusRequest)(nil),         // 33: halyard.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 34: halyard.v1.GetStatusResponse
-	(*GossipTotals)(nil),             // 35: halyard.v1.GossipTotals
-	(*Milestone)(nil),                // 36: halyard.v1.Milestone
-	(*GetNetworkRequest)(nil),        // 37: halyard.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 38: halyard.v1.GetNetworkResponse
-	(*NetworkValidator)(nil),         // 39: halyard.v1.NetworkValidator
-	(*GetMarketsRequest)(nil),        // 40: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),       // 41: halyard.v1.GetMarketsResponse
-	(*FeeTier)(nil),                  // 42: halyard.v1.FeeTier
-	(*Market)(nil),                   // 43: halyard.v1.Market
-	(*ScheduledMargins)(nil),         // 44: halyard.v1.ScheduledMargins
-	(*MarginTier)(nil),               // 45: halyard.v1.MarginTier
-	(*GetDepthRequest)(nil),          // 46: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),         // 47: halyard.v1.GetDepthResponse
-	(*Level)(nil),                    // 48: halyard.v1.Level
-	(*GetAccountRequest)(nil),        // 49: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 50: halyard.v1.GetAccountResponse
-	(*Position)(nil),                 // 51: halyard.v1.Position
-	(*Key)(nil),                      // 52: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 53: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 54: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 55: halyard.v1.OpenOrder
-	(*Schedule)(nil),                 // 56: halyard.v1.Schedule
-	(*GetBlockRequest)(nil),          // 57: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 58: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 59: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 60: halyard.v1.GetFillResponse
-	(*SignedOrder)(nil),              // 61: halyard.v1.SignedOrder
-	(*GetChartersRequest)(nil),       // 62: halyard.v1.GetChartersRequest
-	(*GetChartersResponse)(nil),      // 63: halyard.v1.GetChartersResponse
-	(*Charter)(nil),                  // 64: halyard.v1.Charter
-	(*ListHandoversRequest)(nil),     // 65: halyard.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 66: halyard.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 67: halyard.v1.Handover
-	(*Member)(nil),                   // 68: halyard.v1.Member
-	(*GetIndexRequest)(nil),          // 69: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 70: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 71: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 72: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 73: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 74: halyard.v1.Range
-	(*Coverage)(nil),                 // 75: halyard.v1.Coverage
-	(*Gap)(nil),                      // 76: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 77: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 78: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 79: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 80: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 81: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 82: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 83: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 84: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 85: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 86: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 87: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 88: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 89: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 90: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 91: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 92: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 93: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 94: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 95: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 96: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 97: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 98: halyard.v1.AuditBookResponse
+	(*BookOrdersRequest)(nil),        // 24: halyard.v1.BookOrdersRequest
+	(*BookOrdersPage)(nil),           // 25: halyard.v1.BookOrdersPage
+	(*BookOrder)(nil),                // 26: halyard.v1.BookOrder
+	(*StreamIndexRequest)(nil),       // 27: halyard.v1.StreamIndexRequest
+	(*AccountUpdate)(nil),            // 28: halyard.v1.AccountUpdate
+	(*Rate)(nil),                     // 29: halyard.v1.Rate
+	(*ListFillsResponse)(nil),        // 30: halyard.v1.ListFillsResponse
+	(*ListOutcomesResponse)(nil),     // 31: halyard.v1.ListOutcomesResponse
+	(*GetGenesisRequest)(nil),        // 32: halyard.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),       // 33: halyard.v1.GetGenesisResponse
+	(*ListLiesRequest)(nil),          // 34: halyard.v1.ListLiesRequest
+	(*ListLiesResponse)(nil),         // 35: halyard.v1.ListLiesResponse
+	(*Lie)(nil),                      // 36: halyard.v1.Lie
+	(*GetEvidenceRequest)(nil),       // 37: halyard.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),      // 38: halyard.v1.GetEvidenceResponse
+	(*GetStatusRequest)(nil),         // 39: halyard.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 40: halyard.v1.GetStatusResponse
+	(*GossipTotals)(nil),             // 41: halyard.v1.GossipTotals
+	(*Milestone)(nil),                // 42: halyard.v1.Milestone
+	(*GetNetworkRequest)(nil),        // 43: halyard.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 44: halyard.v1.GetNetworkResponse
+	(*NetworkValidator)(nil),         // 45: halyard.v1.NetworkValidator
+	(*GetMarketsRequest)(nil),        // 46: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),       // 47: halyard.v1.GetMarketsResponse
+	(*FeeTier)(nil),                  // 48: halyard.v1.FeeTier
+	(*Market)(nil),                   // 49: halyard.v1.Market
+	(*ScheduledMargins)(nil),         // 50: halyard.v1.ScheduledMargins
+	(*MarginTier)(nil),               // 51: halyard.v1.MarginTier
+	(*GetDepthRequest)(nil),          // 52: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),         // 53: halyard.v1.GetDepthResponse
+	(*Level)(nil),                    // 54: halyard.v1.Level
+	(*GetAccountRequest)(nil),        // 55: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 56: halyard.v1.GetAccountResponse
+	(*Position)(nil),                 // 57: halyard.v1.Position
+	(*Key)(nil),                      // 58: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 59: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 60: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 61: halyard.v1.OpenOrder
+	(*Schedule)(nil),                 // 62: halyard.v1.Schedule
+	(*GetBlockRequest)(nil),          // 63: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 64: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 65: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 66: halyard.v1.GetFillResponse
+	(*SignedOrder)(nil),              // 67: halyard.v1.SignedOrder
+	(*GetChartersRequest)(nil),       // 68: halyard.v1.GetChartersRequest
+	(*GetChartersResponse)(nil),      // 69: halyard.v1.GetChartersResponse
+	(*Charter)(nil),                  // 70: halyard.v1.Charter
+	(*ListHandoversRequest)(nil),     // 71: halyard.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 72: halyard.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 73: halyard.v1.Handover
+	(*Member)(nil),                   // 74: halyard.v1.Member
+	(*GetIndexRequest)(nil),          // 75: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 76: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 77: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 78: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 79: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 80: halyard.v1.Range
+	(*Coverage)(nil),                 // 81: halyard.v1.Coverage
+	(*Gap)(nil),                      // 82: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 83: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 84: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 85: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 86: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 87: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 88: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 89: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 90: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 91: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 92: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 93: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 94: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 95: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 96: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 97: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 98: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 99: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 100: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 101: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 102: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 103: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 104: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -8408,7 +8847,7 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
 	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
 	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
-	67,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
+	73,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
 	10,  // 7: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
 	11,  // 8: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
 	11,  // 9: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
@@ -8432,137 +8871,148 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	8,   // 27: halyard.v1.DepthPage.next:type_name -> halyard.v1.Cursor
 	9,   // 28: halyard.v1.DepthPage.block:type_name -> halyard.v1.Block
 	23,  // 29: halyard.v1.DepthPage.changes:type_name -> halyard.v1.DepthChange
-	18,  // 30: halyard.v1.ListFillsResponse.pages:type_name -> halyard.v1.FillsPage
-	8,   // 31: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
-	20,  // 32: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
-	8,   // 33: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
-	30,  // 34: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
-	36,  // 35: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
-	35,  // 36: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
-	39,  // 37: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
-	9,   // 38: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
-	43,  // 39: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	42,  // 40: halyard.v1.GetMarketsResponse.fee_tiers:type_name -> halyard.v1.FeeTier
-	45,  // 41: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
-	44,  // 42: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
-	45,  // 43: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
-	48,  // 44: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	48,  // 45: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	51,  // 46: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	52,  // 47: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	55,  // 48: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	56,  // 49: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
-	0,   // 50: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	9,   // 51: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	12,  // 52: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	11,  // 53: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	15,  // 54: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	11,  // 55: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12,  // 56: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	11,  // 57: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 58: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	61,  // 59: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	61,  // 60: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	55,  // 61: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	64,  // 62: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
-	9,   // 63: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	67,  // 64: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
-	68,  // 65: halyard.v1.Handover.next:type_name -> halyard.v1.Member
-	71,  // 66: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 67: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 68: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 69: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 70: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	76,  // 71: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	74,  // 72: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	74,  // 73: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	80,  // 74: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	75,  // 75: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	82,  // 76: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	75,  // 77: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	84,  // 78: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	75,  // 79: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	56,  // 80: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	84,  // 81: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	74,  // 82: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	89,  // 83: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	75,  // 84: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	89,  // 85: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	75,  // 86: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	74,  // 87: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	94,  // 88: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	75,  // 89: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	96,  // 90: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	75,  // 91: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 92: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 93: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 94: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 95: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 96: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 97: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	46,  // 98: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	49,  // 99: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	53,  // 100: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	57,  // 101: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	59,  // 102: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	69,  // 103: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	62,  // 104: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	65,  // 105: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
-	72,  // 106: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 107: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 108: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 109: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 110: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 111: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 112: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 113: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 114: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	77,  // 115: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	78,  // 116: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	77,  // 117: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	85,  // 118: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	87,  // 119: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	90,  // 120: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	92,  // 121: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	77,  // 122: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	97,  // 123: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 124: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 125: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 126: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 127: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 128: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 129: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	47,  // 130: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	50,  // 131: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	54,  // 132: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	58,  // 133: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	60,  // 134: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	70,  // 135: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	63,  // 136: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	66,  // 137: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
-	73,  // 138: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 139: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 140: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 141: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 142: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 143: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 144: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 145: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 146: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	79,  // 147: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	81,  // 148: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	83,  // 149: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	86,  // 150: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	88,  // 151: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	91,  // 152: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	93,  // 153: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	95,  // 154: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	98,  // 155: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	124, // [124:156] is the sub-list for method output_type
-	92,  // [92:124] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	26,  // 30: halyard.v1.BookOrdersPage.orders:type_name -> halyard.v1.BookOrder
+	56,  // 31: halyard.v1.AccountUpdate.account:type_name -> halyard.v1.GetAccountResponse
+	29,  // 32: halyard.v1.AccountUpdate.rate:type_name -> halyard.v1.Rate
+	18,  // 33: halyard.v1.ListFillsResponse.pages:type_name -> halyard.v1.FillsPage
+	8,   // 34: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
+	20,  // 35: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
+	8,   // 36: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
+	36,  // 37: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
+	42,  // 38: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
+	41,  // 39: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
+	45,  // 40: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
+	9,   // 41: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
+	49,  // 42: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	48,  // 43: halyard.v1.GetMarketsResponse.fee_tiers:type_name -> halyard.v1.FeeTier
+	51,  // 44: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
+	50,  // 45: halyard.v1.Market.scheduled_margins:type_name -> halyard.v1.ScheduledMargins
+	51,  // 46: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
+	54,  // 47: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	54,  // 48: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	57,  // 49: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	58,  // 50: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	61,  // 51: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	62,  // 52: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	0,   // 53: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 54: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 55: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 56: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 57: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 58: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 59: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 60: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 61: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	67,  // 62: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	67,  // 63: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	61,  // 64: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	70,  // 65: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	9,   // 66: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
+	73,  // 67: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
+	74,  // 68: halyard.v1.Handover.next:type_name -> halyard.v1.Member
+	77,  // 69: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 70: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 71: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 72: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 73: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	82,  // 74: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	80,  // 75: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	80,  // 76: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	86,  // 77: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	81,  // 78: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	88,  // 79: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	81,  // 80: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	90,  // 81: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	81,  // 82: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	62,  // 83: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	90,  // 84: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	80,  // 85: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	95,  // 86: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	81,  // 87: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	95,  // 88: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	81,  // 89: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	80,  // 90: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	100, // 91: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	81,  // 92: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	102, // 93: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	81,  // 94: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 95: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 96: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	32,  // 97: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	39,  // 98: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	43,  // 99: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	46,  // 100: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	52,  // 101: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	55,  // 102: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	55,  // 103: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
+	59,  // 104: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	63,  // 105: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	65,  // 106: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	75,  // 107: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	68,  // 108: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	71,  // 109: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
+	78,  // 110: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	34,  // 111: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	37,  // 112: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 113: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 114: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	27,  // 115: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
+	19,  // 116: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 117: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	24,  // 118: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
+	55,  // 119: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
+	17,  // 120: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 121: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	83,  // 122: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	84,  // 123: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	83,  // 124: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	91,  // 125: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	93,  // 126: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	96,  // 127: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	98,  // 128: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	83,  // 129: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	103, // 130: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 131: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 132: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	33,  // 133: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	40,  // 134: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	44,  // 135: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	47,  // 136: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	53,  // 137: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	56,  // 138: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	29,  // 139: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
+	60,  // 140: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	64,  // 141: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	66,  // 142: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	76,  // 143: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	69,  // 144: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	72,  // 145: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	79,  // 146: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	35,  // 147: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	38,  // 148: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 149: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 150: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	76,  // 151: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
+	20,  // 152: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 153: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	25,  // 154: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
+	28,  // 155: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
+	30,  // 156: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	31,  // 157: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	85,  // 158: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	87,  // 159: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	89,  // 160: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	92,  // 161: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	94,  // 162: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	97,  // 163: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	99,  // 164: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	101, // 165: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	104, // 166: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	131, // [131:167] is the sub-list for method output_type
+	95,  // [95:131] is the sub-list for method input_type
+	95,  // [95:95] is the sub-list for extension type_name
+	95,  // [95:95] is the sub-list for extension extendee
+	0,   // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -8576,7 +9026,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   98,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,5 +1,6 @@
 import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { Transport } from "@connectrpc/connect";
+import { type AccountState, readAccount } from "./account.js";
 import type { Action } from "./action.js";
 import type { Block, Cursor, Fill, IndexPrice, Withdrawal } from "./block.js";
 import { type Book, readBook } from "./book.js";
@@ -9,13 +10,14 @@ import { badProof, Behind, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import type { HandoverStore } from "./handover.js";
+import { type BookUpdate, readBookOrders } from "./orderbook.js";
 import { FillList } from "./pastfills.js";
 import { type Failover, Pool } from "./pool.js";
 import { type Queries, queriesOf } from "./query.js";
 import { outcomeSource, Sender } from "./sender.js";
 import { type Key, Signer } from "./signer.js";
 import { type OpenSocket, openWebSocket } from "./socket.js";
-import { type Fills, Filter, type Outcomes, readBlocks, readFills } from "./stream.js";
+import { type Fills, Filter, type Outcomes, type Prices, readBlocks, readFills, readPrices } from "./stream.js";
 import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 import { type Address, type ID, parseAddress } from "./unit.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
@@ -301,6 +303,39 @@ export class Client {
     const source: Source<Book> = {
       read: (conn, next, signal) => readBook(conn, market, levels, next - 1, signal),
       unproved: true,
+    };
+    return follow(this.#pool, source, 0, signal);
+  }
+
+  /**
+   * One validator's word on a market's orders: a snapshot, and then the changes of every block. After a failover there is a
+   * new snapshot, so an `OrderBook` that is given every update never has a gap.
+   */
+  bookOrders(name: string, { signal }: Abortable = {}): AsyncGenerator<BookUpdate> {
+    const market = this.market(name);
+    const source: Source<BookUpdate> = {
+      read: (conn, next, signal) => readBookOrders(conn, market, next - 1, signal),
+      unproved: true,
+    };
+    return follow(this.#pool, source, 0, signal);
+  }
+
+  /** Every block with its index prices, which are proved. */
+  prices({ from, signal }: Pick<Subscription, "from" | "signal"> = {}): AsyncGenerator<Prices> {
+    return follow(this.#pool, { read: readPrices }, from, signal);
+  }
+
+  /**
+   * One validator's word on an account's margin, positions and rate, now and after each block. A slow reader may miss some.
+   * It throws `unknown_account` if two validators say so.
+   */
+  watchAccount(account: Address, { signal }: Abortable = {}): AsyncGenerator<AccountState> {
+    const address = parseAddress(account);
+    const source: Source<AccountState> = {
+      read: (conn, next, signal) => readAccount(conn, address, next - 1, signal),
+      unproved: true,
+      mayBeRefused: true,
+      staysWithPreferred: true, // The rate that matters is at the validator which takes the orders.
     };
     return follow(this.#pool, source, 0, signal);
   }

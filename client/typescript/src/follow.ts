@@ -2,7 +2,7 @@
 
 import type { Block } from "./block.js";
 import { type Conn, reasonFor } from "./conn.js";
-import { isFork, Refusal } from "./errors.js";
+import { blamesRequest, isFork, Refusal } from "./errors.js";
 import { type Pool, Rota } from "./pool.js";
 import type { Time } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
@@ -32,8 +32,12 @@ export interface Source<B> {
   skip?(block: Block): B;
   /** It stays with the preferred validator, and one that fails it is no longer preferred for anything. */
   leads?: boolean;
+  /** As `leads`, but its failures do not change which validator is preferred. */
+  staysWithPreferred?: boolean;
   /** Its heights are the validator's word, and each validator starts it afresh. */
   unproved?: boolean;
+  /** It throws a refusal that blames the request, once a second validator has refused too. */
+  mayBeRefused?: boolean;
 }
 
 /**
@@ -99,6 +103,8 @@ class Follower<B extends { height: number; time?: Time }> {
   #absence: Absence;
   /** Whether the stream's last block was old or undated when it came, or every validator has just failed. */
   #suspect = false;
+  /** How many validators have blamed the request since the last block. */
+  #refusals = 0;
 
   constructor(
     private readonly pool: Pool,
@@ -108,8 +114,12 @@ class Follower<B extends { height: number; time?: Time }> {
     private readonly signal: AbortSignal,
   ) {
     const roomy = [pool.preferred, ...pool.conns].find((conn) => conn.streams < STREAMS_PER_HOST);
-    this.#rota = new Rota(pool, source.leads ? pool.preferred : roomy);
+    this.#rota = new Rota(pool, this.#staysWithPreferred ? pool.preferred : roomy);
     this.#absence = new Absence(pool.conns.length);
+  }
+
+  get #staysWithPreferred(): boolean {
+    return Boolean(this.source.leads || this.source.staysWithPreferred);
   }
 
   async *blocks(): AsyncGenerator<B> {
@@ -122,6 +132,7 @@ class Follower<B extends { height: number; time?: Time }> {
         this.#rota.conn = this.pool.preferred;
         continue;
       }
+      if (this.source.mayBeRefused && blamesRequest(failure) && ++this.#refusals > 1) throw failure;
       if (!this.source.unproved) this.#absence.note(this.#rota.conn, failure, this.next, proved);
       if (this.source.leads) this.pool.demote(this.#rota.conn);
       this.#rota.next(failure);
@@ -161,6 +172,7 @@ class Follower<B extends { height: number; time?: Time }> {
     // An unproved stream starts with the present state, which a halted validator can give again and again.
     if (height >= this.next) this.#rota.progressed();
     this.next = height + 1;
+    this.#refusals = 0;
     this.#absence = new Absence(this.pool.conns.length);
   }
 
@@ -190,7 +202,7 @@ class Follower<B extends { height: number; time?: Time }> {
       const mayBeExcused = others.length > 0 && this.next <= due && !this.#isBehind;
       const chainIsSlow = mayBeExcused && (await this.#confirmSlowChain(others[opinions++ % others.length]!, stream));
       if (this.next <= due && !chainIsSlow) stream.end(new Error("it is silent, or behind the others"));
-      else if (this.source.leads && pool.preferred !== serving) stream.end(PASSED_OVER);
+      else if (this.#staysWithPreferred && pool.preferred !== serving) stream.end(PASSED_OVER);
     }
   }
 

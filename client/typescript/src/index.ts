@@ -1,5 +1,6 @@
 // Trade on Halyard without trusting any validator. README.md says what is proved, and what is not.
 
+export type { AccountState } from "./account.js";
 export {
   type Action,
   type Attestation,
@@ -32,6 +33,7 @@ export {
 } from "./genesis.js";
 export type { Handover, HandoverStore } from "./handover.js";
 export { pages } from "./history.js";
+export { type BookOrder, type BookUpdate, OrderBook } from "./orderbook.js";
 export { INSURANCE_ADDRESS, parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";
 export type { Queries } from "./query.js";
@@ -39,7 +41,7 @@ export { massQuote, type QuoteLevel } from "./quotes.js";
 export { MAX_SEND } from "./sender.js";
 export { attest, type Envelope, Key, Signer } from "./signer.js";
 export { type OpenSocket, openWebSocket, type SessionSocket } from "./socket.js";
-export type { Fills, Outcomes } from "./stream.js";
+export type { Fills, Outcomes, Prices } from "./stream.js";
 export { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 export { type Twap, twapOrder } from "./twap.js";
 export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";

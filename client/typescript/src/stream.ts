@@ -1,13 +1,13 @@
 // One validator's streams, checked. A true item can still be replayed, reordered or hidden, so these require every
 // height in order, rising indexes within each, and where it can be had, proof that nothing is left out.
 
-import type { Block, Fill, Outcome } from "./block.js";
+import type { Block, Fill, IndexPrice, Outcome } from "./block.js";
 import type { Conn } from "./conn.js";
 import { badProof } from "./errors.js";
 import { type FillsPage, Format, type OutcomesPage } from "./gen/halyard/v1/exchange_pb.js";
 import type { Market } from "./genesis.js";
 import { type Address, parseAddress } from "./unit.js";
-import { type Leaf, provedFill, provedStatement } from "./verifier.js";
+import { type Leaf, provedFill, provedIndex, provedStatement } from "./verifier.js";
 import { breathe } from "./wait.js";
 
 /** One block, and those of its fills that were asked for, in order. */
@@ -23,6 +23,11 @@ export interface Outcomes extends Block {
    * only fills, if the session had to pass over it.
    */
   lost: boolean;
+}
+
+/** One block, and every market's index price after it. An empty block changes none, and has none. */
+export interface Prices extends Block {
+  prices: IndexPrice[];
 }
 
 /** Chooses fills or outcomes. An empty list means all. */
@@ -65,6 +70,13 @@ export class Filter {
 export async function* readBlocks(conn: Conn, height: number, signal: AbortSignal): AsyncGenerator<Block> {
   for await (const claimed of conn.api.streamBlocks({ fromHeight: BigInt(height), format: Format.PROVED }, { signal })) {
     yield await conn.verify(claimed, height++);
+  }
+}
+
+export async function* readPrices(conn: Conn, height: number, signal: AbortSignal): AsyncGenerator<Prices> {
+  for await (const claimed of conn.api.streamIndex({ fromHeight: BigInt(height) }, { signal })) {
+    const block = await conn.verify(claimed.block, height++);
+    yield { ...block, prices: block.header ? provedIndex(block, claimed.index) : [] };
   }
 }
 

@@ -20,7 +20,7 @@ func OrderCommands() []*cobra.Command {
 
 // QueryCommands only look.
 func QueryCommands() []*cobra.Command {
-	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand()}
+	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand(), watchCommand()}
 }
 
 // MoneyCommands manage keys and move money.

@@ -81,3 +81,17 @@ func (s *shelves) all() iter.Seq2[unit.Ticks, ref] {
 		})
 	}
 }
+
+// from is all without the ranks below first.
+func (s *shelves) from(first unit.Ticks) iter.Seq2[unit.Ticks, ref] {
+	return func(yield func(unit.Ticks, ref) bool) {
+		s.tree.Ascend(first>>shelfBits, func(key unit.Ticks, sh *shelf) bool {
+			for i, r := range sh {
+				if rank := key<<shelfBits + unit.Ticks(i); r != 0 && rank >= first && !yield(rank, r) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+}

@@ -152,6 +152,7 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 	defer r.mu.Unlock()
 	if r.matcher == nil || r.Position.Load().Height < height {
 		matcher.PassEmpty(height) // The checkpoint may be of an empty block.
+		r.Mirrors.Interrupt()
 		r.matcher, r.trials = matcher, nil
 		adopted(s.after.Time())
 		r.beginPeriod()

@@ -165,6 +165,7 @@ func (r *Replica) followEmpty(height unit.Height) {
 	r.matcher.PassEmpty(height - 1) // The changes of any heights that were passed over do not belong to this one.
 	depth := r.matcher.PassEmpty(height)
 	r.trials = nil
+	r.Mirrors.PassedEmpty(height)
 	r.cfg.Publish(height, nil, nil, depth)
 	r.arrive(height, r.state)
 }
@@ -228,6 +229,7 @@ func (r *Replica) tried(s step) bool { return len(r.trials) > 0 && r.trials[0].H
 
 func (r *Replica) commit(s step) {
 	trial := r.trials[0]
+	r.Mirrors.Committing(r.matcher, s.header.Height)
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
 	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
@@ -255,6 +257,7 @@ func (r *Replica) lose(height unit.Height, why string) {
 	defer r.mu.Unlock()
 	if r.Position.Load().At(height - 1) {
 		r.cfg.Logger.Warn("giving up the book: "+why, "height", height)
+		r.Mirrors.Interrupt()
 		r.matcher, r.state, r.trials = nil, nil, nil
 		r.Position.Store(Position{Height: height - 1})
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
+	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -71,6 +72,7 @@ func (p Position) At(height unit.Height) bool { return p.HasBook && p.Height == 
 // Replica is safe for concurrent use.
 type Replica struct {
 	Position *watch.Value[Position]
+	Mirrors  *mirror.Set
 
 	cfg       Config
 	backlog   *backlog
@@ -89,6 +91,7 @@ type Replica struct {
 // ledger shows that it is empty. One that is on the disk is read by Follow.
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
 	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
+	r.Mirrors = mirror.NewSet(r.readCommitted)
 	r.findSavedBook(height, state)
 	if StartsEmpty(state) {
 		r.startEmpty(height, state)
@@ -179,6 +182,17 @@ func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 	}
 	bids, asks = r.matcher.Depth(market, levels)
 	return bids, asks, r.Position.Load().Height, nil
+}
+
+// readCommitted is a mirror.Reader.
+func (r *Replica) readCommitted(read func(*match.Matcher, unit.Height)) error {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.matcher == nil {
+		return errNoBook
+	}
+	read(r.matcher, r.Position.Load().Height)
+	return nil
 }
 
 // OwesOutcome reports whether an order of the account has expired in an empty block, which cannot give it an outcome.

@@ -61,6 +61,7 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.Mirrors.Interrupt()
 	r.matcher = matcher
 	r.trials = nil
 	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {})

@@ -19,6 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/history"
@@ -56,6 +57,8 @@ type Node interface {
 	// caller owns the slices. Without a book they refuse with CatchingUp.
 	Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error)
 	OpenOrders(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
+	// Mirrors gives the committed book order by order.
+	Mirrors() *mirror.Set
 	// AuditBook waits for the book to reach a height, and hashes its checkpoint.
 	AuditBook(context.Context, unit.Height) (unit.Hash, error)
 }
@@ -104,10 +107,10 @@ type exchange struct {
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
-	followed                            *Bound
-	queries, searches, replays, renders *turns
-	stallTimeout, maxPause              time.Duration
-	messageTimeout                      time.Duration
+	followed, orderFeeds, accountStreams *Bound
+	queries, searches, replays, renders  *turns
+	stallTimeout, maxPause               time.Duration
+	messageTimeout                       time.Duration
 
 	patience patience
 }
@@ -118,8 +121,8 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 	x := &exchange{
 		node: node, archive: archive, genesis: g, gate: gate.New(node), waker: newWaker(archive),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
-		followed:        NewBound(maxFollowed),
-		queries:         newTurns(maxQueries), searches: newTurns(maxSearches),
+		followed:        NewBound(maxFollowed), orderFeeds: NewBound(maxOrderFeeds), accountStreams: NewBound(maxAccountStreams),
+		queries: newTurns(maxQueries), searches: newTurns(maxSearches),
 		replays: newTurns(maxReplays), renders: newTurns(maxRenders),
 		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout,
 	}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -54,17 +55,21 @@ func (x *exchange) GetIndex(
 		if err != nil {
 			return nil, err
 		}
-		render := renderer{terms: x.terms, leaves: true, proofs: true}
-		response := &pb.GetIndexResponse{Block: render.block(record)}
-		if record.Empty() {
-			return response, nil
-		}
-		response.Index = record.Index.Append(nil)
-		for i, p := range record.Index.Prices {
-			m := &x.terms().Markets[i]
-			described := &pb.IndexPrice{Market: m.Name, Price: m.FormatPrice(p.Price), Stale: p.Stale}
-			response.Prices = append(response.Prices, described)
-		}
-		return response, nil
+		return x.describeIndex(record), nil
 	})
+}
+
+func (x *exchange) describeIndex(record *archive.Record) *pb.GetIndexResponse {
+	render := renderer{terms: x.terms, leaves: true, proofs: true}
+	response := &pb.GetIndexResponse{Block: render.block(record)}
+	if record.Empty() {
+		return response
+	}
+	response.Index = record.Index.Append(nil)
+	for i, p := range record.Index.Prices {
+		m := &x.terms().Markets[i]
+		described := &pb.IndexPrice{Market: m.Name, Price: m.FormatPrice(p.Price), Stale: p.Stale}
+		response.Prices = append(response.Prices, described)
+	}
+	return response
 }

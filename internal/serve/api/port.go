@@ -4,7 +4,9 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -39,6 +41,22 @@ func (p *Port) ConfirmCurrent(ctx context.Context) (unit.Height, error) {
 // ConfirmBook is ConfirmCurrent for an answer that reads the book.
 func (p *Port) ConfirmBook(ctx context.Context) (unit.Height, error) {
 	return p.exchange.confirmBook(ctx)
+}
+
+// FollowOrders subscribes to a market's orders, from the present until ctx ends. It must end, even after an error.
+func (p *Port) FollowOrders(ctx context.Context, market unit.Market) (*mirror.Snapshot, *mirror.Subscription, error) {
+	return p.exchange.followOrders(ctx, market)
+}
+
+// RateLeft is how much an account could send through this port at once. It is zero if there is no such account.
+func (p *Port) RateLeft(state *ledger.State, account unit.Address) gate.RateLeft {
+	left, _ := p.exchange.gate.RateLeft(state, account)
+	return left
+}
+
+// Render runs a stream's costly work when its turn comes. It reports false if ctx ends first.
+func (p *Port) Render(ctx context.Context, work func()) bool {
+	return p.exchange.renders.run(ctx, work)
 }
 
 // Query runs a costly read when its turn comes, or refuses as overloaded.

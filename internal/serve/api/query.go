@@ -120,14 +120,20 @@ func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.G
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.GetAccountResponse, error) {
-		state, height := x.node.Ledger()
-		if view, ok := state.View(address); ok {
-			return describeAccount(state, height, &view), nil
-		}
-		unknown := refusal.Errorf(refusal.UnknownAccount, "there is no account %v at height %d: a deposit opens one", address, height)
-		return nil, &refusalAt{unknown, height}
-	})
+	return queryNow(ctx, x, func() (*pb.GetAccountResponse, error) { return x.account(address) })
+}
+
+func (x *exchange) account(address unit.Address) (*pb.GetAccountResponse, error) {
+	state, height := x.node.Ledger()
+	if view, ok := state.View(address); ok {
+		return describeAccount(state, height, &view), nil
+	}
+	return nil, noSuchAccount(address, height)
+}
+
+func noSuchAccount(address unit.Address, height unit.Height) error {
+	unknown := refusal.Errorf(refusal.UnknownAccount, "there is no account %v at height %d: a deposit opens one", address, height)
+	return &refusalAt{unknown, height}
 }
 
 func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountView) *pb.GetAccountResponse {

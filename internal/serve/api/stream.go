@@ -47,6 +47,14 @@ func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.
 	return follow(ctx, x, stream, s, request.Msg.From, x.awaitDepth, s.depthPages)
 }
 
+func (x *exchange) StreamIndex(ctx context.Context, request *connect.Request[pb.StreamIndexRequest], stream *connect.ServerStream[pb.GetIndexResponse]) error {
+	pagesAt := func(at cursor) (iter.Seq[*pb.GetIndexResponse], error) {
+		record, err := x.archive.Block(at.height)
+		return func(yield func(*pb.GetIndexResponse) bool) { yield(x.describeIndex(record)) }, err
+	}
+	return follow(ctx, x, stream, subscription{}, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, pagesAt)
+}
+
 // maxBookLag is how long after a commit a subscriber is kept waiting for the book.
 const maxBookLag = 2 * time.Second
 

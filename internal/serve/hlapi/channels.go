@@ -72,6 +72,8 @@ var channels = map[string]channel{
 	"webData2": {name: "webData2", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData2},
 	"webData3": {name: "webData3", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData3},
 
+	l4Book: {name: l4Book, takes: aCoin}, // its messages come from an orderRelay
+
 	"trades":       {name: "trades", takes: aCoin, events: (*Server).tradeEvents, backlog: (*Server).tradeBacklog},
 	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*Server).candleEvents},
 	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents, tellsOfEnds: true},

@@ -97,6 +97,13 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	if state != nil {
 		first = append(first, letter{text: message(c.name, state), state: shown})
 	}
+	if t.kind == l4Book {
+		snapshot, err := k.relayOrders(ctx, t)
+		if err != nil {
+			return err
+		}
+		first = append(first, snapshot)
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -210,6 +217,10 @@ func (f *feed) part(k *socket, t topic) {
 		return
 	}
 	a := f.audiences[t]
+	if stop := k.relays[t]; stop != nil {
+		stop()
+		delete(k.relays, t)
+	}
 	k.takeHeld(t)
 	delete(k.topics, t)
 	delete(a.members, k)
@@ -272,6 +283,7 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 		var messages []any
 		c := channels[a.topic.kind]
 		switch began := time.Now(); {
+		case a.topic.kind == l4Book:
 		case c.tellsOfEnds && record.Empty() && f.Node.OwesOutcome(a.topic.user):
 			broken = append(broken, a)
 		case c.events != nil:

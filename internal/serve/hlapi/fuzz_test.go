@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -51,10 +52,10 @@ func FuzzSocket(f *testing.F) {
 			Server: v.server, outbox: newOutbox(v.server.queued.ShareOf(t.Context())),
 			subscriptions: v.server.feed.places.ShareOf(t.Context()), newTopics: v.server.feed.topicPlaces.ShareOf(t.Context()),
 			posts: semaphore.NewWeighted(1), questions: semaphore.NewWeighted(1), topics: map[topic]struct{}{},
-			waiting: newOutbox(v.server.queued.ShareOf(t.Context())), held: map[topic][]letter{},
+			waiting: newOutbox(v.server.queued.ShareOf(t.Context())), held: map[topic][]letter{}, relays: map[topic]context.CancelFunc{},
 		}
 		ctx, end := context.WithCancelCause(t.Context())
-		k.end = end
+		k.life, k.end = ctx, end
 		defer k.outbox.close()
 		defer v.server.feed.leave(k)
 		k.handle(ctx, text)
@@ -64,6 +65,13 @@ func FuzzSocket(f *testing.F) {
 			t.Error("no answer")
 		}
 		for _, l := range letters {
+			if l.write != nil {
+				var written bytes.Buffer
+				if err := l.write(&written); err != nil {
+					t.Error(err)
+				}
+				l.text = written.Bytes()
+			}
 			if !json.Valid(l.text) {
 				t.Errorf("not JSON: %s", l.text)
 			}

@@ -86,10 +86,11 @@ func (s *Server) referral(_ context.Context, r request) (any, error) {
 func (s *Server) userRateLimit(_ context.Context, r request) (any, error) {
 	now, err := s.History.Valuation(r.user)
 	openOrders, perSecond, _ := r.state.Limits(r.user)
+	left := s.Port.RateLeft(r.state, r.user)
 	reply := object{
 		"nRequestsUsed": 0, "nRequestsSurplus": 0,
 		"nRequestsCap":     int64(perSecond) * int64(oneDay/unit.Second),
-		"actionsPerSecond": perSecond, "maxOpenOrders": openOrders,
+		"actionsPerSecond": perSecond, "maxOpenOrders": openOrders, "actionsLeft": left.Actions, "cancelsLeft": left.Cancels,
 	}
 	return s.addTotal(reply, r.present, "cumVlm", now.Volume, &now), err
 }

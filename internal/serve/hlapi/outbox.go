@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"io"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/serve/api"
@@ -17,12 +18,16 @@ const (
 	freeBytes      = 64 << 10
 	// letterBytes is charged for each message, beside its length.
 	letterBytes = 64
+	// unwrittenBytes is charged for a message that is encoded only as it is written.
+	unwrittenBytes = 32 << 10
 )
 
 // A letter is a message, which may be shared with other sockets.
 type letter struct {
 	text  []byte
 	state *shownState // nil unless the message is a state, which can grow old
+	// write, if set, takes the place of text for a message that is too large to be held.
+	write func(io.Writer) error
 }
 
 // A shownState says what a letter is the state of.
@@ -33,7 +38,12 @@ type shownState struct {
 	time   unit.Time
 }
 
-func (l letter) weight() int64 { return int64(len(l.text)) + letterBytes }
+func (l letter) weight() int64 {
+	if l.write != nil {
+		return unwrittenBytes
+	}
+	return int64(len(l.text)) + letterBytes
+}
 
 // outbox is one socket's queue. Putting never waits.
 type outbox struct {

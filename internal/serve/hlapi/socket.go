@@ -54,11 +54,14 @@ type socket struct {
 	conn   *websocket.Conn
 	cork   *api.Cork
 	outbox *outbox
+	life   context.Context
 	end    context.CancelCauseFunc
 	chat   *rate.Limiter
 	shed   *rate.Limiter
 	posts  *semaphore.Weighted
 	work   sync.WaitGroup
+	// relaying counts the orderRelays, which end only when the socket leaves their topics.
+	relaying sync.WaitGroup
 
 	questions *semaphore.Weighted
 	// waiting is charged for the queries and subscriptions that have no answer yet. No letter is put in it.
@@ -70,9 +73,10 @@ type socket struct {
 
 	// These belong to the feed's lock.
 	topics  map[topic]struct{}
-	served  unit.Height        // the last block that brought it a message
-	changes []*change          // those that have no answer yet, oldest first
-	held    map[topic][]letter // the events of topics that it has joined ahead of their acknowledgement
+	served  unit.Height                  // the last block that brought it a message
+	changes []*change                    // those that have no answer yet, oldest first
+	held    map[topic][]letter           // the events of topics that it has joined ahead of their acknowledgement
+	relays  map[topic]context.CancelFunc // see l4book.go
 }
 
 func (s *Server) upgrade(early bool) http.Handler {
@@ -87,7 +91,7 @@ func (s *Server) upgrade(early bool) http.Handler {
 			subscriptions: s.feed.places.ShareOf(r.Context()), newTopics: s.feed.topicPlaces.ShareOf(r.Context()),
 			chat: rate.NewLimiter(chatRate, chatBurst), shed: rate.NewLimiter(shedRate, shedRate),
 			posts: semaphore.NewWeighted(maxPosts), questions: semaphore.NewWeighted(maxQuestions), topics: map[topic]struct{}{},
-			waiting: newOutbox(s.queued.ShareOf(r.Context())), held: map[topic][]letter{},
+			waiting: newOutbox(s.queued.ShareOf(r.Context())), held: map[topic][]letter{}, relays: map[topic]context.CancelFunc{},
 		}
 		// Any origin may connect: authority lies in signatures, never in cookies.
 		conn, err := websocket.Accept(k.cork, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -101,6 +105,7 @@ func (s *Server) upgrade(early bool) http.Handler {
 
 func (k *socket) serve(ctx context.Context) {
 	ctx, k.end = context.WithCancelCause(ctx)
+	k.life = ctx
 	defer context.AfterFunc(k.stopped, func() { k.end(context.Canceled) })()
 	k.conn.SetReadLimit(maxRequestBytes)
 	k.work.Go(k.contained(func() { k.end(k.read(ctx)) }))
@@ -113,6 +118,7 @@ func (k *socket) serve(ctx context.Context) {
 	_ = k.conn.CloseNow() // and so the reader ends
 	k.work.Wait()
 	k.feed.leave(k)
+	k.relaying.Wait()
 	k.waiting.close()
 }
 
@@ -174,11 +180,26 @@ func (k *socket) writeAll(ctx context.Context, letters []letter) error {
 			k.feed.showAgain(l.state.topic)
 			continue
 		}
-		if err := k.conn.Write(context.Background(), websocket.MessageText, l.text); err != nil { // the cork has the deadline
+		if err := k.writeLetter(l); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (k *socket) writeLetter(l letter) error {
+	ctx := context.Background() // the cork has the deadline
+	if l.write == nil {
+		return k.conn.Write(ctx, websocket.MessageText, l.text)
+	}
+	w, err := k.conn.Writer(ctx, websocket.MessageText)
+	if err != nil {
+		return err
+	}
+	if err := l.write(w); err != nil {
+		return err
+	}
+	return w.Close()
 }
 
 func (k *socket) read(ctx context.Context) error {

@@ -65,9 +65,9 @@ func TestEveryChannelHearsOfATrade(t *testing.T) {
 		"webData3":                  {"data.userState.user", ana.Address(), "data.perpDexStates.#", 1},
 		"userHistoricalOrders":      {"data.isSnapshot", "<absent>", "data.orderHistory.0.status", "filled"},
 	}
-	// These have tests of their own, since a trade is no news to them.
+	// These have tests of their own.
 	channels := maps.Clone(channels)
-	for _, kind := range slices.Concat(twapChannels, []string{"notification", "userFundings", "userNonFundingLedgerUpdates"}) {
+	for _, kind := range slices.Concat(twapChannels, []string{l4Book, "notification", "userFundings", "userNonFundingLedgerUpdates"}) {
 		delete(channels, kind)
 	}
 	clients := map[string]*client{}

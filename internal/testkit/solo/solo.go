@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -46,9 +47,10 @@ type Chain struct {
 	// DepthReads counts the calls of Depth.
 	DepthReads atomic.Int64
 
-	t     testing.TB
-	disk  vfs.FS
-	index *history.Index
+	t       testing.TB
+	disk    vfs.FS
+	index   *history.Index
+	mirrors *mirror.Set
 
 	mu      sync.Mutex
 	state   *ledger.State
@@ -65,6 +67,12 @@ type Chain struct {
 // New starts a chain that lasts until the test ends.
 func New(t testing.TB, g *genesis.Genesis) *Chain {
 	c := &Chain{Genesis: g, t: t, disk: vfs.NewMem(), matcher: match.New(g), txs: map[unit.Height][][]byte{}}
+	c.mirrors = mirror.NewSet(func(read func(*match.Matcher, unit.Height)) error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		read(c.matcher, c.height)
+		return nil
+	})
 	c.load()
 	t.Cleanup(func() { _ = c.Archive.Close() })
 	return c
@@ -100,6 +108,7 @@ func (c *Chain) OpenHistory() *history.Index {
 }
 
 func (c *Chain) History() *history.Index { return c.index }
+func (c *Chain) Mirrors() *mirror.Set    { return c.mirrors }
 func (c *Chain) CatchingUp() bool        { return c.Behind.Load() }
 func (c *Chain) BookLag() time.Duration  { return time.Duration(c.Lag.Load()) }
 
@@ -227,6 +236,7 @@ func (c *Chain) CommitEmpty() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.Archive.PublishBook(height, nil, nil, c.matcher.PassEmpty(height))
+	c.mirrors.PassedEmpty(height)
 }
 
 // Decide is Commit, but this validator does not get the block's outcomes.
@@ -238,6 +248,7 @@ func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
 		Height: c.height + 1, Time: now, Cut: c.state.Cut(),
 		Reports: testkit.Reports(c.state.Charters().Newest(), now, c.prices...), Envelopes: append(c.lane, others...),
 	})
+	c.mirrors.Committing(c.matcher, c.height+1)
 	c.matcher.Commit()
 	c.lane = nil
 	c.apply(r.Result)

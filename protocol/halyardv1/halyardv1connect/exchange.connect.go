@@ -61,6 +61,8 @@ const (
 	ExchangeGetDepthProcedure = "/halyard.v1.Exchange/GetDepth"
 	// ExchangeGetAccountProcedure is the fully-qualified name of the Exchange's GetAccount RPC.
 	ExchangeGetAccountProcedure = "/halyard.v1.Exchange/GetAccount"
+	// ExchangeGetRateProcedure is the fully-qualified name of the Exchange's GetRate RPC.
+	ExchangeGetRateProcedure = "/halyard.v1.Exchange/GetRate"
 	// ExchangeGetOpenOrdersProcedure is the fully-qualified name of the Exchange's GetOpenOrders RPC.
 	ExchangeGetOpenOrdersProcedure = "/halyard.v1.Exchange/GetOpenOrders"
 	// ExchangeGetBlockProcedure is the fully-qualified name of the Exchange's GetBlock RPC.
@@ -83,10 +85,17 @@ const (
 	ExchangeStreamBlocksProcedure = "/halyard.v1.Exchange/StreamBlocks"
 	// ExchangeStreamFillsProcedure is the fully-qualified name of the Exchange's StreamFills RPC.
 	ExchangeStreamFillsProcedure = "/halyard.v1.Exchange/StreamFills"
+	// ExchangeStreamIndexProcedure is the fully-qualified name of the Exchange's StreamIndex RPC.
+	ExchangeStreamIndexProcedure = "/halyard.v1.Exchange/StreamIndex"
 	// ExchangeStreamOutcomesProcedure is the fully-qualified name of the Exchange's StreamOutcomes RPC.
 	ExchangeStreamOutcomesProcedure = "/halyard.v1.Exchange/StreamOutcomes"
 	// ExchangeStreamDepthProcedure is the fully-qualified name of the Exchange's StreamDepth RPC.
 	ExchangeStreamDepthProcedure = "/halyard.v1.Exchange/StreamDepth"
+	// ExchangeStreamBookOrdersProcedure is the fully-qualified name of the Exchange's StreamBookOrders
+	// RPC.
+	ExchangeStreamBookOrdersProcedure = "/halyard.v1.Exchange/StreamBookOrders"
+	// ExchangeStreamAccountProcedure is the fully-qualified name of the Exchange's StreamAccount RPC.
+	ExchangeStreamAccountProcedure = "/halyard.v1.Exchange/StreamAccount"
 	// ExchangeListFillsProcedure is the fully-qualified name of the Exchange's ListFills RPC.
 	ExchangeListFillsProcedure = "/halyard.v1.Exchange/ListFills"
 	// ExchangeListOutcomesProcedure is the fully-qualified name of the Exchange's ListOutcomes RPC.
@@ -127,6 +136,8 @@ type ExchangeClient interface {
 	GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error)
 	GetDepth(context.Context, *connect.Request[halyardv1.GetDepthRequest]) (*connect.Response[halyardv1.GetDepthResponse], error)
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
+	// GetRate says how much an account could send through this node at once.
+	GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
 	// GetFill gives one fill with its proof, and if asked the signed orders behind it.
@@ -150,11 +161,18 @@ type ExchangeClient interface {
 	// dropped, and can resume likewise.
 	StreamBlocks(context.Context, *connect.Request[halyardv1.StreamBlocksRequest]) (*connect.ServerStreamForClient[halyardv1.Block], error)
 	StreamFills(context.Context, *connect.Request[halyardv1.FillsRequest]) (*connect.ServerStreamForClient[halyardv1.FillsPage], error)
+	StreamIndex(context.Context, *connect.Request[halyardv1.StreamIndexRequest]) (*connect.ServerStreamForClient[halyardv1.GetIndexResponse], error)
 	// Outcomes and depth come from the book, which may trail the ledger, and are
 	// kept for a limited time. At a height that this validator does not have,
 	// the stream ends with `not_kept`.
 	StreamOutcomes(context.Context, *connect.Request[halyardv1.OutcomesRequest]) (*connect.ServerStreamForClient[halyardv1.OutcomesPage], error)
 	StreamDepth(context.Context, *connect.Request[halyardv1.DepthRequest]) (*connect.ServerStreamForClient[halyardv1.DepthPage], error)
+	// These two start from the present, and have no cursor. StreamBookOrders sends
+	// all of a market's orders, and then the changes of every later block.
+	StreamBookOrders(context.Context, *connect.Request[halyardv1.BookOrdersRequest]) (*connect.ServerStreamForClient[halyardv1.BookOrdersPage], error)
+	// StreamAccount sends an account as it is now, and again after each block. A
+	// reader that is slow gets only the newest.
+	StreamAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.ServerStreamForClient[halyardv1.AccountUpdate], error)
 	// ListFills and ListOutcomes read the same pages without waiting for new
 	// blocks, and leave out those with nothing in them.
 	ListFills(context.Context, *connect.Request[halyardv1.FillsRequest]) (*connect.Response[halyardv1.ListFillsResponse], error)
@@ -240,6 +258,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getRate: connect.NewClient[halyardv1.GetAccountRequest, halyardv1.Rate](
+			httpClient,
+			baseURL+ExchangeGetRateProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetRate")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getOpenOrders: connect.NewClient[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse](
 			httpClient,
 			baseURL+ExchangeGetOpenOrdersProcedure,
@@ -315,6 +340,12 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(exchangeMethods.ByName("StreamFills")),
 			connect.WithClientOptions(opts...),
 		),
+		streamIndex: connect.NewClient[halyardv1.StreamIndexRequest, halyardv1.GetIndexResponse](
+			httpClient,
+			baseURL+ExchangeStreamIndexProcedure,
+			connect.WithSchema(exchangeMethods.ByName("StreamIndex")),
+			connect.WithClientOptions(opts...),
+		),
 		streamOutcomes: connect.NewClient[halyardv1.OutcomesRequest, halyardv1.OutcomesPage](
 			httpClient,
 			baseURL+ExchangeStreamOutcomesProcedure,
@@ -325,6 +356,18 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+ExchangeStreamDepthProcedure,
 			connect.WithSchema(exchangeMethods.ByName("StreamDepth")),
+			connect.WithClientOptions(opts...),
+		),
+		streamBookOrders: connect.NewClient[halyardv1.BookOrdersRequest, halyardv1.BookOrdersPage](
+			httpClient,
+			baseURL+ExchangeStreamBookOrdersProcedure,
+			connect.WithSchema(exchangeMethods.ByName("StreamBookOrders")),
+			connect.WithClientOptions(opts...),
+		),
+		streamAccount: connect.NewClient[halyardv1.GetAccountRequest, halyardv1.AccountUpdate](
+			httpClient,
+			baseURL+ExchangeStreamAccountProcedure,
+			connect.WithSchema(exchangeMethods.ByName("StreamAccount")),
 			connect.WithClientOptions(opts...),
 		),
 		listFills: connect.NewClient[halyardv1.FillsRequest, halyardv1.ListFillsResponse](
@@ -410,6 +453,7 @@ type exchangeClient struct {
 	getMarkets       *connect.Client[halyardv1.GetMarketsRequest, halyardv1.GetMarketsResponse]
 	getDepth         *connect.Client[halyardv1.GetDepthRequest, halyardv1.GetDepthResponse]
 	getAccount       *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
+	getRate          *connect.Client[halyardv1.GetAccountRequest, halyardv1.Rate]
 	getOpenOrders    *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
 	getBlock         *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
 	getFill          *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
@@ -421,8 +465,11 @@ type exchangeClient struct {
 	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
 	streamBlocks     *connect.Client[halyardv1.StreamBlocksRequest, halyardv1.Block]
 	streamFills      *connect.Client[halyardv1.FillsRequest, halyardv1.FillsPage]
+	streamIndex      *connect.Client[halyardv1.StreamIndexRequest, halyardv1.GetIndexResponse]
 	streamOutcomes   *connect.Client[halyardv1.OutcomesRequest, halyardv1.OutcomesPage]
 	streamDepth      *connect.Client[halyardv1.DepthRequest, halyardv1.DepthPage]
+	streamBookOrders *connect.Client[halyardv1.BookOrdersRequest, halyardv1.BookOrdersPage]
+	streamAccount    *connect.Client[halyardv1.GetAccountRequest, halyardv1.AccountUpdate]
 	listFills        *connect.Client[halyardv1.FillsRequest, halyardv1.ListFillsResponse]
 	listOutcomes     *connect.Client[halyardv1.OutcomesRequest, halyardv1.ListOutcomesResponse]
 	listAccountFills *connect.Client[halyardv1.AccountHistoryRequest, halyardv1.ListAccountFillsResponse]
@@ -473,6 +520,11 @@ func (c *exchangeClient) GetDepth(ctx context.Context, req *connect.Request[haly
 // GetAccount calls halyard.v1.Exchange.GetAccount.
 func (c *exchangeClient) GetAccount(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error) {
 	return c.getAccount.CallUnary(ctx, req)
+}
+
+// GetRate calls halyard.v1.Exchange.GetRate.
+func (c *exchangeClient) GetRate(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error) {
+	return c.getRate.CallUnary(ctx, req)
 }
 
 // GetOpenOrders calls halyard.v1.Exchange.GetOpenOrders.
@@ -530,6 +582,11 @@ func (c *exchangeClient) StreamFills(ctx context.Context, req *connect.Request[h
 	return c.streamFills.CallServerStream(ctx, req)
 }
 
+// StreamIndex calls halyard.v1.Exchange.StreamIndex.
+func (c *exchangeClient) StreamIndex(ctx context.Context, req *connect.Request[halyardv1.StreamIndexRequest]) (*connect.ServerStreamForClient[halyardv1.GetIndexResponse], error) {
+	return c.streamIndex.CallServerStream(ctx, req)
+}
+
 // StreamOutcomes calls halyard.v1.Exchange.StreamOutcomes.
 func (c *exchangeClient) StreamOutcomes(ctx context.Context, req *connect.Request[halyardv1.OutcomesRequest]) (*connect.ServerStreamForClient[halyardv1.OutcomesPage], error) {
 	return c.streamOutcomes.CallServerStream(ctx, req)
@@ -538,6 +595,16 @@ func (c *exchangeClient) StreamOutcomes(ctx context.Context, req *connect.Reques
 // StreamDepth calls halyard.v1.Exchange.StreamDepth.
 func (c *exchangeClient) StreamDepth(ctx context.Context, req *connect.Request[halyardv1.DepthRequest]) (*connect.ServerStreamForClient[halyardv1.DepthPage], error) {
 	return c.streamDepth.CallServerStream(ctx, req)
+}
+
+// StreamBookOrders calls halyard.v1.Exchange.StreamBookOrders.
+func (c *exchangeClient) StreamBookOrders(ctx context.Context, req *connect.Request[halyardv1.BookOrdersRequest]) (*connect.ServerStreamForClient[halyardv1.BookOrdersPage], error) {
+	return c.streamBookOrders.CallServerStream(ctx, req)
+}
+
+// StreamAccount calls halyard.v1.Exchange.StreamAccount.
+func (c *exchangeClient) StreamAccount(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.ServerStreamForClient[halyardv1.AccountUpdate], error) {
+	return c.streamAccount.CallServerStream(ctx, req)
 }
 
 // ListFills calls halyard.v1.Exchange.ListFills.
@@ -605,6 +672,8 @@ type ExchangeHandler interface {
 	GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error)
 	GetDepth(context.Context, *connect.Request[halyardv1.GetDepthRequest]) (*connect.Response[halyardv1.GetDepthResponse], error)
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
+	// GetRate says how much an account could send through this node at once.
+	GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
 	// GetFill gives one fill with its proof, and if asked the signed orders behind it.
@@ -628,11 +697,18 @@ type ExchangeHandler interface {
 	// dropped, and can resume likewise.
 	StreamBlocks(context.Context, *connect.Request[halyardv1.StreamBlocksRequest], *connect.ServerStream[halyardv1.Block]) error
 	StreamFills(context.Context, *connect.Request[halyardv1.FillsRequest], *connect.ServerStream[halyardv1.FillsPage]) error
+	StreamIndex(context.Context, *connect.Request[halyardv1.StreamIndexRequest], *connect.ServerStream[halyardv1.GetIndexResponse]) error
 	// Outcomes and depth come from the book, which may trail the ledger, and are
 	// kept for a limited time. At a height that this validator does not have,
 	// the stream ends with `not_kept`.
 	StreamOutcomes(context.Context, *connect.Request[halyardv1.OutcomesRequest], *connect.ServerStream[halyardv1.OutcomesPage]) error
 	StreamDepth(context.Context, *connect.Request[halyardv1.DepthRequest], *connect.ServerStream[halyardv1.DepthPage]) error
+	// These two start from the present, and have no cursor. StreamBookOrders sends
+	// all of a market's orders, and then the changes of every later block.
+	StreamBookOrders(context.Context, *connect.Request[halyardv1.BookOrdersRequest], *connect.ServerStream[halyardv1.BookOrdersPage]) error
+	// StreamAccount sends an account as it is now, and again after each block. A
+	// reader that is slow gets only the newest.
+	StreamAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest], *connect.ServerStream[halyardv1.AccountUpdate]) error
 	// ListFills and ListOutcomes read the same pages without waiting for new
 	// blocks, and leave out those with nothing in them.
 	ListFills(context.Context, *connect.Request[halyardv1.FillsRequest]) (*connect.Response[halyardv1.ListFillsResponse], error)
@@ -714,6 +790,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeGetRateHandler := connect.NewUnaryHandler(
+		ExchangeGetRateProcedure,
+		svc.GetRate,
+		connect.WithSchema(exchangeMethods.ByName("GetRate")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	exchangeGetOpenOrdersHandler := connect.NewUnaryHandler(
 		ExchangeGetOpenOrdersProcedure,
 		svc.GetOpenOrders,
@@ -789,6 +872,12 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(exchangeMethods.ByName("StreamFills")),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeStreamIndexHandler := connect.NewServerStreamHandler(
+		ExchangeStreamIndexProcedure,
+		svc.StreamIndex,
+		connect.WithSchema(exchangeMethods.ByName("StreamIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
 	exchangeStreamOutcomesHandler := connect.NewServerStreamHandler(
 		ExchangeStreamOutcomesProcedure,
 		svc.StreamOutcomes,
@@ -799,6 +888,18 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeStreamDepthProcedure,
 		svc.StreamDepth,
 		connect.WithSchema(exchangeMethods.ByName("StreamDepth")),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeStreamBookOrdersHandler := connect.NewServerStreamHandler(
+		ExchangeStreamBookOrdersProcedure,
+		svc.StreamBookOrders,
+		connect.WithSchema(exchangeMethods.ByName("StreamBookOrders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeStreamAccountHandler := connect.NewServerStreamHandler(
+		ExchangeStreamAccountProcedure,
+		svc.StreamAccount,
+		connect.WithSchema(exchangeMethods.ByName("StreamAccount")),
 		connect.WithHandlerOptions(opts...),
 	)
 	exchangeListFillsHandler := connect.NewUnaryHandler(
@@ -889,6 +990,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetDepthHandler.ServeHTTP(w, r)
 		case ExchangeGetAccountProcedure:
 			exchangeGetAccountHandler.ServeHTTP(w, r)
+		case ExchangeGetRateProcedure:
+			exchangeGetRateHandler.ServeHTTP(w, r)
 		case ExchangeGetOpenOrdersProcedure:
 			exchangeGetOpenOrdersHandler.ServeHTTP(w, r)
 		case ExchangeGetBlockProcedure:
@@ -911,10 +1014,16 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeStreamBlocksHandler.ServeHTTP(w, r)
 		case ExchangeStreamFillsProcedure:
 			exchangeStreamFillsHandler.ServeHTTP(w, r)
+		case ExchangeStreamIndexProcedure:
+			exchangeStreamIndexHandler.ServeHTTP(w, r)
 		case ExchangeStreamOutcomesProcedure:
 			exchangeStreamOutcomesHandler.ServeHTTP(w, r)
 		case ExchangeStreamDepthProcedure:
 			exchangeStreamDepthHandler.ServeHTTP(w, r)
+		case ExchangeStreamBookOrdersProcedure:
+			exchangeStreamBookOrdersHandler.ServeHTTP(w, r)
+		case ExchangeStreamAccountProcedure:
+			exchangeStreamAccountHandler.ServeHTTP(w, r)
 		case ExchangeListFillsProcedure:
 			exchangeListFillsHandler.ServeHTTP(w, r)
 		case ExchangeListOutcomesProcedure:
@@ -976,6 +1085,10 @@ func (UnimplementedExchangeHandler) GetAccount(context.Context, *connect.Request
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetAccount is not implemented"))
 }
 
+func (UnimplementedExchangeHandler) GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetRate is not implemented"))
+}
+
 func (UnimplementedExchangeHandler) GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetOpenOrders is not implemented"))
 }
@@ -1020,12 +1133,24 @@ func (UnimplementedExchangeHandler) StreamFills(context.Context, *connect.Reques
 	return connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.StreamFills is not implemented"))
 }
 
+func (UnimplementedExchangeHandler) StreamIndex(context.Context, *connect.Request[halyardv1.StreamIndexRequest], *connect.ServerStream[halyardv1.GetIndexResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.StreamIndex is not implemented"))
+}
+
 func (UnimplementedExchangeHandler) StreamOutcomes(context.Context, *connect.Request[halyardv1.OutcomesRequest], *connect.ServerStream[halyardv1.OutcomesPage]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.StreamOutcomes is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) StreamDepth(context.Context, *connect.Request[halyardv1.DepthRequest], *connect.ServerStream[halyardv1.DepthPage]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.StreamDepth is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) StreamBookOrders(context.Context, *connect.Request[halyardv1.BookOrdersRequest], *connect.ServerStream[halyardv1.BookOrdersPage]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.StreamBookOrders is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) StreamAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest], *connect.ServerStream[halyardv1.AccountUpdate]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.StreamAccount is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) ListFills(context.Context, *connect.Request[halyardv1.FillsRequest]) (*connect.Response[halyardv1.ListFillsResponse], error) {

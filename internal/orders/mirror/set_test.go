@@ -1,0 +1,32 @@
+package mirror
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestACommitCostsNothingOnceTheLastSubscriberHasLeft(t *testing.T) {
+	matcher := match.New(testkit.Genesis(1, 1))
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSet(func(read func(*match.Matcher, unit.Height)) error {
+			read(matcher, 0)
+			return nil
+		})
+		ctx, leave := context.WithCancel(t.Context())
+		_, _, err := s.Subscribe(ctx, 0, 0)
+		leave()
+		if err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		var unusable *match.Matcher
+		if allocations := testing.AllocsPerRun(10, func() { s.Committing(unusable, 1) }); allocations > 0 {
+			t.Errorf("a commit allocates %v times", allocations)
+		}
+	})
+}
