@@ -4,6 +4,8 @@ package lane
 // committed cut, within one incarnation. So the hash of the last says exactly which batches those are.
 
 import (
+	"sort"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -31,14 +33,67 @@ func (s *Store) Lacks(origin unit.Validator, tip block.Tip) bool {
 	return e == nil || e.linked == never && l.head.Before(tip)
 }
 
-// WorkThrough gives, for each batch of the branch that follows from, the work of that batch and those before it.
-func (s *Store) WorkThrough(origin unit.Validator, from block.Tip) map[block.Tip]Work {
-	l := s.lanes[origin]
-	through := map[block.Tip]Work{}
-	var work Work
+// A Run is the batches of a store's branch that follow some tip, in order.
+//
+// A proposer compares each lane with what every peer holds, and a halt makes lanes thousands of batches long. So
+// nothing that is asked of a Run for one peer walks through it.
+type Run struct {
+	batches []*entry
+	through []Work // the work of each batch and those before it
+	quota   Work
+}
+
+// RunAfter returns the batches of a lane that follow from. The Run is good until the store changes.
+func (s *Store) RunAfter(origin unit.Validator, from block.Tip) Run {
+	l, run := s.lanes[origin], Run{quota: s.limits.quota}
 	for e := l.successor(from); e != nil; e = l.byParent[e.Tip()] {
-		work += e.Work()
-		through[e.Tip()] = work
+		run.through = append(run.through, run.Work()+e.Work())
+		run.batches = append(run.batches, e)
 	}
-	return through
+	return run
+}
+
+// Work is that of the whole run.
+func (r Run) Work() Work { return r.workOfFirst(len(r.batches)) }
+
+func (r Run) workOfFirst(count int) Work {
+	if count == 0 {
+		return 0
+	}
+	return r.through[count-1]
+}
+
+// countUpTo is how many batches are numbered no higher than tip.
+func (r Run) countUpTo(tip block.Tip) int {
+	return sort.Search(len(r.batches), func(i int) bool { return tip.Before(r.batches[i].Tip()) })
+}
+
+// WorkThrough is the work of the batch with that tip and of those before it, or 0 if the run has no such batch.
+func (r Run) WorkThrough(tip block.Tip) Work {
+	if count := r.countUpTo(tip); count > 0 && r.batches[count-1].Tip() == tip {
+		return r.workOfFirst(count)
+	}
+	return 0
+}
+
+// WorkBefore is the work of the batches that were all here before that time.
+func (r Run) WorkBefore(until unit.Time) Work {
+	count := 0
+	for count < len(r.batches) && r.batches[count].linked < until {
+		count++
+	}
+	return r.workOfFirst(count)
+}
+
+// WorkHeldSince is the work of the batches that were all here by that time, up to the lane's quota.
+func (r Run) WorkHeldSince(since unit.Time) Work { return min(r.WorkBefore(since+1), r.quota) }
+
+// HeldBy compares the run with a peer's newest batch, by number alone. It returns the work that the peer holds, and
+// when the first batch that the peer lacks came here. That is far in the future if it lacks none.
+func (r Run) HeldBy(head block.Tip) (held Work, lackedSince unit.Time) {
+	count := r.countUpTo(head)
+	if count == len(r.batches) {
+		return r.Work(), never
+	}
+	return r.workOfFirst(count), r.batches[count].linked
 }

@@ -156,37 +156,6 @@ func (l *lane) next(e *entry) *entry {
 	return l.byParent[e.Tip()]
 }
 
-// WorkWhile is the work of the batches that one block could read of a lane after from, up to the first that fails a test.
-func (s *Store) WorkWhile(origin unit.Validator, from block.Tip, passes func(block.Tip) bool) (work Work) {
-	l := s.lanes[origin]
-	for e := l.successor(from); e != nil && work < MaxBlockWork && passes(e.Tip()); e = l.next(e) {
-		work += e.Work()
-	}
-	return work
-}
-
-// WorkHeldSince is the work of those batches of a lane after from that were all here by that time, up to the lane's quota.
-func (s *Store) WorkHeldSince(origin unit.Validator, from block.Tip, since unit.Time) Work {
-	return min(s.WorkBefore(origin, from, since+1), s.limits.quota)
-}
-
-// WorkBefore is the work of those batches of a lane after from that were all here before that time.
-func (s *Store) WorkBefore(origin unit.Validator, from block.Tip, until unit.Time) Work {
-	l := s.lanes[origin]
-	return s.WorkWhile(origin, from, func(tip block.Tip) bool { return l.byTip[tip].linked < until })
-}
-
-// FirstFailedAt is when the batch came at which WorkWhile stops for failing the test. It is far in the future if none fails.
-func (s *Store) FirstFailedAt(origin unit.Validator, from block.Tip, passes func(block.Tip) bool) unit.Time {
-	l := s.lanes[origin]
-	for e := l.successor(from); e != nil; e = l.next(e) {
-		if !passes(e.Tip()) {
-			return e.linked
-		}
-	}
-	return never
-}
-
 // An Omission is a stretch of one lane that a cut should have read.
 type Omission struct {
 	Want

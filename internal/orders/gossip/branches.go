@@ -63,12 +63,11 @@ func (b *branches) newest(origin unit.Validator) block.Tip {
 	return b.tips[0][origin]
 }
 
-// workHeld is the most of a branch that the peer had named that many adverts ago. The branch is given as the work
-// through each of its batches.
-func (b *branches) workHeld(origin unit.Validator, through map[block.Tip]lane.Work, ago int) (work lane.Work) {
+// workHeld is the most of a lane's run that the peer had named that many adverts ago.
+func (b *branches) workHeld(origin unit.Validator, run lane.Run, ago int) (work lane.Work) {
 	for _, tips := range b.tips[ago:] {
 		if tips != nil {
-			work = max(work, through[tips[origin]])
+			work = max(work, run.WorkThrough(tips[origin]))
 		}
 	}
 	return work

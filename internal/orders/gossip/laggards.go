@@ -15,30 +15,23 @@ import (
 // A peer lags if it does not advertise what has been here for lagAfter. That is over twice the time between adverts.
 const lagAfter = 1500 * unit.Millisecond
 
-// lags reports whether a validator lacks old batches in the lanes of f+1 origins. Liars' lanes are too few.
-func (g *Gossip) lags(lackedSince []unit.Time) bool {
-	validators := g.cfg.Genesis.Validators
-	var power int64
-	for origin, since := range lackedSince {
-		if since < g.now()-lagAfter {
-			power += validators[origin].Power
+// holding returns the time of arrival before which a validator advertises every batch of those runs. The validator
+// lags if it lacks old batches in the lanes of f+1 origins, since liars' lanes are too few for that.
+func (g *Gossip) holding(v unit.Validator, runs []lane.Run) (until unit.Time, lags bool) {
+	validators, now := g.cfg.Genesis.Validators, g.now()
+	var lacking int64
+	until = now
+	for origin, run := range runs {
+		_, lackedSince := run.HeldBy(g.peers[v].head(unit.Validator(origin)))
+		until = min(until, lackedSince)
+		if lackedSince < now-lagAfter {
+			lacking += validators[origin].Power
 		}
 	}
-	return power >= validators.OneHonest()
-}
-
-// lackedSince says for each lane when the first batch after from came here that v does not advertise.
-// It is the present if there is none, and for a forked lane, since adverts do not tell branches apart.
-func (g *Gossip) lackedSince(v unit.Validator, from block.Cut) []unit.Time {
-	times := slices.Repeat([]unit.Time{g.now()}, len(g.peers))
-	for origin := range unit.Validator(len(times)) {
-		if v == g.cfg.Self || g.store.Forked(origin) {
-			continue
-		}
-		isAdvertised := func(tip block.Tip) bool { return g.peers[v].reaches(origin, tip) }
-		times[origin] = min(times[origin], g.store.FirstFailedAt(origin, from[origin], isAdvertised))
+	if v == g.cfg.Self {
+		return now, false
 	}
-	return times
+	return until, lacking >= validators.OneHonest()
 }
 
 // OnlyHeld lowers the credits to what f+2 voters hold. It changes nothing if so many do not lag. Voters says who they are.
@@ -49,38 +42,31 @@ func (g *Gossip) lackedSince(v unit.Validator, from block.Cut) []unit.Time {
 func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	until, isNeeded := g.heldUntil(from, voters)
-	if !isNeeded {
-		return credits
-	}
-	until = max(until, g.now()-span(longest))
-	credits = slices.Clone(credits)
-	for origin := range unit.Validator(len(credits)) {
-		credits[origin] = min(credits[origin], g.store.WorkBefore(origin, from[origin], until))
-		if g.store.Forked(origin) {
-			credits[origin] = 0
+	runs := make([]lane.Run, len(from))
+	for origin := range unit.Validator(len(runs)) {
+		if !g.store.Forked(origin) { // Adverts do not tell branches apart, so nothing of a forked lane counts as held.
+			runs[origin] = g.store.RunAfter(origin, from[origin])
 		}
 	}
-	return credits
-}
-
-// heldUntil is the time of arrival before which enough validators advertise every batch, if a laggard is among them.
-func (g *Gossip) heldUntil(from block.Cut, voters []bool) (until unit.Time, needsLaggard bool) {
 	validators := g.cfg.Genesis.Validators
 	holders, enough := g.possibleHolders(voters)
 	holdsUntil := make([]unit.Time, len(validators))
 	var keepingUp int64
 	for _, v := range holders {
-		lackedSince := g.lackedSince(v, from)
-		holdsUntil[v] = slices.Min(lackedSince)
-		if !g.lags(lackedSince) {
+		var lags bool
+		if holdsUntil[v], lags = g.holding(v, runs); !lags {
 			keepingUp += validators[v].Power
 		}
 		if keepingUp >= enough {
-			return 0, false
+			return credits
 		}
 	}
-	return reachedBy(enough, validators, func(v int) unit.Time { return holdsUntil[v] }), true
+	until := max(reachedBy(enough, validators, func(v int) unit.Time { return holdsUntil[v] }), g.now()-span(longest))
+	credits = slices.Clone(credits)
+	for origin := range credits {
+		credits[origin] = min(credits[origin], runs[origin].WorkBefore(until))
+	}
+	return credits
 }
 
 // possibleHolders lists the validators that may save a block's batches, and says how much of their power must.

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -99,5 +100,24 @@ func TestAHeldBackLaneIsReadIfMostWitnessesWouldInsistOnIt(t *testing.T) {
 		if got := cut[1] == busy.Tip; got != c.isRead {
 			t.Errorf("if %s, that the lane's old batches are read is %v", name, got)
 		}
+	}
+}
+
+// BenchmarkCarefulCutAfterAHalt is what a proposer does before it can ask for witnesses, among 60 validators whose lanes
+// have grown for 85 s. The others wait 350 ms for that and the match.
+func BenchmarkCarefulCutAfterAHalt(b *testing.B) {
+	const size, batches = 60, 85 * 25
+	g := &Gossip{cfg: Config{Genesis: &genesis.Genesis{}}, started: time.Now(), store: lane.NewStore(size), peers: newPeers(size)}
+	for v := range size {
+		g.cfg.Genesis.Validators = append(g.cfg.Genesis.Validators, genesis.Validator{Power: 1})
+		origin := lanetest.Origin{Self: unit.Validator(v), Key: testkit.ValidatorKey(v), Tip: block.Tip{Incarnation: 1}}
+		for range batches {
+			g.store.Add(lane.Checked{Batch: origin.Next(0), Verdict: lane.Sound}, lane.Direct, g.now()-60*unit.Second)
+		}
+		g.peers[v].heads, g.peers[v].advertised = slices.Repeat([]place{{1, batches}}, size), g.now()+3600*unit.Second
+	}
+	from, credits := make(block.Cut, size), slices.Repeat(lane.Credits{lane.MaxBlockWork}, size)
+	for b.Loop() {
+		g.OnlySpread(from, g.OnlyHeld(from, credits, nil, time.Second))
 	}
 }

@@ -79,6 +79,14 @@ func (a *advert) reaches(origin unit.Validator, tip block.Tip) bool {
 	return int(origin) < len(a.heads) && !a.heads[origin].tip().Before(tip)
 }
 
+// head is the newest batch of a lane that the sender has, without its hash.
+func (a *advert) head(origin unit.Validator) block.Tip {
+	if int(origin) >= len(a.heads) {
+		return block.Tip{}
+	}
+	return a.heads[origin].tip()
+}
+
 // A place is a tip without its hash.
 type place struct{ incarnation, number uint64 }
 

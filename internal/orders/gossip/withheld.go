@@ -71,15 +71,16 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 			continue
 		}
 		g.store.NoteRestart(origin, from[origin])
-		widely, byMost := g.heldWork(origin, from[origin])
-		old := g.store.WorkHeldSince(origin, from[origin], g.now()-spreadTime)
+		run := g.store.RunAfter(origin, from[origin])
+		widely, byMost := g.heldWork(origin, run)
+		old := run.WorkHeldSince(g.now() - spreadTime)
 		isForked := g.store.ForkedAfter(origin, from[origin])
 		switch {
 		case !isForked && g.store.SingleSince(origin) > g.now()-spreadTime:
 			spread[origin] = 0 // Those who were on another branch have yet to fetch this one.
 		case !isForked:
 			spread[origin] = max(widely, min(old, byMost))
-			if g.mostWouldRefuse(origin, from[origin], spread[origin]) {
+			if g.mostWouldRefuse(origin, from[origin], run, spread[origin]) {
 				spread[origin] = old
 			}
 			if old > spread[origin] {
@@ -104,18 +105,17 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 // mostWouldRefuse reports whether a cut that read only so much of a lane would not be level for most of its witnesses.
 // It goes by the newest adverts, and leaves out validators that lack even the committed part of the lane. Otherwise
 // a busy honest lane would count as rare whenever many validators are down or lag.
-func (g *Gossip) mostWouldRefuse(origin unit.Validator, from block.Tip, read lane.Work) bool {
-	if g.store.WorkHeldSince(origin, from, g.now()-lane.LevelTolerance) <= read {
+func (g *Gossip) mostWouldRefuse(origin unit.Validator, from block.Tip, run lane.Run, read lane.Work) bool {
+	if run.WorkHeldSince(g.now()-lane.LevelTolerance) <= read {
 		return false
 	}
 	var all, holdingMore int64
 	for v, validator := range g.cfg.Genesis.Validators {
-		isAdvertised := func(tip block.Tip) bool { return g.peers[v].reaches(origin, tip) }
-		if !g.isHeard(unit.Validator(v)) || !isAdvertised(from) {
+		if !g.isHeard(unit.Validator(v)) || !g.peers[v].reaches(origin, from) {
 			continue
 		}
 		all += validator.Power
-		if g.store.WorkWhile(origin, from, isAdvertised) > read {
+		if held, _ := run.HeldBy(g.peers[v].head(origin)); held > read {
 			holdingMore += validator.Power
 		}
 	}
@@ -148,27 +148,22 @@ func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 	return picked
 }
 
-// heldWork is how much of this validator's branch after from is widely held, and how much most validators have long held.
+// heldWork is how much of a lane's run is widely held, and how much most validators have long held.
 // Widely is by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its
 // own batches or is one of the liars.
 //
 // Neither goes by the newest adverts, so that the rest have had time to chase the batches. Otherwise liars could give
 // each of their lanes to different validators, and leave none that has them all.
-func (g *Gossip) heldWork(origin unit.Validator, from block.Tip) (widely, byMost lane.Work) {
+func (g *Gossip) heldWork(origin unit.Validator, run lane.Run) (widely, byMost lane.Work) {
 	const recently, longAgo = 2, keptTips - 1 // in adverts
 	validators := g.cfg.Genesis.Validators
-	through := g.store.WorkThrough(origin, from)
-	var all lane.Work
-	for _, work := range through {
-		all = max(all, work)
-	}
 	heldBy := func(power int64, ago int) lane.Work {
 		return reachedBy(power, validators, func(v int) lane.Work {
 			if v == int(g.cfg.Self) || v == int(origin) {
-				return all
+				return run.Work()
 			}
 			views := &g.peers[v].branches
-			return max(views[nextBranch].workHeld(origin, through, ago), views[latestBranch].workHeld(origin, through, ago))
+			return max(views[nextBranch].workHeld(origin, run, ago), views[latestBranch].workHeld(origin, run, ago))
 		})
 	}
 	mostFaulty := validators.OneHonest() - 1
