@@ -17,6 +17,8 @@ import (
 type Monitor interface {
 	// Activity is called repeatedly while a proposer's block is awaited. It decides whether the clock runs.
 	Activity(proposer int) rota.Activity
+	// LastMatch is how long the app took to match the last cut.
+	LastMatch() time.Duration
 	// Expect names the turn whose block is awaited from now on. Heights that have no rota are left out.
 	Expect(Turn)
 	// Declines reports whether this validator would rather leave its turn to the next proposer.
@@ -33,7 +35,7 @@ type Turn struct {
 	Height  uint64
 	Round   int32
 	Timeout time.Duration
-	// Excused counts the height's earlier rounds whose proposers were down or declined. No cut was to blame for those.
+	// Excused counts the height's earlier rounds whose proposers were down, mute or declined. No cut was to blame for those.
 	Excused int
 	// Voters says of each validator whether it has prevoted for a block lately.
 	Voters []bool
@@ -43,6 +45,7 @@ type Turn struct {
 type trusting struct{}
 
 func (trusting) Activity(int) rota.Activity { return rota.Idle }
+func (trusting) LastMatch() time.Duration   { return 0 }
 func (trusting) Expect(Turn)                {}
 func (trusting) Declines() bool             { return false }
 func (trusting) NextUp()                    {}

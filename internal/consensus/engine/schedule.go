@@ -135,18 +135,19 @@ func (e *Engine) isNear(p position) bool {
 }
 
 // MayPropose reports whether height is the open one and validator is its proposer in this round or the next.
-// Height H+1 is open from the moment that App.Apply is called for H.
+// Height H+1 is open from the moment that App.Apply is called for H. Here and in OpensNext, a mute validator has no turn.
 //
 // Like the next two methods, it never waits for consensus.
 func (e *Engine) MayPropose(validator int, height uint64) bool {
 	at := e.schedule.position()
 	next := position{at.height, at.round + 1}
-	return at.height == int64(height) && (e.schedule.proposer(at) == validator || e.schedule.proposer(next) == validator)
+	hasTurn := e.schedule.proposer(at) == validator || e.schedule.proposer(next) == validator
+	return at.height == int64(height) && hasTurn && !e.isMute(validator)
 }
 
 // OpensNext reports whether height is the one after the open one, and validator will be its first proposer.
 func (e *Engine) OpensNext(validator int, height uint64) bool {
-	return e.schedule.position().height+1 == int64(height) && e.Opens(validator, height)
+	return e.schedule.position().height+1 == int64(height) && e.Opens(validator, height) && !e.isMute(validator)
 }
 
 // Opens reports whether validator will be the first proposer, at one of the next two heights.

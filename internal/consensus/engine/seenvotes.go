@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 
@@ -30,6 +31,7 @@ type seenVotes struct {
 	powers    signguard.PeerPowers
 
 	mu      sync.Mutex
+	first   int64 // the first height that was open in this run
 	height  int64
 	ballots *cstypes.HeightVoteSet // of that height; it has its own lock
 	highest []highestSigned        // by validator
@@ -51,6 +53,7 @@ func newSeenVotes(addresses []types.Address, powers signguard.PeerPowers) *seenV
 func (s *seenVotes) open(height int64, ballots *cstypes.HeightVoteSet) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.first = cmp.Or(s.first, height)
 	s.height = height
 	s.ballots = ballots
 }
@@ -83,6 +86,10 @@ func (s *seenVotes) note(from int, e p2p.Envelope, proposer func(position) int) 
 			highest.proposal = &m.Proposal
 		}
 	}
+}
+
+func (h *highestSigned) lastHeight() int64 {
+	return max(h.prevote.GetHeight(), h.precommit.GetHeight())
 }
 
 func (h *highestSigned) noteVote(vote *cmtproto.Vote) {
@@ -139,10 +146,7 @@ func (s *seenVotes) votedAfter(peer int, step votingStep) bool {
 func (s *seenVotes) overtaken(height int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.powers.OverAThirdWithoutSelf(func(peer int) bool {
-		highest := s.highest[peer]
-		return max(highest.prevote.GetHeight(), highest.precommit.GetHeight()) > height
-	})
+	return s.powers.OverAThirdWithoutSelf(func(peer int) bool { return s.highest[peer].lastHeight() > height })
 }
 
 // gaveUp reports whether a validator's own prevotes show that it expects no block at p: it has prevoted nil in that
@@ -181,6 +185,19 @@ func (s *seenVotes) voters(self int, height int64) []bool {
 		voters[v] = v == self || !since.after(highest.lastAye)
 	}
 	return voters
+}
+
+// muteHeights is how many whole heights a peer must have let pass without a vote, to count as mute.
+const muteHeights = 2
+
+// isMute reports whether a peer has sent no vote at a height or at the muteHeights before it, though this validator
+// was there to hear it.
+func (s *seenVotes) isMute(peer int, height int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since := height - muteHeights
+	wasThere := s.first != 0 && s.first < since && s.sent.lastHeight() >= height-1
+	return wasThere && s.highest[peer].lastHeight() < since
 }
 
 // quorumIn returns votes of one kind that a quorum has cast at p, if there are such. It needs s.mu.

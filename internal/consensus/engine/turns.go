@@ -30,6 +30,7 @@ const (
 	overdue     reason = "overdue"     // a quorum is done waiting
 	deserted    reason = "deserted"    // over a third of the power has prevoted nil, so no block can win
 	unreachable reason = "unreachable" // the proposer is silent, or its connection has closed
+	mute        reason = "mute"        // the proposer has cast no vote in the last heights
 	declined    reason = "declined"    // the proposer has prevoted nil, or says that it does not sign at this height
 	spoiled     reason = "spoiled"     // the proposer has signed a malformed block, or two different blocks
 )
@@ -68,12 +69,19 @@ func (w *wait) nudge(peer int) {
 }
 
 // timeout is the rota's, but no more than the configured one. That limit grows with the round, as Tendermint needs.
+//
+// The first turn after a fresh cut also gets the time of this validator's last match. A host that is half as fast is
+// late by that much, and to fail its round would cost every book another match, of a larger cut.
 func (e *Engine) timeout(at position) time.Duration {
 	limit := e.cfg.consensus().Propose(at.round)
-	if r := e.schedule.rotaOf(at.height); r != nil {
+	switch r := e.schedule.rotaOf(at.height); {
+	case r == nil:
+		return limit
+	case r.IsUntroubled(at.round):
+		return min(r.Timeout(at.round)+e.cfg.Monitor.LastMatch(), limit)
+	default:
 		return min(r.Timeout(at.round), limit)
 	}
-	return limit
 }
 
 // timeLeft brings a wait's clock up to date, and reads it.
@@ -108,7 +116,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		}
 		if why := e.reasonToGiveUp(w, proposer); why != noReason {
 			e.cfg.Logger.Info("giving up on a proposer", "proposer", proposer, "reason", why, "height", w.at.height, "round", w.at.round)
-			if why == unreachable || why == declined {
+			if why == unreachable || why == mute || why == declined {
 				e.excused.note(w.at)
 			}
 			e.expectNextRound(w.at)
@@ -131,6 +139,8 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 		return declined
 	case isGone, mayGuess && !e.reachable(proposer):
 		return unreachable
+	case mayGuess && e.isMute(proposer):
+		return mute
 	case e.blocks.Spoiled(at.height, at.round):
 		return spoiled
 	case e.isOverdue(w):
@@ -139,6 +149,14 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 		return deserted
 	}
 	return noReason
+}
+
+// isMute reports whether a proposer takes no part in the voting. It is then far behind, or a liar that makes every
+// block wait for the slowest honest validator. So nobody waits for its block, or spends a match on its cut.
+func (e *Engine) isMute(proposer int) bool {
+	height := e.schedule.position().height
+	r := e.schedule.rotaOf(height)
+	return r != nil && proposer != e.self && !r.IsPardoned(proposer) && e.seen.isMute(proposer, height)
 }
 
 // isOverdue reports whether a quorum is done waiting.
@@ -164,7 +182,7 @@ func (e *Engine) expectsBlock(p position) bool {
 		return true
 	}
 	r := e.schedule.rotaOf(p.height)
-	return r != nil && r.Failed(p.round) == 0 && !r.MayBeUnderAttack(p.round)
+	return r != nil && r.IsUntroubled(p.round)
 }
 
 // hasLostHope reports whether a peer has said that it is done waiting for the block at p, or has prevoted nil.

@@ -356,6 +356,55 @@ func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+// voterFilter drops one validator's votes.
+type voterFilter struct {
+	p2p.Reactor
+	voter types.Address
+}
+
+func (f voterFilter) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtcons.Vote); !ok || !slices.Equal(m.Vote.ValidatorAddress, f.voter) {
+		f.Reactor.Receive(e)
+	}
+}
+
+// No clock runs here, so only the rule on mute proposers can end the round.
+func TestProposerThatDoesNotVoteIsNotWaitedFor(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	others, liar := w.rotation()[:3], w.rotation()[3]
+	address := firstState(t, w.configs[0]).Validators.CopyIncrementProposerPriority(3).GetProposer().Address
+	for _, v := range others {
+		w.configs[v].Monitor = matching{}
+		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return voterFilter{r, address} }
+	}
+	stalled := make(chan struct{})
+	defer close(stalled)
+	w.apps[liar].onPropose = func(int32) { <-stalled }
+	w.start(w.all()...)
+	w.requireFirstRounds(3, others)
+	w.reach(4, others...)
+	if d, _ := w.apps[others[0]].block(4); d.Round != 1 {
+		t.Errorf("its height was decided in round %d", d.Round)
+	}
+}
+
+// slowMatcher is a validator whose last match took a minute.
+type slowMatcher struct{ trusting }
+
+func (slowMatcher) LastMatch() time.Duration { return time.Minute }
+
+func TestAProposerMayBeLateByTheTimeOfAMatch(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	for v := range w.configs {
+		w.configs[v].Monitor, w.configs[v].ProposeTimeout = slowMatcher{}, time.Hour
+	}
+	w.apps[w.rotation()[0]].onPropose = func(int32) { time.Sleep(time.Second) }
+	w.start(w.all()...)
+	w.requireFirstRounds(1, w.all())
+}
+
 func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {
 	w := newNetwork(t, 4)
 	var cut atomic.Bool

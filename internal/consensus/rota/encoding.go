@@ -7,26 +7,17 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// A seat's first number has these flags, above them its strikes, and above those the commits that it has missed.
+// A seat's first byte has these flags, and its strikes above them.
 const (
 	readyFlag = 1 << iota
 	wastedFlag
 	restingFlag
-	passedFlag
 	oneStrike
-	oneMiss = (maxStrikes + 1) * oneStrike
 )
-
-func flag(isSet bool, bit int) int {
-	if isSet {
-		return bit
-	}
-	return 0
-}
 
 // MaxBytes bounds the encoded rota of so many validators.
 func MaxBytes(validators int) int {
-	const shared, perSeat = 80, 6
+	const shared, perSeat = 80, 5
 	return shared + perSeat*validators
 }
 
@@ -81,9 +72,17 @@ func (r *Rota) timeFields() []*unit.Time {
 }
 
 func (s seat) append(b []byte) []byte {
-	flags := flag(s.isReady, readyFlag) | flag(s.hasWasted, wastedFlag) | flag(s.rest > 0, restingFlag) | flag(s.wasPassed, passedFlag)
-	flags += s.strikes*oneStrike + s.missed*oneMiss
-	b = wire.AppendUint(wire.AppendUint(b, uint64(flags)), uint64(s.cost/unit.Millisecond))
+	flags := uint8(s.strikes * oneStrike)
+	if s.isReady {
+		flags |= readyFlag
+	}
+	if s.hasWasted {
+		flags |= wastedFlag
+	}
+	if s.rest > 0 {
+		flags |= restingFlag
+	}
+	b = wire.AppendUint(wire.AppendUint(b, flags), uint64(s.cost/unit.Millisecond))
 	if s.rest > 0 {
 		b = wire.AppendUint(b, uint64(s.rest/unit.Second))
 	}
@@ -91,9 +90,8 @@ func (s seat) append(b []byte) []byte {
 }
 
 func readSeat(in *wire.Reader) seat {
-	flags := int(wire.UpTo(in, uint16((maxMissed+1)*oneMiss-1)))
-	s := seat{isReady: flags&readyFlag != 0, hasWasted: flags&wastedFlag != 0, wasPassed: flags&passedFlag != 0}
-	s.strikes, s.missed = flags%oneMiss/oneStrike, flags/oneMiss
+	flags := wire.UpTo(in, uint8((maxStrikes+1)*oneStrike-1))
+	s := seat{isReady: flags&readyFlag != 0, hasWasted: flags&wastedFlag != 0, strikes: int(flags / oneStrike)}
 	s.cost = unit.Time(wire.Uint[uint32](in)) * unit.Millisecond
 	if flags&restingFlag != 0 {
 		s.rest = unit.Time(wire.Uint[uint32](in)) * unit.Second

@@ -28,56 +28,45 @@ func (r *Rota) Proposers() []int { return r.order }
 // IsPassedOver reports whether a validator opens no heights for a reason that its operator should look into: it is
 // not ready, or it rests after repeated failures. Any validator may have to rest now and then.
 func (r *Rota) IsPassedOver(v int) bool {
-	return !r.isReady(v) || r.seats[v].strikes > 1 && r.resting()[v]
+	return !r.isReady(v) || r.seats[v].strikes > 1 && !r.eligible()[v]
 }
+
+// IsPardoned reports whether a validator must get its turns whatever it does; see Network.Pardoned.
+func (r *Rota) IsPardoned(v int) bool { return slices.Contains(r.network.Pardoned, v) }
 
 // Strikes is how many of a validator's failed turns still count against it.
 func (r *Rota) Strikes(v int) int { return r.seats[v].strikes }
 
-// resting says of each validator whether it has one of the places for resting.
+// eligible says of each validator whether it may open a height: it is ready, and does not rest.
 //
-// Liars can make honest turns slow or fail, and can leave honest votes out of commits. They must not win half of the
-// turns by that, so the places are limited: a network that is all ready keeps over twice the liars' power at work.
-// Whoever has been passed over keeps its place until the draw comes to it again. The limit so holds for every lap,
-// even if liars always pick on those whose turns come next.
-func (r *Rota) resting() []bool {
+// The places for resting are limited, and go to the longest rests. Liars can make honest turns slow or fail, and must
+// not win half of the turns by that. So a network that is all ready keeps over twice the liars' power eligible.
+func (r *Rota) eligible() []bool {
 	validators := r.network.Validators
 	mostFaulty := validators.OneHonest() - 1
 	room := min(validators.Power()-(2*mostFaulty+1), (r.powerOf(r.isReady)-1)/2)
 
-	claimants := r.those(r.needsRest)
-	slices.SortStableFunc(claimants, func(a, b int) int { return r.seats[b].compareNeed(&r.seats[a]) })
-	resting := make([]bool, len(r.seats))
-	for _, v := range claimants {
-		if resting[v] = r.power(v) <= room; resting[v] {
+	ready := r.those(r.isReady)
+	slices.SortStableFunc(ready, func(a, b int) int { return cmp.Compare(r.seats[b].rest, r.seats[a].rest) })
+	eligible := make([]bool, len(r.seats))
+	for _, v := range ready {
+		needsRest := r.seats[v].rest > 0 && !r.IsPardoned(v)
+		if needsRest && r.power(v) <= room {
 			room -= r.power(v)
+		} else {
+			eligible[v] = true
 		}
 	}
-	return resting
+	return eligible
 }
 
-func (r *Rota) needsRest(v int) bool {
-	s := &r.seats[v]
-	hasCause := s.wasPassed || s.rest > 0 || s.absence() > 0
-	return s.isReady && hasCause && !slices.Contains(r.network.Pardoned, v)
-}
-
-// compareNeed orders two claims to a place: by having one already, then by a strike, by absence and by slowness.
-func (s *seat) compareNeed(other *seat) int {
-	return cmp.Or(
-		cmp.Compare(flag(s.wasPassed, 1), flag(other.wasPassed, 1)),
-		cmp.Compare(max(s.rest, longestSlowRest), max(other.rest, longestSlowRest)),
-		cmp.Compare(s.absence(), other.absence()),
-		cmp.Compare(s.rest, other.rest),
-	)
-}
-
-// drawOpener moves the openers up by one height, and adds the next validator of the draw that is ready and does not rest.
+// drawOpener moves the openers up by one height, and adds the next eligible validator of the draw.
 // The strongest has a turn in every lap of the draw, and the others in proportion to their power.
 func (r *Rota) drawOpener() {
+	eligible := r.eligible()
 	var strongest int64
-	for v, rests := range r.resting() {
-		if r.isReady(v) && !rests {
+	for v := range eligible {
+		if eligible[v] {
 			strongest = max(strongest, r.power(v))
 		}
 	}
@@ -85,12 +74,7 @@ func (r *Rota) drawOpener() {
 	for {
 		lap, v := r.drawn/places, r.network.Draw[r.drawn%places]
 		r.drawn++
-		if !r.isReady(v) || !hasTurnInLap(lap, uint64(r.power(v)), uint64(strongest)) {
-			continue
-		}
-		s := &r.seats[v]
-		s.wasPassed = false // It must earn its place anew.
-		if s.wasPassed = r.needsRest(v) && r.resting()[v]; !s.wasPassed {
+		if eligible[v] && hasTurnInLap(lap, uint64(r.power(v)), uint64(strongest)) {
 			copy(r.openers[:], r.openers[1:])
 			r.openers[Lookahead-1] = v
 			return
@@ -108,7 +92,7 @@ func hasTurnInLap(lap, power, strongest uint64) bool {
 const (
 	openerRank = iota
 	readyRank
-	doubtfulRank
+	caughtRank
 	wastefulRank
 	unreadyRank
 )
@@ -122,12 +106,12 @@ func (r *Rota) drawRounds(height unit.Height) []int {
 	}
 	hashedSeed := unit.Sum(seed)
 
-	order, doubtful := r.those(func(int) bool { return true }), r.doubtful()
+	order, caught := r.those(func(int) bool { return true }), r.caught()
 	ranks, lots := make([]int, len(r.seats)), make([]uint64, len(r.seats))
 	for _, v := range order {
 		ticket := unit.Sum(wire.AppendUint(hashedSeed[:], uint64(v)))
 		lots[v] = binary.BigEndian.Uint64(ticket[:]) / uint64(r.power(v))
-		ranks[v] = r.rank(v, doubtful[v])
+		ranks[v] = r.rank(v, caught[v])
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
 		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(lots[a], lots[b]))
@@ -135,19 +119,19 @@ func (r *Rota) drawRounds(height unit.Height) []int {
 	return order
 }
 
-// doubtful says of each validator whether it rests for absence or for a failed turn, and so would probably fail another.
-// Slowness does not count, nor do strikes that most validators have, or liars could line up by framing the honest.
-func (r *Rota) doubtful() []bool {
+// caught says of each validator whether it rests after a failed turn, and so would probably fail another. Slowness
+// does not count, nor do strikes that most validators have, or liars could line up by framing the honest between them.
+func (r *Rota) caught() []bool {
 	isStruck := func(v int) bool { return r.seats[v].strikes > 0 && r.seats[v].rest > 0 }
 	strikesTell := 2*r.powerOf(isStruck) <= r.network.Validators.Power()
-	doubtful := r.resting()
-	for v := range doubtful {
-		doubtful[v] = doubtful[v] && (r.seats[v].absence() > 0 || strikesTell && isStruck(v))
+	caught := make([]bool, len(r.seats))
+	for v, isEligible := range r.eligible() {
+		caught[v] = strikesTell && isStruck(v) && !isEligible
 	}
-	return doubtful
+	return caught
 }
 
-func (r *Rota) rank(v int, isDoubtful bool) int {
+func (r *Rota) rank(v int, isCaught bool) int {
 	switch s := r.seats[v]; {
 	case v == r.openers[0]:
 		return openerRank
@@ -155,8 +139,8 @@ func (r *Rota) rank(v int, isDoubtful bool) int {
 		return unreadyRank
 	case s.hasWasted:
 		return wastefulRank
-	case isDoubtful:
-		return doubtfulRank
+	case isCaught:
+		return caughtRank
 	}
 	return readyRank
 }

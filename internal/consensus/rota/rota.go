@@ -1,8 +1,8 @@
 // Package rota decides who proposes each block, and how long the others wait for it. docs/internals/consensus.md has the rules.
 //
 // A Rota is a function of the committed blocks alone, so every validator has the same one. It gives no turns to
-// validators that are down or lag, and rests those that waste theirs or do not vote. Every validator still has some
-// round of every height and keeps its vote, so a wrong judgement costs time and never safety.
+// validators that are down or lag, and rests those that waste theirs. Every validator still has some round of every
+// height and keeps its vote, so a wrong judgement costs time and never safety.
 //
 // The package is pure: it reads no clock and does no I/O.
 package rota
@@ -21,10 +21,6 @@ const (
 	readyFor = 3 * unit.Second
 	// A cut is stale if the reports that it has read are over staleAfter older than its own time.
 	staleAfter = 1500 * unit.Millisecond
-
-	// A validator is absent once absentAfter commits in a row have lacked its vote. They are counted up to maxMissed.
-	absentAfter = 3
-	maxMissed   = 15
 
 	// leastPar is the least that par is taken to be, so that a quick network is not held to its own best pace.
 	leastPar = 700 * unit.Millisecond
@@ -52,7 +48,8 @@ type Network struct {
 	Draw []int
 	// Pace is how many of its blocks stand for one of 250 ms; 0 means 1.
 	Pace int
-	// Pardoned lists validators that never rest, and are ready until they first report. It is for test rigs, whose liars need many turns.
+	// Pardoned lists validators that never rest, are waited for even if they do not vote, and are ready until they first report.
+	// It is for test rigs, whose liars need many turns.
 	Pardoned []int
 }
 
@@ -75,8 +72,6 @@ type Rota struct {
 type seat struct {
 	isReady   bool
 	hasWasted bool      // a turn, since the last fresh cut
-	wasPassed bool      // it was resting when the draw last came to it
-	missed    int       // how many commits in a row have lacked its vote
 	strikes   int       // one for each failed turn
 	rest      unit.Time // what is left of it, in whole seconds
 	cost      unit.Time // of its last turn in whole milliseconds, or 0 if it has had none
@@ -98,8 +93,6 @@ type Block struct {
 	// Time is the median time of the votes that committed its parent.
 	Time    unit.Time
 	IsEmpty bool
-	// Signers have a vote for its parent in the commit that it carries. With none, as in the first block, all count as such.
-	Signers []int
 	Ledger
 }
 
@@ -126,7 +119,6 @@ func (r *Rota) After(b Block) *Rota {
 	next := *r
 	next.seats = slices.Clone(r.seats)
 	next.passTime(b.Time)
-	next.noteVotes(b.Signers)
 	due := max(b.Time, r.last.earliest)
 	next.charge(r.last, due)
 
@@ -158,28 +150,6 @@ func (r *Rota) passTime(now unit.Time) {
 		s.strikes = max(s.strikes-forgiven, 0)
 	}
 	r.time = now
-}
-
-func (r *Rota) noteVotes(signers []int) {
-	for v := range r.seats {
-		s := &r.seats[v]
-		s.missed = min(s.missed+1, maxMissed)
-		if len(signers) == 0 {
-			s.missed = 0
-		}
-	}
-	for _, v := range signers {
-		r.seats[v].missed = 0
-	}
-}
-
-// absence is how many commits an absent validator has missed, and 0 for any other. A commit needs only the fastest
-// quorum, so the absent are not only the dead and liars that withhold their votes, but also the slowest hosts.
-func (s *seat) absence() int {
-	if s.missed < absentAfter {
-		return 0
-	}
-	return s.missed
 }
 
 // charge works out the cost of a turn: how long it lasted, plus the age of its cut when it ended. It ends when the
@@ -281,7 +251,7 @@ func (r *Rota) noteReadiness(reports []*block.Report) {
 	reached, _ := r.reportedTo(reports)
 	saysReady := func(v int) bool {
 		if v >= len(reports) || reports[v] == nil {
-			return slices.Contains(r.network.Pardoned, v)
+			return r.IsPardoned(v)
 		}
 		return !reports[v].Load.IsUnready() && reports[v].Time >= reached-readyFor
 	}

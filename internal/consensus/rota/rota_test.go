@@ -33,7 +33,6 @@ type chain struct {
 	random *rand.Rand
 
 	down, lagging, unsettled []int
-	leftOut                  []int // of the next commit
 }
 
 func newChain(t *testing.T, powers ...int64) *chain {
@@ -75,7 +74,7 @@ func only(those []int, p play) func(int) play {
 
 // commit plays one height, and returns its maker and how many rounds failed first.
 func (c *chain) commit(plays func(v int) play) (maker, failed int) {
-	b := Block{Height: c.height, Time: c.now, Signers: c.those(func(v int) bool { return !slices.Contains(c.leftOut, v) })}
+	b := Block{Height: c.height, Time: c.now}
 	var p play
 	for ; ; failed++ {
 		b.Maker = c.Proposer(int32(failed))
@@ -437,54 +436,15 @@ func TestLiarsCannotLineUpForTheLaterRounds(t *testing.T) {
 }
 
 func TestCaughtLiarsDoNotComeAgainInLaterRounds(t *testing.T) {
-	c := sixty(t)
-	liars := c.random.Perm(60)[:19]
-	if _, failed := c.run(300, only(liars, play{fails: true})); failed > len(liars)+Lookahead {
-		t.Errorf("they failed %d rounds", failed)
-	}
-}
-
-func TestValidatorsThatDoNotVoteLoseTheirTurnsUntilTheyDo(t *testing.T) {
-	c := sixty(t)
-	liars := c.random.Perm(60)[:19]
-	c.leftOut = liars
-	c.run(absentAfter+Lookahead-1, allPrompt)
-	noisy := func(v int) play { return play{fails: slices.Contains(liars, v), late: c.upTo(700 * ms)} }
-	if _, failed := c.run(500, noisy); failed > 0 || slices.ContainsFunc(liars, c.IsPassedOver) {
-		t.Errorf("they failed %d rounds, or their absence raises an alarm", failed)
-	}
-	if slices.ContainsFunc(c.order[:41], func(v int) bool { return slices.Contains(liars, v) }) {
-		t.Errorf("they do not have the last rounds: %v", c.order)
-	}
-	c.leftOut = nil
-	if made, _ := c.run(64, allPrompt); sum(made, liars) < len(liars) {
-		t.Errorf("once they vote again, they make %d blocks", sum(made, liars))
-	}
-}
-
-// A liar chooses the commit that its block carries, and is here allowed to choose everyone's.
-func TestLiarsThatLeaveOutTheNextProposersVotesMakeUnderHalfOfTheBlocks(t *testing.T) {
-	for _, n := range []int{4, 7, 10, 60} {
-		for ahead := range n {
-			c := newChain(t, slices.Repeat([]int64{1}, n)...)
-			liars := c.random.Perm(n)[:(n-1)/3]
-			const blocks = 390
-			made := 0
-			for range blocks {
-				c.leftOut = nil
-				for place := int(c.drawn) + ahead; len(c.leftOut) < len(liars); place++ {
-					if v := c.network.Draw[place%n]; !slices.Contains(liars, v) {
-						c.leftOut = append(c.leftOut, v)
-					}
-				}
-				if maker, _ := c.commit(allPrompt); slices.Contains(liars, maker) {
-					made++
-				}
+	for seed := range uint64(20) {
+		c := sixty(t)
+		liars := rand.New(rand.NewPCG(seed, 0)).Perm(60)[:19]
+		c.run(100, func(v int) play {
+			if v != c.Opener(0) && c.Strikes(v) > 0 {
+				t.Fatalf("seed %d: liar %d has a later round of height %d", seed, v, c.height)
 			}
-			if 2*made >= blocks {
-				t.Errorf("among %d, by looking %d places ahead, they made %d blocks of %d", n, ahead, made, blocks)
-			}
-		}
+			return play{fails: slices.Contains(liars, v)}
+		})
 	}
 }
 
@@ -569,7 +529,6 @@ func TestTheRotaOfProtocol2IsPinned(t *testing.T) {
 	var all bytes.Buffer
 	for range 2000 {
 		c.lagging, c.unsettled = random.Perm(7)[:random.IntN(3)], random.Perm(7)[:random.IntN(3)]
-		c.leftOut = random.Perm(4)[:random.IntN(3)]
 		c.now += unit.Time(random.IntN(100)/99) * 900 * unit.Second
 		c.commit(func(int) play {
 			kind := random.IntN(60)
@@ -577,7 +536,7 @@ func TestTheRotaOfProtocol2IsPinned(t *testing.T) {
 		})
 		all.Write(c.Append(nil))
 	}
-	if got := unit.Sum(all.Bytes()).String(); got != "212e18c5fafebba7039bc20eee6e30f3eef7678cbb4db00067e99336ee73cdc0" {
+	if got := unit.Sum(all.Bytes()).String(); got != "aa28593cde1c7386c04a77fcbea07434a0a471176bd4fd69500ed00f2a4e7323" {
 		t.Errorf("the rotas hash to %s", got)
 	}
 }

@@ -47,6 +47,12 @@ func (r *Rota) MayBeUnderAttack(round int32) bool {
 	return wasteful > 0 && wasteful <= r.network.Validators.OneHonest() && r.QuorumIsReady()
 }
 
+// IsUntroubled reports whether no turn has been wasted since the last fresh cut. Patience that is given only then
+// cannot be claimed by each of a row of liars.
+func (r *Rota) IsUntroubled(round int32) bool {
+	return r.Failed(round) == 0 && !r.MayBeUnderAttack(round)
+}
+
 // MustBeCareful reports whether a validator has failed a turn in the last two minutes, or has more than one strike.
 // Liars may have spoiled its cuts, and it must give them no further chance.
 func (r *Rota) MustBeCareful(v int) bool {

@@ -60,6 +60,13 @@ func (t *timing) matched(took time.Duration) {
 	t.match = took
 }
 
+// LastMatch is how long this validator took to match the last cut that it witnessed.
+func (s *Service) LastMatch() time.Duration {
+	s.timing.mu.Lock()
+	defer s.timing.mu.Unlock()
+	return s.timing.match
+}
+
 func (t *timing) roundEnded(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

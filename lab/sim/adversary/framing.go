@@ -9,7 +9,7 @@ import (
 )
 
 // Liars that frame the honest waste no turn of their own.
-const framing waste = "vote only in each other's turns"
+const framing waste = "prevote only in each other's turns"
 
 // runFraming has liars make honest turns slow, and may spoil them, so that the honest rest. They must not come to make
 // half of the blocks. The hosts are uneven, and some blocks are slow for all.

@@ -7,7 +7,9 @@ package main
 // validators here go on as if it had run out.
 func (w *world) pardoned() (validators []int) {
 	for _, m := range w.liars() {
-		if w.pardonsLiars {
+		// The liars of a row never vote, and must be waited for all the same.
+		isInARow := w.row != nil && !m.malingers()
+		if w.pardonsLiars || isInARow && w.row.waste != framing {
 			validators = append(validators, int(m.id))
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
@@ -146,7 +148,8 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
 	case r.waste == framing:
-		return !r.isLiarsTurn() && m.Kind != forge.Notice
+		isPrecommit := m.Vote() != nil && m.Vote().Type == cmtproto.PrecommitType // Without those they would lose their turns.
+		return !r.isLiarsTurn() && m.Kind != forge.Notice && !isPrecommit
 	case m.Kind == forge.Vote, m.Kind == forge.Notice, r.waste == idle, r.waste == staggered && liar == r.first:
 		return true
 	}
