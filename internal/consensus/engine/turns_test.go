@@ -356,28 +356,15 @@ func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
 	}
 }
 
-// voterFilter drops one validator's votes.
-type voterFilter struct {
-	p2p.Reactor
-	voter types.Address
-}
-
-func (f voterFilter) Receive(e p2p.Envelope) {
-	if m, ok := e.Message.(*cmtcons.Vote); !ok || !slices.Equal(m.Vote.ValidatorAddress, f.voter) {
-		f.Reactor.Receive(e)
-	}
-}
-
 // No clock runs here, so only the rule on mute proposers can end the round.
 func TestProposerThatDoesNotVoteIsNotWaitedFor(t *testing.T) {
 	w := newNetwork(t, 4)
 	w.useRota(1)
 	others, liar := w.rotation()[:3], w.rotation()[3]
-	address := firstState(t, w.configs[0]).Validators.CopyIncrementProposerPriority(3).GetProposer().Address
 	for _, v := range others {
 		w.configs[v].Monitor = matching{}
-		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return voterFilter{r, address} }
 	}
+	w.configs[liar].Tap = func(r p2p.Reactor) p2p.Reactor { return lossyReactor{r, func(*cmtproto.Vote) bool { return true }} }
 	stalled := make(chan struct{})
 	defer close(stalled)
 	w.apps[liar].onPropose = func(int32) { <-stalled }
