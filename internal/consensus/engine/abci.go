@@ -7,6 +7,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -117,6 +118,7 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 		return nil, err
 	}
 	if !e.replaying() {
+		e.echo(votingStep{position{req.Height, d.Round}, cmtproto.PrecommitType})
 		e.schedule.reach(position{height: req.Height + 1})
 		e.poll.reach(req.Height + 1)
 	}

@@ -19,7 +19,7 @@ func (e *Engine) onTimeoutWanted(timeout comet.Timeout) {
 	at := position{timeout.Height, timeout.Round}
 	e.schedule.reach(at)
 	e.direct.noteRound(at, time.Now())
-	if at.round > 0 {
+	if int(at.round) > e.excused.count(at.height) {
 		e.direct.noteFailure(time.Now())
 	}
 	switch timeout.Step {

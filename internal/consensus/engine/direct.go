@@ -208,6 +208,9 @@ func (d *direct) sendToAll(e p2p.Envelope) {
 func (d *direct) sendVote(vote cmtproto.Vote) {
 	d.engine.seen.noteSent(&vote)
 	d.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: &vote}})
+	if vote.Type == cmtproto.PrecommitType {
+		d.engine.echo(votingStep{roundOf(&vote), cmtproto.PrevoteType})
+	}
 }
 
 // sendBlock sends our proposal, unless it has been sent already.

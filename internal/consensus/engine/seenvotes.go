@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
@@ -43,6 +44,9 @@ type highestSigned struct {
 	prevote, precommit *cmtproto.Vote
 	proposal           *cmtproto.Proposal
 	lastAye            position // of its highest prevote for a block
+
+	backedHeight int64     // of its highest vote for a block, of either kind
+	backedAt     time.Time // when that came
 }
 
 func newSeenVotes(addresses []types.Address, powers signguard.PeerPowers) *seenVotes {
@@ -100,6 +104,9 @@ func (h *highestSigned) noteVote(vote *cmtproto.Vote) {
 	if roundOf(vote).after(roundOf(*kept)) {
 		*kept = vote
 	}
+	if len(vote.BlockID.Hash) > 0 && vote.Height > h.backedHeight {
+		h.backedHeight, h.backedAt = vote.Height, time.Now()
+	}
 	if vote.Type == cmtproto.PrevoteType && len(vote.BlockID.Hash) > 0 && roundOf(vote).after(h.lastAye) {
 		h.lastAye = roundOf(vote)
 	}
@@ -121,15 +128,19 @@ func (s *seenVotes) lastSent() []*cmtproto.Vote {
 
 // isCounted reports whether CometBFT has a validator's vote of a step.
 func (s *seenVotes) isCounted(validator int, step votingStep) bool {
-	ballots := s.counted(step.at.height)
-	if ballots == nil {
-		return false
+	return s.votesOf(step).GetByAddress(s.addresses[validator]) != nil
+}
+
+// votesOf returns CometBFT's votes of a step. They are nil, which reads as empty, if its height is not the open one.
+func (s *seenVotes) votesOf(step votingStep) *types.VoteSet {
+	switch ballots := s.counted(step.at.height); {
+	case ballots == nil:
+		return nil
+	case step.kind == cmtproto.PrecommitType:
+		return ballots.Precommits(step.at.round)
+	default:
+		return ballots.Prevotes(step.at.round)
 	}
-	votes := ballots.Prevotes(step.at.round)
-	if step.kind == cmtproto.PrecommitType {
-		votes = ballots.Precommits(step.at.round)
-	}
-	return votes.GetByAddress(s.addresses[validator]) != nil
 }
 
 // votedAfter reports whether a peer has sent a vote of its own for a later step of the same height.
@@ -154,7 +165,18 @@ func (s *seenVotes) overtaken(height int64) bool {
 func (s *seenVotes) gaveUp(validator int, p position) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	vote := s.highest[validator].prevote
+	return s.highest[validator].gaveUp(p)
+}
+
+// hasGivenUp is gaveUp for this validator.
+func (s *seenVotes) hasGivenUp(p position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sent.gaveUp(p)
+}
+
+func (h *highestSigned) gaveUp(p position) bool {
+	vote := h.prevote
 	if vote.GetHeight() != p.height {
 		return false
 	}
@@ -187,17 +209,19 @@ func (s *seenVotes) voters(self int, height int64) []bool {
 	return voters
 }
 
-// muteHeights is how many whole heights a peer must have let pass without a vote, to count as mute.
-const muteHeights = 2
+// A peer is mute once muteHeights whole heights, and muteTime, have passed without a vote of its for a block.
+const (
+	muteHeights = 2
+	muteTime    = time.Second
+)
 
-// isMute reports whether a peer has sent no vote at a height or at the muteHeights before it, though this validator
-// was there to hear it.
+// isMute reports whether a peer is mute at a height, though this validator has been there to hear it.
 func (s *seenVotes) isMute(peer int, height int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	since := height - muteHeights
-	wasThere := s.first != 0 && s.first < since && s.sent.lastHeight() >= height-1
-	return wasThere && s.highest[peer].lastHeight() < since
+	since, highest := height-muteHeights, &s.highest[peer]
+	wasThere := s.first != 0 && s.first < since && s.sent.backedHeight >= height-1
+	return wasThere && highest.backedHeight < since && time.Since(highest.backedAt) >= muteTime
 }
 
 // quorumIn returns votes of one kind that a quorum has cast at p, if there are such. It needs s.mu.

@@ -8,6 +8,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,7 @@ const (
 	overdue     reason = "overdue"     // a quorum is done waiting
 	deserted    reason = "deserted"    // over a third of the power has prevoted nil, so no block can win
 	unreachable reason = "unreachable" // the proposer is silent, or its connection has closed
-	mute        reason = "mute"        // the proposer has cast no vote in the last heights
+	mute        reason = "mute"        // the proposer has voted for no block in the last heights
 	declined    reason = "declined"    // the proposer has prevoted nil, or says that it does not sign at this height
 	spoiled     reason = "spoiled"     // the proposer has signed a malformed block, or two different blocks
 )
@@ -70,14 +71,14 @@ func (w *wait) nudge(peer int) {
 
 // timeout is the rota's, but no more than the configured one. That limit grows with the round, as Tendermint needs.
 //
-// The first turn after a fresh cut also gets the time of this validator's last match. A host that is half as fast is
+// The first two turns after a fresh cut also get the time of this validator's last match. A host that is half as fast is
 // late by that much, and to fail its round would cost every book another match, of a larger cut.
 func (e *Engine) timeout(at position) time.Duration {
 	limit := e.cfg.consensus().Propose(at.round)
 	switch r := e.schedule.rotaOf(at.height); {
 	case r == nil:
 		return limit
-	case r.IsUntroubled(at.round):
+	case r.IsUntroubled(0) && at.round <= 1:
 		return min(r.Timeout(at.round)+e.cfg.Monitor.LastMatch(), limit)
 	default:
 		return min(r.Timeout(at.round), limit)
@@ -139,7 +140,7 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 		return declined
 	case isGone, mayGuess && !e.reachable(proposer):
 		return unreachable
-	case mayGuess && e.isMute(proposer):
+	case e.isMute(proposer):
 		return mute
 	case e.blocks.Spoiled(at.height, at.round):
 		return spoiled
@@ -151,12 +152,12 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 	return noReason
 }
 
-// isMute reports whether a proposer takes no part in the voting. It is then far behind, or a liar that makes every
-// block wait for the slowest honest validator. So nobody waits for its block, or spends a match on its cut.
-func (e *Engine) isMute(proposer int) bool {
-	height := e.schedule.position().height
-	r := e.schedule.rotaOf(height)
-	return r != nil && proposer != e.self && !r.IsPardoned(proposer) && e.seen.isMute(proposer, height)
+// isMute reports whether a peer takes no part in deciding blocks. It is then too slow for them, or a liar that makes
+// each wait for the slowest honest validator. So nobody waits for its block, or spends a match on its cut.
+func (e *Engine) isMute(peer int) bool {
+	at := e.schedule.position()
+	mayGuess := e.cfg.Rota.covers(at.height) && peer != e.self && at.round <= spareRounds(len(e.addresses))
+	return mayGuess && !slices.Contains(e.cfg.Rota.Network.Pardoned, peer) && e.seen.isMute(peer, at.height)
 }
 
 // isOverdue reports whether a quorum is done waiting.

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -364,7 +365,9 @@ func TestProposerThatDoesNotVoteIsNotWaitedFor(t *testing.T) {
 	for _, v := range others {
 		w.configs[v].Monitor = matching{}
 	}
-	w.configs[liar].Tap = func(r p2p.Reactor) p2p.Reactor { return lossyReactor{r, func(*cmtproto.Vote) bool { return true }} }
+	w.configs[liar].Tap = func(r p2p.Reactor) p2p.Reactor {
+		return lossyReactor{unhelpful{r, new(atomic.Bool)}, func(*cmtproto.Vote) bool { return true }}
+	}
 	stalled := make(chan struct{})
 	defer close(stalled)
 	w.apps[liar].onPropose = func(int32) { <-stalled }
@@ -374,6 +377,32 @@ func TestProposerThatDoesNotVoteIsNotWaitedFor(t *testing.T) {
 	if d, _ := w.apps[others[0]].block(4); d.Round != 1 {
 		t.Errorf("its height was decided in round %d", d.Round)
 	}
+}
+
+// echoWatcher notes the steps of which a neighbour has passed on a third validator's vote.
+type echoWatcher struct {
+	p2p.Reactor
+	prevote, precommit *atomic.Bool
+}
+
+func (w echoWatcher) Receive(e p2p.Envelope) {
+	if vote := voteIn(e); vote != nil && hex.EncodeToString(vote.ValidatorAddress) != string(e.Src.ID()) {
+		w.prevote.CompareAndSwap(false, vote.Type == cmtproto.PrevoteType)
+		w.precommit.CompareAndSwap(false, vote.Type == cmtproto.PrecommitType)
+	}
+	w.Reactor.Receive(e)
+}
+
+func TestVotesTakeASecondWayWhenAllAreNeeded(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	var prevote, precommit atomic.Bool
+	live := w.rotation()[:3]
+	for _, v := range live {
+		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return echoWatcher{unhelpful{r, new(atomic.Bool)}, &prevote, &precommit} }
+	}
+	w.start(live...)
+	await(t, "both kinds of vote to be echoed", func() bool { return prevote.Load() && precommit.Load() })
 }
 
 // slowMatcher is a validator whose last match took a minute.

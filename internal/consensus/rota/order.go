@@ -31,9 +31,6 @@ func (r *Rota) IsPassedOver(v int) bool {
 	return !r.isReady(v) || r.seats[v].strikes > 1 && !r.eligible()[v]
 }
 
-// IsPardoned reports whether a validator must get its turns whatever it does; see Network.Pardoned.
-func (r *Rota) IsPardoned(v int) bool { return slices.Contains(r.network.Pardoned, v) }
-
 // Strikes is how many of a validator's failed turns still count against it.
 func (r *Rota) Strikes(v int) int { return r.seats[v].strikes }
 
@@ -50,7 +47,7 @@ func (r *Rota) eligible() []bool {
 	slices.SortStableFunc(ready, func(a, b int) int { return cmp.Compare(r.seats[b].rest, r.seats[a].rest) })
 	eligible := make([]bool, len(r.seats))
 	for _, v := range ready {
-		needsRest := r.seats[v].rest > 0 && !r.IsPardoned(v)
+		needsRest := r.seats[v].rest > 0 && !slices.Contains(r.network.Pardoned, v)
 		if needsRest && r.power(v) <= room {
 			room -= r.power(v)
 		} else {
@@ -92,7 +89,7 @@ func hasTurnInLap(lap, power, strongest uint64) bool {
 const (
 	openerRank = iota
 	readyRank
-	caughtRank
+	restingRank
 	wastefulRank
 	unreadyRank
 )
@@ -106,12 +103,13 @@ func (r *Rota) drawRounds(height unit.Height) []int {
 	}
 	hashedSeed := unit.Sum(seed)
 
-	order, caught := r.those(func(int) bool { return true }), r.caught()
+	order := r.those(func(int) bool { return true })
+	eligible, restsTell := r.eligible(), r.restsTell()
 	ranks, lots := make([]int, len(r.seats)), make([]uint64, len(r.seats))
 	for _, v := range order {
 		ticket := unit.Sum(wire.AppendUint(hashedSeed[:], uint64(v)))
 		lots[v] = binary.BigEndian.Uint64(ticket[:]) / uint64(r.power(v))
-		ranks[v] = r.rank(v, caught[v])
+		ranks[v] = r.rank(v, restsTell && !eligible[v])
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
 		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(lots[a], lots[b]))
@@ -119,19 +117,13 @@ func (r *Rota) drawRounds(height unit.Height) []int {
 	return order
 }
 
-// caught says of each validator whether it rests after a failed turn, and so would probably fail another. Slowness
-// does not count, nor do strikes that most validators have, or liars could line up by framing the honest between them.
-func (r *Rota) caught() []bool {
-	isStruck := func(v int) bool { return r.seats[v].strikes > 0 && r.seats[v].rest > 0 }
-	strikesTell := 2*r.powerOf(isStruck) <= r.network.Validators.Power()
-	caught := make([]bool, len(r.seats))
-	for v, isEligible := range r.eligible() {
-		caught[v] = strikesTell && isStruck(v) && !isEligible
-	}
-	return caught
+// restsTell reports whether rests say who would probably fail a round. They do not once most validators rest for a
+// strike, or liars could line up by spoiling the turns of the honest between them.
+func (r *Rota) restsTell() bool {
+	return 2*r.powerOf(func(v int) bool { return r.seats[v].restsForStrike() }) <= r.network.Validators.Power()
 }
 
-func (r *Rota) rank(v int, isCaught bool) int {
+func (r *Rota) rank(v int, rests bool) int {
 	switch s := r.seats[v]; {
 	case v == r.openers[0]:
 		return openerRank
@@ -139,8 +131,8 @@ func (r *Rota) rank(v int, isCaught bool) int {
 		return unreadyRank
 	case s.hasWasted:
 		return wastefulRank
-	case isCaught:
-		return caughtRank
+	case rests:
+		return restingRank
 	}
 	return readyRank
 }

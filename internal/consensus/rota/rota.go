@@ -251,7 +251,7 @@ func (r *Rota) noteReadiness(reports []*block.Report) {
 	reached, _ := r.reportedTo(reports)
 	saysReady := func(v int) bool {
 		if v >= len(reports) || reports[v] == nil {
-			return r.IsPardoned(v)
+			return slices.Contains(r.network.Pardoned, v)
 		}
 		return !reports[v].Load.IsUnready() && reports[v].Time >= reached-readyFor
 	}

@@ -536,7 +536,7 @@ func TestTheRotaOfProtocol2IsPinned(t *testing.T) {
 		})
 		all.Write(c.Append(nil))
 	}
-	if got := unit.Sum(all.Bytes()).String(); got != "aa28593cde1c7386c04a77fcbea07434a0a471176bd4fd69500ed00f2a4e7323" {
+	if got := unit.Sum(all.Bytes()).String(); got != "48af2664252e299aac851b8713c45e5771db36b5537e1ad09849fe6b7cfd3ce6" {
 		t.Errorf("the rotas hash to %s", got)
 	}
 }

@@ -80,7 +80,7 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 			spread[origin] = 0 // Those who were on another branch have yet to fetch this one.
 		case !isForked:
 			spread[origin] = max(widely, min(old, byMost))
-			if g.mostWouldRefuse(origin, from[origin], run, spread[origin]) {
+			if old > spread[origin] && g.mostHoldMore(origin, from[origin], run, spread[origin]) {
 				spread[origin] = old
 			}
 			if old > spread[origin] {
@@ -102,13 +102,10 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 	return spread
 }
 
-// mostWouldRefuse reports whether a cut that read only so much of a lane would not be level for most of its witnesses.
+// mostHoldMore reports whether most witnesses hold more than so much of a lane. They may have had it for longer than this validator.
 // It goes by the newest adverts, and leaves out validators that lack even the committed part of the lane. Otherwise
 // a busy honest lane would count as rare whenever many validators are down or lag.
-func (g *Gossip) mostWouldRefuse(origin unit.Validator, from block.Tip, run lane.Run, read lane.Work) bool {
-	if run.WorkHeldSince(g.now()-lane.LevelTolerance) <= read {
-		return false
-	}
+func (g *Gossip) mostHoldMore(origin unit.Validator, from block.Tip, run lane.Run, read lane.Work) bool {
 	var all, holdingMore int64
 	for v, validator := range g.cfg.Genesis.Validators {
 		if !g.isHeard(unit.Validator(v)) || !g.peers[v].reaches(origin, from) {

@@ -183,9 +183,10 @@ func (d *desk) refuse(ctx context.Context, head voter.Head, q *Request, why erro
 // book holds only two that have not.
 //
 // In a small network one validator may have several heights in a row.
-// It does not begin on its own block here, since that would drop the block unproposed.
+// It does not begin on its own block here, since that would drop the block unproposed. Nor does it at a height that
+// has lost a round, where the block may fail too, and every book would have matched two in vain.
 func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Head) {
-	if d.proposer == d.Self {
+	if open, round := turns.Round(); d.proposer == d.Self || open == uint64(witnessed.Height) && round > 0 {
 		return
 	}
 	for open, _ := turns.Round(); open < uint64(witnessed.Height); open, _ = turns.Round() {

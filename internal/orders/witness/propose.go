@@ -104,8 +104,7 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 		return nil, 0, fmt.Errorf("no cut is due yet: %w", err)
 	}
 	cut := s.cutAfter(head)
-	began := time.Now()
-	q := &Request{slot: slotAfter(head), Time: max(unit.TimeOf(began), head.Earliest()), Cut: cut}
+	q := &Request{slot: slotAfter(head), Time: max(unit.TimeOf(time.Now()), head.Earliest()), Cut: cut}
 	s.Control.Broadcast(mesh.KindRequest, q.Append(nil))
 	matched, refused := make(chan *match.Result, 1), make(chan error, 1)
 	s.desks[s.Self].ask(q, func(own *match.Result, err error) {
@@ -117,7 +116,6 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 	})
 	select {
 	case own := <-matched:
-		s.timing.roundEnded(time.Since(began))
 		return block.Txs(&own.Header, own.EncodedBody, nil), q.Time, nil
 	case err := <-refused:
 		return nil, 0, err

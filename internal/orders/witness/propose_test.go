@@ -35,13 +35,21 @@ func TestTheNextCutIsTimedToBeMatchedAsItsParentCommits(t *testing.T) {
 	if got := clock.nextCut(parentCut); !got.Equal(parentCut) {
 		t.Errorf("with nothing to go by, the cut waits %v", got.Sub(parentCut))
 	}
-	for _, ms := range []time.Duration{290, 3000, 300} { // one of them stalled
-		clock.committed(ms * time.Millisecond)
+	const ms = time.Millisecond
+	clock.matched(40 * ms)
+	commit := parentCut
+	for _, voting := range []time.Duration{250 * ms, 3000 * ms, 260 * ms, 500 * ms} { // one of them stalled
+		cut := commit.Add(-time.Second) // Each was far too early, which must not be handed on.
+		if clock.lastCommit.IsZero() {
+			cut = commit.Add(-40 * ms)
+		}
+		commit = commit.Add(voting)
+		clock.committed(cut, commit)
 	}
-	clock.matched(20 * time.Millisecond)
-	clock.roundEnded(25 * time.Millisecond)
-	clock.matched(40 * time.Millisecond)
-	if got := clock.nextCut(parentCut).Sub(parentCut); got != 255*time.Millisecond {
-		t.Errorf("the cut comes %v after its parent's", got)
+	if got := clock.nextCut(commit.Add(-time.Second)).Sub(commit); got != 220*ms {
+		t.Errorf("after a parent that was ready early, the cut comes %v after the last commit", got)
+	}
+	if got := clock.nextCut(commit).Sub(commit); got != 260*ms {
+		t.Errorf("after a parent that was cut late, the cut comes %v after the last commit", got)
 	}
 }

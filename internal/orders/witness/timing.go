@@ -18,10 +18,10 @@ const timedBlocks = 15
 // A block cannot be proposed before its parent has committed. One that is ready sooner only grows stale, and every
 // order in the next cut waits that much longer. So the cut is taken just in time for the block to be ready then.
 type timing struct {
-	mu       sync.Mutex
-	toCommit []time.Duration // from each recent block's cut to its commit here, oldest first
-	match    time.Duration   // how long the last match took here
-	overhead time.Duration   // how much longer than its match this validator's last block took to make
+	mu         sync.Mutex
+	voting     []time.Duration // for each recent block, from when it could be proposed to its commit here; oldest first
+	lastCommit time.Time
+	match      time.Duration // how long the last match took here
 }
 
 // follow times each commit until ctx ends.
@@ -34,24 +34,26 @@ func (t *timing) follow(ctx context.Context, heads *watch.Value[voter.Head]) err
 		}
 		last = head
 		if head.Idle == 0 {
-			t.committed(time.Since(head.State.Time().Clock()))
+			t.committed(head.State.Time().Clock(), time.Now())
 		}
 	}
 }
 
-func (t *timing) committed(sinceCut time.Duration) {
+func (t *timing) committed(cut, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.toCommit = withNewest(t.toCommit, sinceCut)
+	t.voting = append(t.voting, now.Sub(t.votingBegins(cut)))
+	t.voting = t.voting[max(len(t.voting)-timedBlocks, 0):]
+	t.lastCommit = now
 }
 
-func withNewest(recent []time.Duration, newest time.Duration) []time.Duration {
-	recent = append(recent, newest)
-	return recent[max(len(recent)-timedBlocks, 0):]
-}
-
-func median(times []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(times))[len(times)/2]
+// votingBegins is when the next block to commit can be proposed. Its wait for its parent must not count as voting, or
+// one cut that came too early would make all later ones as early.
+func (t *timing) votingBegins(cut time.Time) time.Time {
+	if matched := cut.Add(t.match); matched.After(t.lastCommit) {
+		return matched
+	}
+	return t.lastCommit
 }
 
 func (t *timing) matched(took time.Duration) {
@@ -67,20 +69,17 @@ func (s *Service) LastMatch() time.Duration {
 	return s.timing.match
 }
 
-func (t *timing) roundEnded(took time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.overhead = max(took-t.match, 0)
-}
-
 // nextCut is when to take the cut that follows one which was taken at that time and has not yet committed.
+//
+// It goes by the quickest quarter of recent votes. The others waited for slow witnesses, who need the cut that much sooner.
 func (t *timing) nextCut(parentCut time.Time) time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.toCommit) == 0 {
+	if len(t.voting) == 0 {
 		return parentCut
 	}
-	return parentCut.Add(median(t.toCommit) - t.match - t.overhead)
+	quickVote := slices.Sorted(slices.Values(t.voting))[len(t.voting)/4]
+	return t.votingBegins(parentCut).Add(quickVote - t.match)
 }
 
 // awaitCutTime waits until it is time for the cut after parent, or until parent's height has been decided.
