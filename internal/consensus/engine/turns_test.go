@@ -399,7 +399,9 @@ func TestVotesTakeASecondWayWhenAllAreNeeded(t *testing.T) {
 	var prevote, precommit atomic.Bool
 	live := w.rotation()[:3]
 	for _, v := range live {
-		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return echoWatcher{unhelpful{r, new(atomic.Bool)}, &prevote, &precommit} }
+		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor {
+			return echoWatcher{unhelpful{r, new(atomic.Bool)}, &prevote, &precommit}
+		}
 	}
 	w.start(live...)
 	await(t, "both kinds of vote to be echoed", func() bool { return prevote.Load() && precommit.Load() })
