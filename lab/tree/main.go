@@ -1,6 +1,8 @@
 // Command tree runs a devnet with its bots, and a crowd of observers that are given only its hubs as seeds, each in a
 // process of its own. It reports how long after its votes a block reaches the farthest of them, before and after it has
 // killed some, and fails if that is over the limit. Run it with "make tree".
+//
+// With -genesis and -seeds it runs only the crowd, below a network that is already running. Several machines can do that at once.
 package main
 
 import (
@@ -18,6 +20,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +43,11 @@ var (
 	phase      = flag.Duration("phase", 20*time.Second, "how long to measure before the kill, and after it")
 	limit      = flag.Duration("limit", time.Second, "the longest that a block may take to reach any observer")
 	seed       = flag.Uint64("seed", 1, "of the draw of those to kill")
+
+	genesisFile = flag.String("genesis", "", "that of a running network, in place of the devnet")
+	seeds       = flag.String("seeds", "", "the follow ports of that network's hubs, as HOST:PORT,...")
+	firstPort   = flag.Int("first-port", 12000, "with -genesis: the first of the crowd's follow ports, which other machines dial")
+	calmAfter   = flag.Duration("calm-after", 0, "begin to measure this long after the start, so that machines that start together kill together")
 )
 
 const (
@@ -75,6 +83,12 @@ func main() {
 }
 
 func run(ctx context.Context) error {
+	if (*genesisFile == "") != (*seeds == "") {
+		return errors.New("-genesis and -seeds go together")
+	}
+	if *genesisFile != "" {
+		return growAndPrune(ctx, *genesisFile, strings.Split(*seeds, ","))
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	network, ready := filepath.Join(*outDir, "devnet"), make(chan struct{})
@@ -89,7 +103,7 @@ func run(ctx context.Context) error {
 		defer stop()
 		select {
 		case <-ready:
-			return growAndPrune(ctx, network)
+			return growBelowDevnet(ctx, network)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -97,7 +111,23 @@ func run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func growAndPrune(ctx context.Context, network string) error {
+func growBelowDevnet(ctx context.Context, network string) error {
+	var seeds []string
+	for hub := range *hubs {
+		settings, err := config.ReadConfig(filepath.Join(network, fmt.Sprint("observer-", hub)))
+		if err != nil {
+			return err
+		}
+		seeds = append(seeds, settings.Listen.Follow)
+	}
+	return growAndPrune(ctx, filepath.Join(network, config.GenesisFile), seeds)
+}
+
+func growAndPrune(ctx context.Context, genesisFile string, seeds []string) error {
+	began := time.Now()
+	if err := os.MkdirAll(*outDir, 0o755); err != nil {
+		return err
+	}
 	var pool ports.Pool
 	defer pool.Release()
 	var crowd []*observer
@@ -106,16 +136,12 @@ func growAndPrune(ctx context.Context, network string) error {
 			o.kill()
 		}
 	}()
-	common := []string{"node", "--until-stdin-closes", "--genesis", filepath.Join(network, config.GenesisFile)}
-	for hub := range *hubs {
-		settings, err := config.ReadConfig(filepath.Join(network, fmt.Sprint("observer-", hub)))
-		if err != nil {
-			return err
-		}
-		common = append(common, "--seed", settings.Listen.Follow)
+	common := []string{"node", "--until-stdin-closes", "--genesis", genesisFile}
+	for _, seed := range seeds {
+		common = append(common, "--seed", seed)
 	}
 	for i := range *observers {
-		o, err := start(&pool, filepath.Join(*outDir, fmt.Sprint(i)), common)
+		o, err := start(&pool, i, common)
 		if err != nil {
 			return err
 		}
@@ -127,6 +153,11 @@ func growAndPrune(ctx context.Context, network string) error {
 	if err := awaitAll(ctx, crowd); err != nil {
 		return err
 	}
+	if wait := *calmAfter - time.Since(began); wait < 0 && *calmAfter > 0 {
+		log.Printf("the crowd has settled %v too late to be measured with the other machines", -wait)
+	} else if err := watch.Sleep(ctx, wait); err != nil {
+		return err
+	}
 	calm := measure(ctx, "calm", crowd)
 	rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(crowd), func(i, j int) { crowd[i], crowd[j] = crowd[j], crowd[i] })
 	killed := int(*kill * float64(len(crowd)))
@@ -136,12 +167,17 @@ func growAndPrune(ctx context.Context, network string) error {
 	return errors.Join(calm, measure(ctx, fmt.Sprintf("after %d were killed", killed), crowd[killed:]))
 }
 
-func start(pool *ports.Pool, home string, common []string) (o *observer, err error) {
+func start(pool *ports.Pool, number int, common []string) (o *observer, err error) {
+	home := filepath.Join(*outDir, fmt.Sprint(number))
 	o, args := new(observer), append(slices.Clone(common), "--home", home)
 	for _, name := range []string{"--api", "--follow", "--admin"} {
 		address, err := pool.Take()
 		if err != nil {
 			return nil, err
+		}
+		if name == "--follow" && *genesisFile != "" {
+			args = append(args, name, fmt.Sprint(":", *firstPort+number))
+			continue
 		}
 		args, o.admin = append(args, name, address.String()), address.String()
 	}

@@ -16,14 +16,15 @@ func (n *Network) nameOf(node int) string {
 	return validatorName(node)
 }
 
-// observerConfig is an observer's default settings, but for where things are.
+// observerConfig is an observer's default settings, but for where things are, and that others may follow it.
 func (n *Network) observerConfig(observer int) config.Config {
 	var upstreams []string
 	for _, v := range n.Workload.Network.Upstreams(observer) {
 		upstreams = append(upstreams, n.Genesis.Validators[v].Node().String()+"@"+n.wiring.upstream(observer, v))
 	}
 	c, own := config.DefaultObserver(upstreams), n.wiring.listen[observer]
-	c.Listen = config.Listen{API: own[apiPort].String(), Admin: own[adminPort].String()}
+	c.Listen = config.Listen{API: own[apiPort].String(), Admin: own[adminPort].String(), Follow: own[followPort].String()}
+	c.Follow.Strangers = 8 // for the crowd of lab/tree
 	return c
 }
 
