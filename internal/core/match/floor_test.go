@@ -35,6 +35,7 @@ func unsigned(key unit.Key, account unit.Address, nonce unit.ID, actions ...enve
 // A floor plays a workload into a Matcher, a second to a block.
 type floor struct {
 	*workload.Workload
+	span    time.Duration // of the workload's time, in each block
 	genesis *genesis.Genesis
 	matcher *Matcher
 	state   *ledger.State
@@ -50,14 +51,16 @@ type floor struct {
 const preloadSeconds, warmSeconds = 40, 40
 
 // newFloor reads peak.toml, with some pieces of its text replaced by others.
-func newFloor(b testing.TB, edits ...string) *floor {
-	text, err := os.ReadFile("../../../workloads/peak.toml")
+func newFloor(b testing.TB, edits ...string) *floor { return floorOf(b, "peak.toml", edits...) }
+
+func floorOf(b testing.TB, file string, edits ...string) *floor {
+	text, err := os.ReadFile("../../../workloads/" + file)
 	if err != nil {
 		b.Fatal(err)
 	}
 	for edit := range slices.Chunk(edits, 2) {
 		if !bytes.Contains(text, []byte(edit[0])) {
-			b.Fatalf("peak.toml has no %q", edit[0])
+			b.Fatalf("%s has no %q", file, edit[0])
 		}
 		text = bytes.Replace(text, []byte(edit[0]), []byte(edit[1]), 1)
 	}
@@ -65,7 +68,7 @@ func newFloor(b testing.TB, edits ...string) *floor {
 	if err != nil {
 		b.Fatal(err)
 	}
-	f := &floor{Workload: w, genesis: testkit.Genesis(1, w.Markets.Count), zero: preloadSeconds, nonces: make([]unit.ID, len(w.Population)+1), ids: []unit.ID{0}}
+	f := &floor{Workload: w, span: time.Second, genesis: testkit.Genesis(1, w.Markets.Count), zero: preloadSeconds, nonces: make([]unit.ID, len(w.Population)+1), ids: []unit.ID{0}}
 	f.keys = make([]ed25519.PrivateKey, len(f.nonces))
 	for _, a := range w.Population {
 		f.keys[a.Number] = testkit.Key(fmt.Sprint(a.Number))
@@ -140,7 +143,7 @@ func (f *floor) envelope(account int, at unit.Time, messages []workload.Message)
 		tif := [...]envelope.TimeInForce{workload.PostOnly: envelope.PostOnly, workload.IOC: envelope.IOC, workload.ReduceOnly: envelope.IOC}[m.Kind]
 		actions[i] = testkit.Place(envelope.Order{
 			Market: unit.Market(m.Market - 1), Side: unit.Side(m.Side), TimeInForce: tif, ReduceOnly: m.Kind == workload.ReduceOnly,
-			Price: unit.Ticks(m.Price), Size: unit.Lots(m.Size), Expiry: f.zero + 1 + unit.Height(m.Expires/time.Second),
+			Price: unit.Ticks(m.Price), Size: unit.Lots(m.Size), Expiry: f.zero + 1 + unit.Height(m.Expires/f.span),
 		})
 	}
 	key := signature.KeyOf(f.keys[account])
@@ -150,8 +153,8 @@ func (f *floor) envelope(account int, at unit.Time, messages []workload.Message)
 // second makes the next block of the flow.
 func (f *floor) second() Input {
 	var envelopes []*envelope.Envelope
-	for ok := true; ok && f.waiting.At < time.Duration(f.height+1-f.zero)*time.Second; f.waiting, ok = f.next() {
-		at := f.timeOf(f.zero) + unit.Time(f.waiting.At.Microseconds())
+	for ok := true; ok && f.waiting.At < time.Duration(f.height+1-f.zero)*f.span; f.waiting, ok = f.next() {
+		at := f.timeOf(f.zero) + unit.Time(f.waiting.At.Microseconds())*unit.Time(time.Second/f.span)
 		envelopes = append(envelopes, f.envelope(f.waiting.Account, at, f.waiting.Messages))
 	}
 	return f.input(envelopes)
@@ -160,7 +163,7 @@ func (f *floor) second() Input {
 func (f *floor) input(envelopes []*envelope.Envelope) Input {
 	f.height++
 	var prices []unit.Ticks
-	for _, price := range f.Index.At((time.Duration(f.height) - time.Duration(f.zero)) * time.Second) {
+	for _, price := range f.Index.At((time.Duration(f.height) - time.Duration(f.zero)) * f.span) {
 		prices = append(prices, unit.Ticks(price/f.Markets.Tick))
 	}
 	now := f.timeOf(f.height)
