@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -28,18 +31,26 @@ func (d *Draft) OpeningFills() []block.Fill { return d.fills[:d.openingFills] }
 // closeBankrupt goes on with a settlement, or begins one if a pool is bankrupt. It makes
 // no fill until the plan is complete, and then as many as the block has room for.
 func (d *Draft) closeBankrupt() {
-	if !d.unsettled && !d.anyPoolIsBankrupt() {
-		return
-	}
-	if !d.unsettled || d.planningBlocks > 0 {
-		d.advancePlan()
+	if !d.unsettled {
+		suspects := d.findBankrupt()
+		if len(suspects) == 0 {
+			return
+		}
+		d.plan = d.ownPlan
+		d.advancePlan(func() []addressedAccount { return suspects })
+	} else if d.planningBlocks > 0 {
+		// The block's own survey must come after markDrifted, whether or not the planner was kept.
+		d.advancePlan(func() []addressedAccount { return d.takeSurvey().suspects })
 	}
 	if d.planningBlocks > 0 {
 		d.unsettled = true
 		return
 	}
 	var deficit wide.Int
-	for _, h := range d.takeHandovers() {
+	due := d.takeHandovers()
+	d.fills, d.body.Matches = slices.Grow(d.fills, len(due)), slices.Grow(d.body.Matches, len(due))
+	d.takeUpParties(due)
+	for _, h := range due {
 		d.handOver(h)
 		deficit = deficit.Add(h.insured).Add(h.haircut)
 	}
@@ -52,17 +63,28 @@ func (d *Draft) closeBankrupt() {
 	}
 }
 
-// anyPoolIsBankrupt waits for the survey only if it must.
-func (d *Draft) anyPoolIsBankrupt() bool {
+// findBankrupt lists some accounts, among which are all with a bankrupt pool. It lists none if there is no such pool.
+// It waits for the survey only if it must.
+func (d *Draft) findBankrupt() []addressedAccount {
 	if !d.onlyOverdueMayBeBankrupt() {
-		return d.survey().anyBankrupt
-	}
-	for _, a := range d.parent.directory.scan(isOverdue) {
-		if d.anyBankrupt(a) {
-			return true
+		if s := d.survey(); s.anyBankrupt {
+			return s.suspects
 		}
+		return nil
 	}
-	return false
+	parts := []directory{d.parent.directory}
+	if d.parent.listOverdue > 0 { // so thousands are overdue
+		parts = d.parent.directory.parts()
+	}
+	found := make([][]addressedAccount, len(parts))
+	scanCrew.Each(len(parts), func(i int) {
+		for address, a := range parts[i].scan(isOverdue) {
+			if d.anyBankrupt(a) {
+				found[i] = append(found[i], addressedAccount{address, new(*a)})
+			}
+		}
+	})
+	return slices.Concat(found...)
 }
 
 func (h *head) anyBankrupt(a *Account) bool {
@@ -76,14 +98,42 @@ func (h *head) anyBankrupt(a *Account) bool {
 
 // onlyOverdueMayBeBankrupt is true of an ordinary block. If no lot lost more than its maintenance margin, only a pool that was
 // already due can be bankrupt. Its account is then overdue, unless its markets were all stale or the list of due pools was full.
+// Those that a full list left out can bear their share of that margin.
 func (d *Draft) onlyOverdueMayBeBankrupt() bool {
+	share := unit.Decimal(unit.Million)
+	if d.parent.listOverdue > 0 {
+		share = d.parent.unlistedRatio
+	}
 	for i := range d.markets {
 		m, before := &d.markets[i], &d.parent.markets[i]
-		if max(m.move, -m.move) > before.mark.Maintenance || before.stale && !m.stale {
+		isTooFar := wide.Product(before.mark.Maintenance, share).Less(wide.Of(max(m.move, -m.move)).Mul(unit.Million))
+		if isTooFar || before.stale && !m.stale {
 			return false
 		}
 	}
-	return d.parent.listOverdue == 0
+	return true
+}
+
+// takeUpParties makes the Traders of many handovers side by side. It changes nothing but speed.
+func (d *Draft) takeUpParties(due []*handover) {
+	const worthwhile = 1024
+	if len(due) < worthwhile {
+		return
+	}
+	var parties [shard.Count][]unit.Address
+	for _, h := range due {
+		for _, address := range [...]unit.Address{h.taker, h.maker} {
+			parties[shard.Of(address)] = append(parties[shard.Of(address)], address)
+		}
+	}
+	scanCrew.Each(shard.Count, func(i int) {
+		for some := range slices.Chunk(slices.Compact(parties[i]), ahead) {
+			d.PrefetchAccounts(some)
+			for _, address := range some {
+				d.Trader(address)
+			}
+		}
+	})
 }
 
 // handOver makes one planned fill.

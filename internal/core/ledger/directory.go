@@ -320,17 +320,6 @@ func (d *Draft) editedTrader(address unit.Address) *Trader {
 	return nil
 }
 
-// uneditedIn is scan of a part of the parent's accounts, without those that this block has changed.
-func (d *Draft) uneditedIn(part directory, wanted traits) iter.Seq2[unit.Address, *Account] {
-	return func(yield func(unit.Address, *Account) bool) {
-		for address, a := range part.scan(wanted) {
-			if d.editedTrader(address) == nil && !yield(address, a) {
-				return
-			}
-		}
-	}
-}
-
 // editedAccounts yields those that this block has changed, as they now are.
 func (d *Draft) editedAccounts(yield func(unit.Address, *Account) bool) {
 	for _, t := range d.edited {

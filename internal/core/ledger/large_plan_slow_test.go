@@ -168,3 +168,17 @@ func TestABlocksWorkIsBoundedHoweverManyAccountsPayFunding(t *testing.T) {
 		t.Errorf("the block that pays funding has %d KiB of notes for %d accounts, and %d KiB for twice as many", few>>10, fullBlock, many>>10)
 	}
 }
+
+// A running validator remembers how much the pools that a full list left out could bear. That must hold up to the very tick.
+func TestADuePoolThatIsNotListedIsClosedAtTheTickThatBankruptsIt(t *testing.T) {
+	g := dueCrowd(ledger.MaxListed + 1)
+	for index, closed := range map[unit.Ticks]int{90_000: 0, 89_999: ledger.MaxListed + 1} {
+		c := newChain(t, g)
+		c.open(0, []unit.Ticks{91_000})
+		c.state = c.seal().State
+		c.open(0, []unit.Ticks{index})
+		if fills := len(c.draft.OpeningFills()); fills != closed {
+			t.Errorf("at %d, the block opens with %d fills", index, fills)
+		}
+	}
+}

@@ -44,10 +44,10 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		return
 	}
 	d.liquidated = true
-	defer d.offerTheRest()
 	d.shutOut = d.mayHaveShutOutTakers()
 	due := d.duePools()
 	if d.liquidationsWait() {
+		d.offerTheRest()
 		return
 	}
 	_, share := d.liquidationShare()
@@ -67,6 +67,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 			}
 		}
 	}
+	d.offerTheRest()
 	d.deleverage(due, lastEnd)
 }
 
@@ -86,9 +87,10 @@ func (d *Draft) overdueAfter(before uint32) uint32 {
 // duePools lists the pools to liquidate, in order, and counts each account's wait.
 func (d *Draft) duePools() []pool {
 	worst, leftOut := d.worstDue()
-	d.listOverdue = 0
+	d.listOverdue, d.unlistedRatio = 0, 0
 	if leftOut {
 		d.listOverdue = d.overdueAfter(d.parent.listOverdue)
+		d.unlistedRatio = unit.Decimal(wide.Max(worst[len(worst)-1].ratio, wide.Zero).Int64())
 	}
 
 	list := make([]pool, len(worst))
@@ -117,6 +119,8 @@ type duePool struct {
 	account *Account
 }
 
+func worstDueFirst(a, b *duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) }
+
 // rateDue lists the due pools of some accounts, worst first, and reports whether any of their pools is bankrupt.
 func (h *head) rateDue(accounts []addressedAccount) (due []duePool, anyBankrupt bool) {
 	due = make([]duePool, 0, len(accounts))
@@ -128,7 +132,7 @@ func (h *head) rateDue(accounts []addressedAccount) (due []duePool, anyBankrupt 
 			}
 		}
 	}
-	slices.SortFunc(due, func(a, b duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) })
+	slices.SortFunc(due, func(a, b duePool) int { return worstDueFirst(&a, &b) })
 	return due, anyBankrupt
 }
 

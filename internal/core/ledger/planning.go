@@ -37,17 +37,13 @@ type sharedPlan struct {
 }
 
 // writtenWithin returns the handovers that so much work can plan and write, and whether those are all.
-func (s *sharedPlan) writtenWithin(d *Draft, work int64) (written []*handover, all bool) {
+func (s *sharedPlan) writtenWithin(d *Draft, suspects func() []addressedAccount, work int64) (written []*handover, all bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.planner == nil {
 		frozen := d.head
 		frozen.markets = slices.Clone(d.markets)
-		survey := d.survey
-		if d.parent.unsettled {
-			survey = d.takeSurvey // The block's own survey must come after markDrifted, whether or not the planner was kept.
-		}
-		s.planner = newPlanner(&frozen, d.parent.directory, survey().suspects)
+		s.planner = newPlanner(&frozen, d.parent.directory, suspects())
 	}
 	p := s.planner
 	for !p.finished && (p.work <= work || p.mayFitOneBlock()) {
@@ -68,13 +64,10 @@ func (p *planner) mayFitOneBlock() bool {
 	return max(p.bankruptFound, len(p.handovers)) <= block.MaxMatches
 }
 
-// advancePlan does one block's work on the plan, which it begins if there is none.
-func (d *Draft) advancePlan() {
-	if d.planningBlocks == 0 {
-		d.plan = new(sharedPlan)
-	}
+// advancePlan does one block's work on the plan. If that has no planner yet, suspects must include every bankrupt account.
+func (d *Draft) advancePlan(suspects func() []addressedAccount) {
 	d.planningBlocks++
-	written, all := d.plan.writtenWithin(d, int64(d.planningBlocks)*planWorkPerBlock)
+	written, all := d.plan.writtenWithin(d, suspects, int64(d.planningBlocks)*planWorkPerBlock)
 	for place := d.waiting.Len(); place < len(written); place++ {
 		d.waiting.Set(numberKey(uint64(place)), written[place])
 	}

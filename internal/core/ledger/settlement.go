@@ -4,6 +4,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -31,10 +32,11 @@ type planner struct {
 	directory directory
 	work      int64 // done so far; see planning.go
 	finished  bool
+	room      Account // for peek
 
 	unexamined    []directory // its parts whose winners are yet to be ranked
 	bankruptFound int         // pools
-	bankrupt      ranking[ratedPool]
+	bankrupt      ranking[duePool]
 	winners       []ranking[winner] // by market
 	isRanked      []bool            // likewise: whether its winners are wanted, since a bankrupt pool has lost there
 
@@ -54,8 +56,9 @@ type planner struct {
 // A winner is a position that gained in the move.
 type winner struct {
 	holder
-	market unit.Market
-	lots   unit.Lots // that no handover has taken
+	market   unit.Market
+	isolated bool
+	lots     unit.Lots // that no handover has taken
 }
 
 // A turn is what is left to do for one bankrupt pool.
@@ -105,8 +108,8 @@ func newPlanner(h *head, accounts directory, suspects []addressedAccount) *plann
 		head:       h,
 		directory:  accounts,
 		unexamined: accounts.parts(),
-		bankrupt:   ranking[ratedPool]{compare: worstFirst, items: make([]ratedPool, 0, len(suspects))},
-		pools:      map[poolID]*plannedPool{},
+		bankrupt:   ranking[duePool]{compare: worstDueFirst, items: make([]duePool, 0, len(suspects))},
+		pools:      make(map[poolID]*plannedPool, min(len(suspects), block.MaxMatches)),
 		fund:       h.insurance,
 		insurer:    newPlannedPool(),
 	}
@@ -130,7 +133,7 @@ func (p *planner) step() {
 	case len(p.turn.closing) > 0:
 		p.continueTurn()
 	case len(p.bankrupt.items) > 0:
-		p.beginTurn(p.planned(p.bankrupt.first().poolID))
+		p.beginTurn(p.planned(p.bankrupt.first().poolID, p.bankrupt.first().account))
 		p.bankrupt.dropFirst()
 	case len(p.ruined) > 0:
 		p.beginTurn(p.ruined[0])
@@ -146,7 +149,7 @@ func (p *planner) addIfBankrupt(a addressedAccount) {
 		if !health.Equity.Negative() {
 			continue
 		}
-		p.bankrupt.add(rate(id, health))
+		p.bankrupt.add(duePool{rate(id, health), a.Account})
 		p.bankruptFound++
 		for i := range a.positions {
 			if position := &a.positions[i]; wide.Product(position.Size, p.markets[position.Market].move).Negative() {
@@ -184,7 +187,7 @@ func (p *planner) rankWinners(parts []directory, isChosen []bool) {
 			return isChosen[position.Market] && wide.Product(position.Size, p.markets[position.Market].move).Positive()
 		}
 		p.scorePositions(parts[i].scan(wanted), gained, func(h holder, position *margin.Position) {
-			winners = grow.Append(winners, winner{h, position.Market, position.Lots()})
+			winners = grow.Append(winners, winner{h, position.Market, position.Isolated, position.Lots()})
 		})
 		found[i] = winners
 	})
@@ -195,12 +198,14 @@ func (p *planner) rankWinners(parts []directory, isChosen []bool) {
 	}
 }
 
-// planned finds a pool in the plan, or adds it as it stands.
-func (p *planner) planned(id poolID) *plannedPool {
+// planned finds a pool in the plan, or adds it as it stands. Its account may be given, to spare the search.
+func (p *planner) planned(id poolID, a *Account) *plannedPool {
 	if known, ok := p.pools[id]; ok {
 		return known
 	}
-	a, _ := p.directory.find(id.address)
+	if a == nil {
+		a = p.directory.peek(id.address, &p.room)
+	}
 	added := newPlannedPool()
 	added.address = id.address
 	for each, health := range p.poolsOf(id.address, a) {
@@ -271,9 +276,7 @@ func (p *planner) takeWinningLots(market unit.Market, wanted unit.Lots) (*planne
 		p.rankWinners(p.directory.parts(), only)
 	}
 	first := p.winners[market].first()
-	a, _ := p.directory.find(first.address)
-	position := a.position(market)
-	from := p.planned(poolHolding(first.address, &position))
+	from := p.planned(poolHolding(first.address, &margin.Position{Market: market, Isolated: first.isolated}), nil)
 	lots := min(wanted, first.lots)
 	first.lots -= lots
 	if first.lots == 0 {

@@ -43,8 +43,9 @@ type shadow struct {
 func (d *Draft) BeginShadow() {
 	s := &shadow{opening: appendOpening(nil, &d.body), draft: d.parent.Begin(d.height, d.time, d.cut), busy: true}
 	d.shadow = s
-	// The survey is a function of the parent, the marks and which are stale, and sealShadow compares those.
+	// These follow from the parent, the time, the marks and which are stale, and sealShadow compares the last two.
 	s.draft.survey, s.draft.watching = d.survey, d.watching
+	s.draft.parentsQueues, s.draft.ownPlan = d.parentsQueues, d.ownPlan
 	s.idle.Go(func() {
 		var body *block.Body
 		if body, s.err = wire.Decode[block.Body](s.opening); s.err == nil {
@@ -87,7 +88,7 @@ func (d *Draft) Confirm() {
 	})
 }
 
-// offerTheRest gives the shadow the remaining trades and the liquidations.
+// offerTheRest gives the shadow the remaining trades and the liquidations. It deleverages by itself, while d does.
 func (d *Draft) offerTheRest() {
 	if s := d.shadow; s != nil {
 		orders, matches := d.body.Orders, d.body.Matches

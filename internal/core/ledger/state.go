@@ -88,6 +88,9 @@ type head struct {
 	// listOverdue counts the blocks in a row that have found more due pools than they could list, as an account's overdue does.
 	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.
 	listOverdue uint32
+	// unlistedRatio is a share of its maintenance margin that each of those pools has. It only spares a search, so
+	// it is no part of the root, and is 0 after a load.
+	unlistedRatio unit.Decimal
 
 	// roll is set while the notes have yet to list some holders of the last payment of funding. See roll.go.
 	roll *roll

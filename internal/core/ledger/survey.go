@@ -74,7 +74,12 @@ type survey struct {
 
 // BeginSurvey starts to value, on other goroutines, the accounts that may be due. Liquidate would otherwise wait for that.
 // Call it after Open, when there are cores to spare. It changes nothing but speed.
-func (d *Draft) BeginSurvey() { go d.watching() }
+func (d *Draft) BeginSurvey() {
+	go d.watching()
+	if !d.liquidationsWait() {
+		go d.rankAhead()
+	}
+}
 
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.

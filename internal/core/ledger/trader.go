@@ -22,13 +22,14 @@ const (
 // keeps its standing at hand so that a check costs the same however many
 // positions it holds.
 type Trader struct {
-	draft   *Draft
-	address unit.Address
-	account *Account
-	owned   bool     // this Draft may have changed account
-	isCopy  bool     // account is this Draft's own copy, changed or not
-	twin    *Trader  // the same account in the shadow, or nil; see ExpectFill
-	before  *Account // as the block found it, or nil if the block has opened it
+	draft      *Draft
+	address    unit.Address
+	account    *Account
+	owned      bool     // this Draft may have changed account
+	isCopy     bool     // account is this Draft's own copy, changed or not
+	isRescored bool     // it had changed when the counterparties were ranked
+	twin       *Trader  // the same account in the shadow, or nil; see ExpectFill
+	before     *Account // as the block found it, or nil if the block has opened it
 	standing
 
 	beganNearlyEmpty bool
