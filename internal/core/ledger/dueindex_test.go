@@ -111,3 +111,53 @@ func TestTheSurveyFindsEveryDueAccountAndValuesFewOthers(t *testing.T) {
 		t.Errorf("in an average block %d accounts were due, and %d others of %d were valued", due/blocks, safeButValued/blocks, accounts)
 	}
 }
+
+// Most blocks move the prices by less than the cushion, and change many accounts.
+func TestTheSurveyPassesOverNoAccountThatIsDue(t *testing.T) {
+	const accounts, markets, blocks = 2000, 3, 200
+	random := rand.New(rand.NewPCG(4, 5))
+	g := testkit.Genesis(1, markets)
+	g.Markets[0].Tiers = []genesis.Tier{{Above: 100_000 * unit.USD, InitialMargin: 200_000, MaintenanceMargin: 100_000}}
+	s := New(g)
+	newlyDue, passedOver, wasDue := 0, 0, map[unit.Address]bool{}
+	for height := range unit.Height(blocks) {
+		d := s.Begin(height+1, s.time, s.cut)
+		for i := range d.markets {
+			m := &d.markets[i]
+			m.funding.total = m.funding.total.Add(wide.Of(m.mark.Value / 2000 * unit.Micros(random.IntN(3)-1)))
+			if random.IntN(100) == 0 {
+				m.spec = new(*m.spec)
+				m.spec.MaintenanceMargin, m.spec.MinMargin = unit.Decimal(10_000+random.IntN(30_000)), unit.Micros(random.IntN(3))*unit.USD
+			}
+			m.setIndex(m.index + m.index*unit.Ticks(random.IntN(41)-25+5*i)/10_000)
+		}
+		floorsHold := s.watchlist.floors.hold(d.markets)
+		suspects := d.survey().suspects
+		for address, a := range s.directory.scan(isPresent) {
+			isDue := d.anyDue(a)
+			if _, found := slices.BinarySearchFunc(suspects, addressedAccount{address: address}, addressedAccount.compare); found != isDue {
+				t.Fatalf("block %d: account %v is due: %v, and found so: %v", height+1, address, isDue, found)
+			}
+			if was, isOld := wasDue[address]; floorsHold && isDue && isOld && !was {
+				newlyDue++
+			}
+			wasDue[address] = isDue
+		}
+		for _, w := range s.watchlist.accounts {
+			if floorsHold && w.isCushioned {
+				passedOver++
+			}
+		}
+		var edits []addressedAccount
+		for _, n := range random.Perm(accounts)[:accounts/20] {
+			edits = append(edits, addressedAccount{unit.Address{byte(n), byte(n >> 8)}, leveragedAccount(random, d.markets, 1+n%markets)})
+			delete(wasDue, edits[len(edits)-1].address)
+		}
+		s = &State{head: d.head}
+		s.directory = d.parent.directory.with(edits)
+		s.watchlist = d.watching().with(edits)
+	}
+	if newlyDue < 20 || passedOver < blocks*accounts/10 {
+		t.Errorf("while the floors held, only %d accounts fell due, and %d were passed over", newlyDue, passedOver)
+	}
+}

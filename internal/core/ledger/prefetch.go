@@ -29,8 +29,8 @@ func (d *Draft) PrefetchAccounts(addresses []unit.Address) {
 }
 
 // peekAll yields those of some accounts that exist, and reads ahead in them. Each is valid only until the next.
-func (d directory) peekAll(accounts []watched) iter.Seq2[unit.Address, *Account] {
-	return func(yield func(unit.Address, *Account) bool) {
+func (d directory) peekAll(accounts []*watched) iter.Seq2[*watched, *Account] {
+	return func(yield func(*watched, *Account) bool) {
 		var searches [ahead]pageSearch
 		var addresses [ahead]unit.Address
 		var room Account
@@ -39,7 +39,7 @@ func (d directory) peekAll(accounts []watched) iter.Seq2[unit.Address, *Account]
 				addresses[i] = some[i].address
 			}
 			for i, s := range d.findAll(addresses[:len(some)], &searches) {
-				if s.found != nil && !yield(addresses[i], s.node.account(s.found, &room)) {
+				if s.found != nil && !yield(some[i], s.node.account(s.found, &room)) {
 					return
 				}
 			}

@@ -24,23 +24,26 @@ const (
 type watchlist struct {
 	index    dueIndex
 	accounts []watched // by address; some may have closed
+	floors   floors    // see cushion.go
 }
 
 type watched struct {
-	address unit.Address
-	wait    uint8 // for how many more blocks it is listed, at least
+	address     unit.Address
+	wait        uint8 // for how many more blocks it is listed, at least
+	isCushioned bool
 }
 
 // with also lists the accounts that a block has changed, which come by address.
 func (w watchlist) with(edits []addressedAccount) watchlist {
 	changed := make([]watched, len(edits))
 	for i, edit := range edits {
-		changed[i] = watched{edit.address, quietBlocks}
+		changed[i] = watched{address: edit.address, wait: quietBlocks}
 		if edit.Account != nil {
 			changed[i].wait = uint8(min(quietBlocks*max(len(edit.positions), 1), math.MaxUint8))
 		}
 	}
-	return watchlist{w.index, mergeWatched(w.accounts, changed)}
+	w.accounts = mergeWatched(w.accounts, changed)
+	return w
 }
 
 // mergeWatched joins two lists that are in order of address. It keeps each address once, with its longest wait.
@@ -52,6 +55,7 @@ func mergeWatched(a, b []watched) []watched {
 		}
 		if last := len(merged) - 1; last >= 0 && merged[last].address == a[0].address {
 			merged[last].wait = max(merged[last].wait, a[0].wait)
+			merged[last].isCushioned = merged[last].isCushioned && a[0].isCushioned
 		} else {
 			merged = append(merged, a[0])
 		}
@@ -68,8 +72,9 @@ type survey struct {
 	// due are their pools that could be liquidated, in several lists that each have the worst first.
 	due         [][]duePool
 	anyBankrupt bool
-	// valued are all the accounts that it looked at, in order of address.
+	// valued are all the accounts that it looked at, or passed over as cushioned by those floors. They are in order of address.
 	valued []watched
+	floors floors
 }
 
 // BeginSurvey starts to value, on other goroutines, the accounts that may be due. Liquidate would otherwise wait for that.
@@ -88,25 +93,37 @@ func (d *Draft) takeSurvey() survey {
 	slices.SortFunc(ringing, func(a, b watched) int { return compareAddresses(a.address, b.address) })
 	valued := mergeWatched(d.parent.watchlist.accounts, ringing)
 
-	parts := slices.Collect(slices.Chunk(valued, accountsPerPart))
+	floors := d.parent.watchlist.floors
+	floorsHold := floors.hold(d.markets)
+	if !floorsHold {
+		floors = floorsBelow(d.markets)
+	}
+	var exposed []*watched
+	for i := range valued {
+		if w := &valued[i]; !floorsHold || !w.isCushioned {
+			exposed = grow.Append(exposed, w)
+		}
+	}
+	parts := slices.Collect(slices.Chunk(exposed, accountsPerPart))
 	suspects := make([][]addressedAccount, len(parts))
 	due, bankrupt := make([][]duePool, len(parts)), make([]bool, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
-		for address, a := range d.parent.directory.peekAll(parts[i]) {
-			if a.overdue > 0 || d.anyDue(a) {
-				suspects[i] = grow.Append(suspects[i], addressedAccount{address, new(*a)})
+		for w, a := range d.parent.directory.peekAll(parts[i]) {
+			w.isCushioned = a.overdue == 0 && floors.cushion(a)
+			if !w.isCushioned && (a.overdue > 0 || d.anyDue(a)) {
+				suspects[i] = grow.Append(suspects[i], addressedAccount{w.address, new(*a)})
 			}
 		}
 		due[i], bankrupt[i] = d.rateDue(suspects[i])
 	})
-	return survey{slices.Concat(suspects...), due, slices.Contains(bankrupt, true), valued}
+	return survey{slices.Concat(suspects...), due, slices.Contains(bankrupt, true), valued, floors}
 }
 
 // renewWatchlist sets the alarms of the surveyed accounts that are quiet and safe, and lists the others.
 // It reads what takeSurvey does, and so knows nothing of this block's changes.
 func (d *Draft) renewWatchlist() watchlist {
 	s := d.survey()
-	next := watchlist{index: d.parent.watchlist.index, accounts: make([]watched, 0, len(s.valued))}
+	next := watchlist{index: d.parent.watchlist.index, accounts: make([]watched, 0, len(s.valued)), floors: s.floors}
 	suspects := s.suspects
 	var alarms []alarm
 	var edits []alarmEdit
@@ -126,7 +143,7 @@ func (d *Draft) renewWatchlist() watchlist {
 		if isIndexed {
 			edits = next.index.appendEdits(edits, w.address, alarms)
 		} else {
-			next.accounts = append(next.accounts, watched{w.address, max(w.wait, 1) - 1})
+			next.accounts = append(next.accounts, watched{w.address, max(w.wait, 1) - 1, w.isCushioned})
 		}
 	}
 	next.index = next.index.with(edits)
