@@ -3,22 +3,12 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-)
-
-// Signatures are checked so many to a batch, on at most so many goroutines.
-const (
-	signaturesPerBatch = 512
-	signatureWorkers   = 4
 )
 
 // Check is a voter's verdict on a decoded block at that height, and the block's
@@ -76,45 +66,6 @@ func (s *State) CheckCut(time unit.Time, cut block.Cut) error {
 		if tip != s.cut[i] && (!s.cut[i].Before(tip) || tip.Number == 0) {
 			return fmt.Errorf("cut goes back or sideways in lane %d", i)
 		}
-	}
-	return nil
-}
-
-func checkSignatures(g *genesis.Genesis, body *block.Body, known *signature.Memory) error {
-	var checks errgroup.Group
-	checks.SetLimit(signatureWorkers)
-	checks.Go(func() error {
-		batch := signature.Batch{Memory: known}
-		for i, p := range body.Reports {
-			if int(p.Validator) >= len(g.Validators) {
-				return fmt.Errorf("report %d: unknown validator", i)
-			}
-			batch.Add(g.Validators[p.Validator].Node(), p.Message(g.ChainID), p.Signature)
-		}
-		return verify(&batch, "a price report")
-	})
-	signed := body.Signed()
-	if body.Decree != nil {
-		signed = append(signed, body.Decree)
-	}
-	for i := range body.Actions {
-		signed = append(signed, &body.Actions[i])
-	}
-	for excerpts := range slices.Chunk(signed, signaturesPerBatch) {
-		checks.Go(func() error {
-			batch := signature.Batch{Memory: known}
-			for _, x := range excerpts {
-				x.Enlist(&batch, g)
-			}
-			return verify(&batch, "an order or action")
-		})
-	}
-	return checks.Wait()
-}
-
-func verify(batch *signature.Batch, what string) error {
-	if ok, _ := batch.Verify(); !ok {
-		return refusal.Errorf(refusal.BadSignature, "%s is wrongly signed", what)
 	}
 	return nil
 }

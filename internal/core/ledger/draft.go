@@ -72,10 +72,11 @@ type Draft struct {
 
 	nextPlace uint64 // in the plan, of the first handover that is left to later blocks
 
-	body     block.Body
-	fills    []block.Fill
-	receipts []block.Withdrawal
-	payouts  charter.Payouts
+	body       block.Body
+	fills      []block.Fill
+	transcript transcript
+	receipts   []block.Withdrawal
+	payouts    charter.Payouts
 
 	attestations int // in the body's deposits
 
@@ -220,8 +221,10 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	var hashing sync.WaitGroup
 	var notesHash unit.Hash
 	hashing.Go(func() { r.hashBody(digests) })
-	hashing.Go(r.hashLists)
-	hashing.Go(func() { notesHash = r.encodeNotes(d.parent, d.accountBefore, digests) })
+	hashing.Go(func() { r.hashLists(&d.transcript) })
+	hashing.Go(func() {
+		notesHash = r.encodeNotes(d.parent, d.transcript.noteFills(&d.head, &d.body, d.fills, d.accountBefore), digests)
+	})
 	hashing.Go(func() {
 		d.storeRecords()
 		next.reports, next.filled = d.reports.Freeze(), d.filled.freeze()
@@ -292,10 +295,10 @@ func (s *State) Reset(height unit.Height) *Result {
 	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
 	next.resets++ // changes the root, so that a reset's certificate works once
 	r := &Result{State: &next, Header: block.Header{Reset: true}}
-	next.notesHash = r.encodeNotes(s, s.Account, noDigests)
+	next.notesHash = r.encodeNotes(s, nil, noDigests)
 	next.seal()
 	r.hashBody(noDigests)
-	r.hashLists()
+	r.hashLists(new(transcript))
 	return r.after(height, s)
 }
 
@@ -311,8 +314,8 @@ func (r *Result) hashBody(digests func() block.BookDigests) {
 	r.Header.Body = unit.Sum(r.EncodedBody)
 }
 
-func (r *Result) hashLists() {
-	r.FillTree = merkle.Of(r.Fills)
+func (r *Result) hashLists(t *transcript) {
+	r.FillTree = t.treeOf(r.Fills)
 	r.Header.Fills = block.ListOf(r.FillTree)
 	r.Header.Withdrawals = block.ListOf(merkle.Of(r.Withdrawals))
 }

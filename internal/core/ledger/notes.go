@@ -3,9 +3,7 @@ package ledger
 import (
 	"math"
 
-	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
-	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -94,7 +92,9 @@ type Holding struct {
 }
 
 // Notes describes r, which must be the effect of a block on parent.
-func (r *Result) Notes(parent *State) *Notes { return r.notes(parent, parent.Account) }
+func (r *Result) Notes(parent *State) *Notes {
+	return r.notes(parent, new(transcript).noteFills(&r.State.head, &r.Body, r.Fills, parent.Account))
+}
 
 // An accountFinder gives an account as the parent has it.
 type accountFinder func(unit.Address) (*Account, bool)
@@ -105,9 +105,9 @@ func (d *Draft) accountBefore(address unit.Address) (*Account, bool) {
 	return before, before != nil
 }
 
-func (r *Result) notes(parent *State, before accountFinder) *Notes {
+func (r *Result) notes(parent *State, fills []FillNote) *Notes {
 	parent = parent.knowing(r.State.genesis)
-	n := &Notes{Fills: r.fillNotes(before), Transfers: r.transfers()}
+	n := &Notes{Fills: fills, Transfers: r.transfers()}
 	if called := r.State.rollOf(parent); called != nil && !r.Header.Reset {
 		n.Funding, n.Holders, n.ContinuesRoll = called.paid, r.holders(parent, called), parent.IsCallingRoll()
 	}
@@ -119,9 +119,9 @@ func (r *Result) notes(parent *State, before accountFinder) *Notes {
 const notesProofBytes = len(unit.Hash{})
 
 // encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
-func (r *Result) encodeNotes(parent *State, before accountFinder, digests func() block.BookDigests) unit.Hash {
+func (r *Result) encodeNotes(parent *State, fills []FillNote, digests func() block.BookDigests) unit.Hash {
 	const fillBytes = 20 // about; only to spare regrowing
-	r.ProvenNotes = r.notes(parent, before).Append(make([]byte, notesProofBytes, 256+fillBytes*len(r.Fills)))
+	r.ProvenNotes = r.notes(parent, fills).Append(make([]byte, notesProofBytes, 256+fillBytes*len(r.Fills)))
 	if ofBook := digests(); ofBook != (block.BookDigests{}) { // It may have to wait, and so comes last.
 		all := Digests{ofBook, StepDigest(r.Body.Cut, r.Body.Usage)}
 		r.ProvenNotes = all.Append(r.ProvenNotes)
@@ -140,53 +140,6 @@ func ProvesNotes(index *block.Index, proven []byte) bool {
 // DecodeNotes reads the notes in a ProvenNotes.
 func DecodeNotes(proven []byte) (*Notes, error) {
 	return wire.Decode[Notes](proven[min(notesProofBytes, len(proven)):])
-}
-
-// fillNotes takes the fills again, on copies of the positions alone.
-func (r *Result) fillNotes(before accountFinder) []FillNote {
-	type key struct {
-		account unit.Address
-		market  unit.Market
-	}
-	type holding struct {
-		size unit.Lots
-		cost wide.Int
-	}
-	places := make(map[key]int32, 2*len(r.Fills)) // in holdings
-	holdings := make([]holding, 0, 2*len(r.Fills))
-	trade := func(address unit.Address, f *block.Fill, side unit.Side) Effect {
-		place, seen := places[key{address, f.Market}]
-		if !seen {
-			var p margin.Position
-			if a, ok := before(address); ok {
-				p = a.position(f.Market)
-			}
-			place = int32(len(holdings))
-			places[key{address, f.Market}], holdings = place, append(holdings, holding{p.Size, p.Cost})
-		}
-		start := holdings[place]
-		p := margin.Position{Size: start.size, Cost: start.cost} // Its funding is zero, as is the mark's, so none is settled.
-		closed := p.Trade(new(margin.Mark), side.Signed(f.Size), margin.LotValue(r.State.markets[f.Market].spec, f.Price))
-		holdings[place] = holding{p.Size, p.Cost}
-		return Effect{StartPosition: start.size, ClosedPnL: closed.Micros()}
-	}
-	notes := make([]FillNote, len(r.Fills))
-	for i := range notes {
-		f, match, n := &r.Fills[i], &r.Body.Matches[i], &notes[i]
-		n.Maker, n.Taker = trade(f.Maker.Account, f, f.TakerSide.Opposite()), trade(f.Taker.Account, f, f.TakerSide)
-		if f.Kind != block.Deleverage {
-			n.Maker.ClientID = r.Body.Orders[match.Maker].Action.Order.ClientID
-		}
-		if f.Kind == block.Liquidation {
-			n.Taker.Index = r.State.Price(f.Market)
-		}
-		if f.Kind == block.Trade {
-			taker := &r.Body.Orders[match.Taker].Action.Order
-			n.Taker.ClientID = taker.ClientID
-			n.Taker.Slice = taker.IsTWAP()
-		}
-	}
-	return notes
 }
 
 func (r *Result) transfers() (transfers []Transfer) {

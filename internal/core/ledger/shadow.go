@@ -24,6 +24,7 @@ const tradesPerOffer = 128
 type shadow struct {
 	// These belong to the other Draft's goroutine.
 	offeredMatches int
+	signatures     *earlySignatures
 	isWaiting      bool      // for its first trades, so that ExpectFill may use its Draft
 	hints          []*Ticket // for each order that has been offered, its own Ticket, or nil
 
@@ -40,8 +41,10 @@ type shadow struct {
 
 // BeginShadow has the block checked while it is made, which spares CheckMatched most of its work.
 // Call it after the last SetSwitch and before the first Trade. It changes nothing but speed.
-func (d *Draft) BeginShadow() {
+// Unless known is nil, the orders' signatures are checked meanwhile too.
+func (d *Draft) BeginShadow(known *signature.Memory) {
 	s := &shadow{opening: appendOpening(nil, &d.body), draft: d.parent.Begin(d.height, d.time, d.cut), busy: true}
+	s.signatures = &earlySignatures{known: known}
 	d.shadow = s
 	// These follow from the parent, the time, the marks and which are stale, and sealShadow compares the last two.
 	s.draft.survey, s.draft.watching = d.survey, d.watching
@@ -84,8 +87,13 @@ func (d *Draft) Confirm() {
 	s.offer(func() error {
 		s.draft.hints = hints
 		s.draft.reserveTrades(expected, cap(orders))
-		return s.draft.replayTrades(orders, matches)
+		err := s.draft.replayTrades(orders, matches)
+		if !s.isBehind() {
+			s.draft.transcribe()
+		}
+		return err
 	})
+	s.signatures.offer(d.parent.charters.TermsAt(d.height), orders)
 }
 
 // offerTheRest gives the shadow the remaining trades and the liquidations. It deleverages by itself, while d does.
@@ -128,6 +136,13 @@ func (s *shadow) work() {
 	}
 }
 
+// isBehind reports whether more steps have been offered than the shadow has begun.
+func (s *shadow) isBehind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pending != nil
+}
+
 func (s *shadow) takePending() (steps func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -156,16 +171,17 @@ func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
 	}
 	voter.Charge(d.body.Usage)
 	r := voter.SealWith(digests)
-	r.replayed = &replayed{header: r.Header, opening: s.opening, steps: d.body}
+	r.replayed = &replayed{header: r.Header, opening: s.opening, steps: d.body, signatures: s.signatures}
 	r.replayed.steps.Digests = r.Body.Digests
 	return r
 }
 
 // replayed is the steps that a shadow took, and the header that they gave.
 type replayed struct {
-	header  block.Header
-	opening []byte
-	steps   block.Body
+	header     block.Header
+	opening    []byte
+	steps      block.Body
+	signatures *earlySignatures // of the first orders of those steps
 }
 
 // covers reports whether b, which was decoded, has exactly those steps and that header.
@@ -196,12 +212,12 @@ func (s *State) CheckMatched(matched *Result, known *signature.Memory) (*Result,
 	if err != nil {
 		return nil, err
 	}
-	return s.check(matched.Header.Height, b, known, func(b *block.Block) (*Result, error) {
-		if matched.replayed == nil || !matched.replayed.covers(b) {
-			return s.execute(b)
-		}
-		checked := *matched
-		checked.Body, checked.replayed = b.Body, nil // so that it holds no memory of gossip's
-		return &checked, nil
-	})
+	if matched.replayed == nil || !matched.replayed.covers(b) {
+		return s.CheckContents(matched.Header.Height, b, known)
+	}
+	checked := *matched
+	checked.Body, checked.replayed = b.Body, nil // so that it holds no memory of gossip's
+	unchecked := *b
+	unchecked.Body.Orders = b.Body.Orders[matched.replayed.signatures.await():]
+	return s.check(matched.Header.Height, &unchecked, known, func(*block.Block) (*Result, error) { return &checked, nil })
 }

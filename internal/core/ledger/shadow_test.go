@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -16,10 +17,11 @@ type busyBlock struct {
 	parent      *State
 	now         unit.Time
 	sells, buys []envelope.Excerpt
+	known       *signature.Memory
 }
 
 func newBusyBlock() *busyBlock {
-	b := &busyBlock{parent: New(testkit.Genesis(4, 1, "ana", "ben"))}
+	b := &busyBlock{parent: New(testkit.Genesis(4, 1, "ana", "ben")), known: new(signature.Memory)}
 	b.now = b.parent.Time() + unit.Second
 	for i := range 3 * tradesPerOffer {
 		sell := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 1, Expiry: 1}
@@ -41,7 +43,7 @@ func (b *busyBlock) match(t *testing.T, shadowed bool, bug func(*Draft)) *Result
 	d.Open(testkit.Reports(b.parent.Genesis(), b.now), nil)
 	d.SetSwitch(block.Switch{Account: testkit.Address("ana"), Deadline: b.now + unit.Second})
 	if shadowed {
-		d.BeginShadow()
+		d.BeginShadow(b.known)
 	}
 	d.Charge([]block.Usage{{Work: 1}, {Work: 2}, {Work: 3}, {Work: 4}})
 	for i := range b.sells {
@@ -125,7 +127,7 @@ func TestShadowUsesOnlyTheHintsThatAreRight(t *testing.T) {
 	match := func(spoil func(sell, buy *Ticket)) (_ *Result, hintsUsed int) {
 		d := b.parent.Begin(1, b.now, b.parent.Cut())
 		d.Open(testkit.Reports(b.parent.Genesis(), b.now), nil)
-		d.BeginShadow()
+		d.BeginShadow(nil)
 		d.AwaitShadow()
 		expect := func(x *envelope.Excerpt) Order { return Order{x, d.Trader(x.Account).ExpectFill(x.ID(), 0)} }
 		var trades [][2]Order
@@ -159,6 +161,24 @@ func TestShadowUsesOnlyTheHintsThatAreRight(t *testing.T) {
 		got, used := match(c.spoil)
 		if got.Header != want.Header || got.replayed == nil || used != c.used*len(b.sells) {
 			t.Errorf("with hints that are %s, %d are used and the header is %+v, not %+v", name, used, got.Header, want.Header)
+		}
+	}
+}
+
+func TestShadowChecksSignaturesEarlyAndPassesNoForgery(t *testing.T) {
+	b := newBusyBlock()
+	early := b.match(t, true, noBug).replayed.signatures.await()
+	if early < signaturesPerBatch {
+		t.Fatalf("only %d signatures were checked early", early)
+	}
+	lastEarly := (early/2-1)/4*5 + (early/2-1)%4 // Every fifth trade is rolled back.
+	for _, forged := range []int{0, lastEarly, lastEarly + 2, len(b.buys) - 1} {
+		for _, x := range []*envelope.Excerpt{&b.sells[forged], &b.buys[forged]} {
+			x.Signature[40]++
+			if _, err := b.parent.CheckMatched(b.match(t, true, noBug), b.known); refusal.CodeOf(err) != refusal.BadSignature {
+				t.Errorf("a forgery in trade %d gives %v", forged, err)
+			}
+			x.Signature[40]--
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -44,13 +45,15 @@ type Input struct {
 	// Shadowed has the block checked as a voter would while it is matched. Set it if the result will go to
 	// ledger.State.CheckMatched, which then has little left to do. It changes nothing but speed.
 	Shadowed bool
+	// Known, unless it is nil, has the signatures of a shadowed block checked meanwhile too.
+	Known *signature.Memory
 }
 
 // After is the input that counts in a block which follows state: see lane.Span.Under.
 func (in Input) After(state *ledger.State) Input {
 	if in.Under != nil {
 		if judged, differs := in.Under(state.Charters(), state.Charters().At(in.Height)); differs {
-			judged.Shadowed = in.Shadowed
+			judged.Shadowed, judged.Known = in.Shadowed, in.Known
 			return judged
 		}
 	}

@@ -184,7 +184,7 @@ func (r *run) prepare(in Input) {
 	r.switches.noteLapsedDeadlines(r.time)
 	r.switches.recordSwitches()
 	if in.Shadowed {
-		r.draft.BeginShadow()
+		r.draft.BeginShadow(in.Known)
 	}
 	r.sweeper.chooseSweeps()
 	r.byShard(r.prepareAt)

@@ -28,6 +28,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -44,8 +45,9 @@ type Config struct {
 	Lanes Lanes
 	// Publish receives what each followed block did to the book, in order.
 	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
-	Disk    *Disk  // nil if the book is not to outlive the process
-	Dir     string // for a checkpoint on its way in
+	Disk    *Disk             // nil if the book is not to outlive the process
+	Dir     string            // for a checkpoint on its way in
+	Known   *signature.Memory // or nil; see match.Input
 	Logger  *slog.Logger
 }
 
@@ -113,7 +115,7 @@ var ErrMoved = errors.New("the book is elsewhere")
 // root, is the committed book or the block being tried on top of that. If the
 // block is then committed, or tried again, that costs nothing more.
 func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
-	in.Shadowed = true // A block is tried in order to vote for it.
+	in.Shadowed, in.Known = true, r.cfg.Known // A block is tried in order to vote for it.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch at := r.Position.Load(); {
