@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -29,6 +30,7 @@ func (b *Book) Expiring(first, limit unit.Height) iter.Seq[Handle] {
 			if heads[i] == 0 {
 				heads[i] = b.sections[i].firstExpiring(rec.Expiry+1, limit)
 			}
+			prefetch.Of(b.orders.at(b.orders.at(heads[i]).links[byExpiry].next))
 		}
 	}
 }

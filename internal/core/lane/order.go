@@ -124,7 +124,7 @@ func inSeveralLanes(batches []Checked) (accounts []unit.Address) {
 	for _, c := range batches {
 		count += len(c.Contents.Envelopes)
 	}
-	firstLane := make(map[unit.Address]unit.Validator, count)
+	firstLane := make(map[unit.Address]unit.Validator, count/3) // Busy accounts send most of them.
 	for _, c := range batches {
 		for _, e := range c.Contents.Envelopes {
 			prefetch.Of(e)

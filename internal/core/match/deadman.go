@@ -21,6 +21,7 @@ type switchKeeper struct {
 	ids     *idKeeper
 	sweeper *sweeper
 
+	setters         []*envelope.Envelope  // those of the block that set a dead-man switch
 	switchesLeftOut map[unit.Address]bool // see rationSwitches
 }
 
@@ -32,18 +33,14 @@ func armSwitches(b *book.Book, state *ledger.State) {
 }
 
 // rationSwitches leaves out the poorest accounts, if more want to set their switches than a block can carry.
-func (r *switchKeeper) rationSwitches(envelopes []*envelope.Envelope) {
+func (r *switchKeeper) rationSwitches() {
 	room := min(r.room.switches, r.draft.SwitchRoom())
-	if len(envelopes) <= room {
+	if len(r.setters) <= room {
 		return
 	}
-	setsSwitch := func(a envelope.Action) bool { return a.Kind == envelope.CancelAfter }
 	var traders []*trader
 	listed := map[*trader]bool{}
-	for _, e := range envelopes {
-		if !slices.ContainsFunc(e.Actions, setsSwitch) {
-			continue
-		}
+	for _, e := range r.setters {
 		if t := r.sender(e); t != nil && !listed[t] {
 			listed[t] = true
 			traders = append(traders, t)

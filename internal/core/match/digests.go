@@ -86,8 +86,15 @@ func (r *run) digestsOf(result *Result) block.BookDigests {
 	})
 	const levelBytes = 8 // about; only to spare regrowing
 	depth := wire.AppendList(make([]byte, 0, levelBytes*len(result.Depth)), result.Depth)
-	result.EncodedTerms = joinList(len(result.Terms), append(r.encodedTerms[:], depth))
-	return block.BookDigests{Terms: unit.Sum(result.EncodedTerms), Endings: unit.Sum(joinList(int(endings.Load()), r.encodedEndings[:]))}
+	var digests block.BookDigests
+	r.crew.Do(
+		func() {
+			result.EncodedTerms = joinList(len(result.Terms), append(r.encodedTerms[:], depth))
+			digests.Terms = unit.Sum(result.EncodedTerms)
+		},
+		func() { digests.Endings = unit.Sum(joinList(int(endings.Load()), r.encodedEndings[:])) },
+	)
+	return digests
 }
 
 // stretchOf is the i-th of shard.Count nearly equal parts of a list.

@@ -59,33 +59,33 @@ type buffers struct {
 // A desk is a run's part for the accounts of one shard. An account's cancels and the pre-trade checks
 // of its orders depend on no other account, so the desks do them side by side; see byShard.
 type desk struct {
-	shard       int
-	inbox       []posting
-	traders     map[unit.Address]*trader
-	roster      []*trader            // in order of first mention, which no result depends on
-	overflow    map[subject]struct{} // IDs used beyond their account's message rate
-	replacing   map[subject]int      // the placements whose ID is used already, by index
-	lastNamed   map[naming]unit.ID   // the last of those to be listed under each client ID
-	arrivals    *arrivals            // nil until arrivalsAt needs it
-	closing     map[holding]bool     // the positions for which an order has passed beyond the message rate
-	expired     []drop
-	placements  []placement
-	turns       []turn
-	turnsQueued int
-	prechecked  bool
-	clearance   clearance             // the last that isClear has worked out
-	passedOver  marketSets            // where the present pass has left an order of each trader
-	rested      []uint32              // the approved placements that have come to rest, by index, in the order in which they did
-	demands     []demand              // by demandIndex
-	takers      []*trader             // those with a placement that is likely to trade, by address
-	lateMakers  map[book.Handle]maker // see fetchLateMakers
-	traderRoom  grow.Slab[trader]
-	excerptRoom grow.Slab[envelope.Excerpt] // see forecast.go
-	pathRoom    grow.Slab[unit.Hash]        // likewise
-	reports     []report
-	ended       []ending
-	outcomes    int // in reports, and of approved orders
-	reported    int // traders with an outcome
+	shard             int
+	inbox             []posting
+	traders           map[unit.Address]*trader
+	roster            []*trader            // in order of first mention, which no result depends on
+	overflow          map[subject]struct{} // IDs used beyond their account's message rate
+	replacing         map[subject]int      // the placements whose ID is used already, by index
+	lastNamed         map[naming]unit.ID   // the last of those to be listed under each client ID
+	arrivals          *arrivals            // nil until arrivalsAt needs it
+	closing           map[holding]bool     // the positions for which an order has passed beyond the message rate
+	expired, expiring []book.Handle        // see listExpiries
+	placements        []placement
+	turns             []turn
+	turnsQueued       int
+	prechecked        bool
+	clearance         clearance             // the last that isClear has worked out
+	passedOver        marketSets            // where the present pass has left an order of each trader
+	rested            []uint32              // the approved placements that have come to rest, by index, in the order in which they did
+	demands           []demand              // by demandIndex
+	takers            []*trader             // those with a placement that is likely to trade, by address
+	lateMakers        map[book.Handle]maker // see fetchLateMakers
+	traderRoom        grow.Slab[trader]
+	excerptRoom       grow.Slab[envelope.Excerpt] // see forecast.go
+	pathRoom          grow.Slab[unit.Hash]        // likewise
+	reports           []report
+	ended             []ending
+	outcomes          int // in reports, and of approved orders
+	reported          int // traders with an outcome
 
 	replacedExits    []int         // the placements that are exits and replacements, by index
 	filledInBrackets []bracketNote // for settleExits

@@ -18,6 +18,14 @@ const (
 	turnsAhead      = 6
 )
 
+// prefetchRouting is called before the first of some envelopes is routed, and prepares for later ones.
+func prefetchRouting(envelopes []*envelope.Envelope) {
+	if len(envelopes) > envelopesAhead {
+		prefetch.Of(envelopes[envelopesAhead])
+		prefetch.Slice(envelopes[envelopesAhead/2].Actions)
+	}
+}
+
 // prefetchSenders looks over the first of some envelopes, whose senders are about to be found. It also asks for the next ones.
 func (r *frame) prefetchSenders(d *desk, envelopes []posting) {
 	envelopes, next := envelopes[:min(len(envelopes), envelopesAhead)], envelopes[min(len(envelopes), envelopesAhead):]
@@ -46,6 +54,17 @@ func (r *frame) prefetchSenders(d *desk, envelopes []posting) {
 func (r *frame) prefetchAccounts(accounts []unit.Address) {
 	r.book.PrefetchAccounts(accounts)
 	r.draft.PrefetchAccounts(accounts)
+}
+
+// prefetchOwners is prefetchAccounts for the owners of some resting orders.
+func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
+	d.addresses = d.addresses[:0]
+	for _, h := range orders {
+		if _, owner := r.book.Order(h); d.traders[owner.Address()] == nil {
+			d.addresses = append(d.addresses, owner.Address())
+		}
+	}
+	r.prefetchAccounts(d.addresses)
 }
 
 // prefetchCancels looks over envelopes whose cancels are about to run.
@@ -139,13 +158,7 @@ func (r *frame) prefetchNew(d *desk, placements []*placement) {
 // prefetchResting looks over orders of earlier blocks that the forecast is about to fetch.
 func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 	r.book.PrefetchEvidence(makers)
-	d.addresses = d.addresses[:0]
-	for _, h := range makers {
-		if _, owner := r.book.Order(h); d.traders[owner.Address()] == nil {
-			d.addresses = append(d.addresses, owner.Address())
-		}
-	}
-	r.prefetchAccounts(d.addresses)
+	r.prefetchOwners(d, makers)
 	d.hints, d.expected = d.hints[:0], d.expected[:0]
 	for _, h := range makers {
 		o, owner := r.book.Order(h)

@@ -20,8 +20,9 @@ type posting struct {
 func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelope) {
 	const envelopesPerTask = 1024
 	type stretch struct {
-		special    []*envelope.Envelope
-		placements int
+		special       []*envelope.Envelope
+		placements    int
+		switchSetters []*envelope.Envelope
 	}
 	stretches := make([]stretch, (len(envelopes)+envelopesPerTask-1)/envelopesPerTask)
 	r.routes = slices.Grow(r.routes[:0], len(envelopes))[:len(envelopes)]
@@ -29,8 +30,12 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 		var found stretch
 		first := task * envelopesPerTask
 		for i, e := range envelopes[first:min(first+envelopesPerTask, len(envelopes))] {
+			prefetchRouting(envelopes[first+i:])
 			r.routes[first+i] = uint8(shard.Of(e.Account))
-			placements, accountActions := countActions(e)
+			placements, accountActions, switches := countActions(e)
+			if switches > 0 {
+				found.switchSetters = append(found.switchSetters, e)
+			}
 			found.placements += placements
 			if accountActions > 0 || e.Signer != e.Account {
 				found.special = append(found.special, e)
@@ -43,6 +48,7 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	for _, s := range stretches {
 		special = append(special, s.special...)
 		placements += s.placements
+		r.switches.setters = append(r.switches.setters, s.switchSetters...)
 	}
 	r.book.Reserve(placements)
 	r.draft.ExpectTraders(len(envelopes) / 2)
@@ -52,14 +58,16 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	return special
 }
 
-func countActions(e *envelope.Envelope) (placements, accountActions int) {
+func countActions(e *envelope.Envelope) (placements, accountActions, switches int) {
 	for i := range e.Actions {
 		switch kind := e.Actions[i].Kind; {
 		case kind == envelope.Place:
 			placements++
 		case kind.IsAccount():
 			accountActions++
+		case kind == envelope.CancelAfter:
+			switches++
 		}
 	}
-	return placements, accountActions
+	return placements, accountActions, switches
 }

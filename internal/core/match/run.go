@@ -8,7 +8,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -104,7 +103,7 @@ func (r *run) applyAccountActions(in Input) {
 
 // expireAndCancel ends all orders that must not trade in this block. So a cancel below the cut beats every fill of its block.
 func (r *run) expireAndCancel(in Input) {
-	r.switches.rationSwitches(in.Envelopes)
+	r.switches.rationSwitches()
 	r.sweeper.listExpiries()
 	r.prepare(in)
 	r.draft.Charge(r.cancels.usage(in))
@@ -173,7 +172,7 @@ func (r *run) finish() *Result {
 func (r *run) prepare(in Input) {
 	r.enlargeCrew(r.book.CountDue(r.time, r.room.sweeps))
 	r.byShard(func(d *desk) {
-		r.endAll(d, d.expired, block.Expired, refusal.None)
+		r.sweeper.expireAt(d)
 		r.switches.fireBeforeCancels(d)
 		r.cancels.cancelAt(d)
 		r.switches.listSwitches(d)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -310,25 +311,45 @@ func (r *sweeper) sweepAccount(t *trader) {
 // listExpiries notes the orders whose last block has passed, and then those for which this is the last.
 func (r *sweeper) listExpiries() {
 	room := r.room.expiries
-	list := func(first, limit unit.Height, note func(*trader, book.Handle, unit.ID)) {
+	list := func(first, limit unit.Height, note func(*desk, book.Handle)) {
 		for h := range r.book.Expiring(first, limit) {
 			if room == 0 {
 				r.expiriesLeftOver = true
 				return
 			}
 			room--
-			o, owner := r.book.Order(h)
-			note(r.trader(owner.Address()), h, o.ID)
+			note(&r.desks[r.book.ShardOf(h)], h)
 		}
 	}
-	expired := func(t *trader, h book.Handle, id unit.ID) { t.desk.expired = append(t.desk.expired, drop{t, h, id}) }
-	lastChance := func(t *trader, _ book.Handle, id unit.ID) { t.noteLastChance(id) }
+	expired := func(d *desk, h book.Handle) { d.expired = grow.Append(d.expired, h) }
+	lastChance := func(d *desk, h book.Handle) { d.expiring = grow.Append(d.expiring, h) }
 	now := max(unit.Height(r.time), envelope.FirstDeadline)
 	list(0, r.height, expired)
 	list(envelope.FirstDeadline, now, expired)
 	list(r.height, r.height+1, lastChance)
 	list(now, unit.Height(r.time+r.genesis.Rules.BlockInterval), lastChance)
 	r.enlargeCrew(r.room.expiries - room)
+}
+
+// expireAt ends a desk's orders whose last block has passed, and notes those for which this is the last.
+func (r *sweeper) expireAt(d *desk) {
+	r.endAll(d, r.dropsOf(d, d.expired), block.Expired, refusal.None)
+	for _, o := range r.dropsOf(d, d.expiring) {
+		o.trader.noteLastChance(o.id)
+	}
+}
+
+// dropsOf finds the owners of some of a desk's orders.
+func (r *sweeper) dropsOf(d *desk, orders []book.Handle) []drop {
+	drops := make([]drop, 0, len(orders))
+	for orders := range slices.Chunk(orders, dropsAhead) {
+		r.prefetchOwners(d, orders)
+		for _, h := range orders {
+			o, owner := r.book.Order(h)
+			drops = append(drops, drop{r.trader(owner.Address()), h, o.ID})
+		}
+	}
+	return drops
 }
 
 // unsigned yields a trader's orders whose keys have been revoked or have expired. The caller may remove them.

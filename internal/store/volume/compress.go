@@ -12,7 +12,7 @@ import (
 // are compressed side by side. Each becomes a frame of its own, and a decoder reads them as one value.
 const (
 	pieceBytes             = 128 << 10
-	compressors shard.Crew = 4
+	compressors shard.Crew = 8
 )
 
 func newEncoder() *zstd.Encoder {
