@@ -136,14 +136,12 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	if !d.parent.unsettled {
 		d.amendMarkets()
 		d.movePrices()
-		go d.watching() // prices are set, so it can run beside the trading
 	}
 	d.renewInsurance()
 	d.renewWithdrawalLimit()
 	d.closeBankrupt()
 	if d.parent.unsettled && !d.settlementStopsTrading() {
 		d.markDrifted()
-		go d.watching()
 	}
 	if !d.settling() {
 		d.closeSettled()
