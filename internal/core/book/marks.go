@@ -61,6 +61,11 @@ func InMarket(m unit.Market) Scope { return Scope{kind: 4, market: m} }
 // QuotesIn is the scope of a mass quote.
 func QuotesIn(m unit.Market) Scope { return Scope{kind: quotesKind, market: m} }
 
+// CancelledMarket is the market of a scope that InMarket or QuotesIn gave, and reports whether s is one.
+func (s Scope) CancelledMarket() (unit.Market, bool) {
+	return s.market, s == InMarket(s.market) || s == QuotesIn(s.market)
+}
+
 // IsOfQuotes reports whether s reaches quotes alone.
 func (s Scope) IsOfQuotes() bool { return s == QuoteSwitch || s == Pulled || s.kind == quotesKind }
 

@@ -139,6 +139,9 @@ func (r *frame) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead
 
 // deathIn is deathOf, given the trader's sweep, which may be nil.
 func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead bool) {
+	if s != nil && !r.hasLapsedDeadlines && !s.mayReach(o) {
+		return death{}, false
+	}
 	var quotesLapsed unit.Time
 	if r.hasLapsedDeadlines {
 		_, owner := r.book.Order(h)

@@ -12,15 +12,17 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// BenchmarkRequote has ten makers move 20 levels a side in 40 markets in every block, with an envelope for each market.
-// Its figures are for one ladder. The time is that of decoding, matching and committing it.
+// BenchmarkRequote has ten makers move 20 levels a side in 40 markets, or in a tenth of them, in every block, with
+// an envelope for each market. Its figures are for one ladder. The time is that of decoding, matching and committing it.
 func BenchmarkRequote(b *testing.B) {
 	for _, way := range []string{"cancels", "replacements", "mass-quote"} {
-		b.Run(way, func(b *testing.B) { benchmarkRequote(b, way) })
+		b.Run(way, func(b *testing.B) { benchmarkRequote(b, way, 1) })
+		b.Run(way+"-in-a-tenth", func(b *testing.B) { benchmarkRequote(b, way, 10) })
 	}
 }
 
-func benchmarkRequote(b *testing.B, way string) {
+// benchmarkRequote moves each ladder once in so many blocks.
+func benchmarkRequote(b *testing.B, way string, period int) {
 	const makers, markets, levels, index = 10, 40, 40, 100_000
 	g := testkit.Genesis(1, markets)
 	prices := make([]unit.Ticks, markets)
@@ -38,6 +40,9 @@ func benchmarkRequote(b *testing.B, way string) {
 		in := match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: testkit.Reports(g, v.time, prices...)}
 		var signed []*envelope.Envelope
 		for n := range old {
+			if old[n] != 0 && (n+int(v.height))%period != 0 {
+				continue
+			}
 			market := unit.Market(n % markets)
 			var actions []envelope.Action
 			if way == "mass-quote" {

@@ -42,6 +42,8 @@ type sweep struct {
 	all                    unit.ID
 	reason                 refusal.Code // of all
 	highest                unit.ID      // no order from this ID on is dead
+	highestInAny           unit.ID      // likewise, of a cause that is not one market's
+	highestIn              []unit.ID    // and of the causes that are, by market; it may be short
 	hasNames, hasPositions bool
 	wasEmptied             bool
 	hasQuotes              bool
@@ -84,7 +86,12 @@ func (t *trader) openSweep() *sweep {
 // raise makes the sweep reach the orders in a scope that are below a limit.
 func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 	s.limits[scope] = max(s.limits[scope], limit)
-	s.highest = max(s.highest, limit)
+	if market, isOfOne := scope.CancelledMarket(); isOfOne {
+		s.highestIn = append(s.highestIn, make([]unit.ID, max(int(market)+1-len(s.highestIn), 0))...)
+		s.highestIn[market] = max(s.highestIn[market], limit)
+	} else {
+		s.highestInAny = max(s.highestInAny, limit)
+	}
 	switch {
 	case scope == book.Everything && limit >= s.all:
 		s.all, s.reason = limit, refusal.None
@@ -96,11 +103,17 @@ func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 		s.hasNames = true
 	case scope.IsClosed():
 		s.hasPositions = true
-		s.highest = unit.MaxID + 1
+		s.highestInAny = unit.MaxID + 1
 	case scope == book.Emptied:
 		s.wasEmptied = true
-		s.highest = unit.MaxID + 1
+		s.highestInAny = unit.MaxID + 1
 	}
+	s.highest = max(s.highest, s.highestInAny, limit)
+}
+
+// mayReach is false for most of the orders that a mass quote leaves alone, and spares looking up their limits.
+func (s *sweep) mayReach(o book.Listing) bool {
+	return o.ID < s.highestInAny || int(o.Market) < len(s.highestIn) && o.ID < s.highestIn[o.Market]
 }
 
 // killOpen makes dead the trader's orders in a scope that are in the book now.
