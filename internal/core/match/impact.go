@@ -100,6 +100,7 @@ func (r *impactMeter) impactPrice(market unit.Market, side unit.Side, lastSeason
 	var evidence []byte
 	var signers envelope.Signers
 	orders, trials := 0, 0
+	r.prefetchBest(market, side, size)
 	for h := range r.book.Orders(market, book.LadderOf(side)) {
 		if r.book.Arrival(h) > lastSeasoned {
 			continue

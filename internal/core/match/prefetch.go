@@ -67,6 +67,24 @@ func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
 	r.prefetchAccounts(d.addresses)
 }
 
+// prefetchBest looks over the first orders that a taker of so many lots would meet on one side. It writes nothing.
+func (r *frame) prefetchBest(market unit.Market, side unit.Side, lots unit.Lots) {
+	orders, owners := make([]book.Handle, 0, dropsAhead), make([]unit.Address, 0, dropsAhead)
+	for h := range r.book.Orders(market, book.LadderOf(side)) {
+		_, left := r.book.Offer(h)
+		orders, lots = append(orders, h), lots-left
+		if lots <= 0 || len(orders) == dropsAhead {
+			break
+		}
+	}
+	r.book.PrefetchEvidence(orders)
+	for _, h := range orders {
+		_, owner := r.book.Order(h)
+		owners = append(owners, owner.Address())
+	}
+	r.draft.PrefetchAccounts(owners)
+}
+
 // prefetchCancels looks over envelopes whose cancels are about to run.
 func (r *frame) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
 	d.hints = d.hints[:0]
