@@ -15,8 +15,8 @@ import (
 
 // Scope says what a mark is about. An account has at most one mark in each.
 type Scope struct {
+	market unit.Market // first, so that no padding splits the hashing of a Scope in three
 	kind   uint8
-	market unit.Market
 	name   unit.ClientID
 }
 
