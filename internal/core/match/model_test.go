@@ -1144,6 +1144,9 @@ func (m *model) openOrders(a unit.Address) (open []OpenOrder) {
 			Armed: o.armed && !o.waiting, Waiting: o.waiting, Bracket: o.bracket,
 		})
 		open[len(open)-1].Order.Replaces = 0
+		if o.Trigger != envelope.NoTrigger {
+			open[len(open)-1].Signer = o.x.Signer
+		}
 		if signed := o.x.Action.Order.Size; signed != envelope.WholePosition && o.ReduceOnly {
 			open[len(open)-1].Cut = signed - o.Size
 		}
