@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
@@ -51,7 +52,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		if errors.Is(err, trader.ErrDoneInPart) {
 			return statusDoneInPart
 		}
-		if errors.Is(err, genesis.ErrUpgradeNeeded) {
+		if errors.Is(err, genesis.ErrUpgradeNeeded) || errors.Is(err, node.ErrRetired) { // No restart would help either.
 			return statusUpgradeNeeded
 		}
 		return 1

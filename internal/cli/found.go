@@ -137,18 +137,26 @@ func (f *genesisFlags) assemble(out io.Writer, paths []string) error {
 
 func joinCommand() *cobra.Command {
 	var home, assembled, hash string
+	var isNewcomer bool
 	cmd := &cobra.Command{
 		Use: "join --network DIR --hash HASH", Short: "Take the assembled genesis and the peers' addresses into your home folder",
 		Long: `Check the folder that "halyard genesis" wrote: that the genesis has the hash that
 the operators have agreed on, that each of its validators signed its card, and
 that your keys are among them. Then copy in the genesis, and list the peers in
-config.toml. Its other settings are kept; comments of your own are not.`,
+config.toml. Its other settings are kept; comments of your own are not.
+
+With --newcomer, join a network that is running, for a decree to seat you. The folder
+needs genesis.json, upgrade.json, and a sitting validator's config.toml or cards.json.`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if hash == "" {
 				return fmt.Errorf("%w: give --hash", usage.Err)
 			}
-			h, err := config.Join(home, assembled, hash)
+			join := config.Join
+			if isNewcomer {
+				join = config.JoinAsNewcomer
+			}
+			h, err := join(home, assembled, hash)
 			if err == nil {
 				describeHome(cmd.OutOrStdout(), h)
 			}
@@ -158,5 +166,6 @@ config.toml. Its other settings are kept; comments of your own are not.`,
 	homeFlag(cmd, &home)
 	cmd.Flags().StringVar(&assembled, "network", "halyard-net", "the folder that halyard genesis wrote")
 	cmd.Flags().StringVar(&hash, "hash", "", "the genesis's hash, from the other operators")
+	cmd.Flags().BoolVar(&isNewcomer, "newcomer", false, "your keys are not in the genesis: a decree will seat them")
 	return cmd
 }

@@ -72,9 +72,9 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 	slog.SetDefault(logger) // so that no library writes in another format
 	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
 	err := node.Run(ctx, node.Config{
-		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
+		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey, RemoteKey: home.RemoteKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
-		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow, DiskUsage: vfs.Default.GetDiskUsage,
+		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow, ReloadPeers: home.Reload, DiskUsage: vfs.Default.GetDiskUsage,
 	})
 	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
 		err = missing // It does not matter which part found that out.

@@ -93,8 +93,13 @@ func describeHome(out io.Writer, h *config.Home) {
 			h.Dir, signature.KeyOf(h.Key), g.ChainID, g.Hash())
 		return
 	}
-	fmt.Fprintf(out, "%s is in order. It is %s, with a power of %d in %d, on %s (genesis %v).\n",
-		h.Dir, g.Validators[h.Self].Name, g.Validators[h.Self].Power, g.Validators.Power(), g.ChainID, g.Hash())
+	if _, isFounder := g.Validators.Find(signature.KeyOf(h.Key)); !isFounder {
+		fmt.Fprintf(out, "%s is in order. It is a newcomer with the node key %v, on %s (genesis %v). It votes once a decree has seated it.\n",
+			h.Dir, signature.KeyOf(h.Key), g.ChainID, g.Hash())
+	} else {
+		fmt.Fprintf(out, "%s is in order. It is %s, with a power of %d in %d, on %s (genesis %v).\n",
+			h.Dir, g.Validators[h.Self].Name, g.Validators[h.Self].Power, g.Validators.Power(), g.ChainID, g.Hash())
+	}
 	if h.Config.Signer.Listen != "" {
 		fmt.Fprintf(out, "It needs a remote signer at %s, and does not need %s.\n", h.Config.Signer.Listen, config.KeyFile)
 	}
@@ -121,12 +126,12 @@ one's signer.listen, and over TCP signs only for the node key that genesis names
 			if err != nil {
 				return err
 			}
-			self, found := g.Validators.Find(signature.KeyOf(key))
-			if !found || g.Validators[self].Key != signature.KeyOf(key) {
-				return fmt.Errorf("%w: %s is not the consensus key of a validator in %s", config.ErrInvalid, config.KeyFile, config.GenesisFile)
+			nodeKey, err := config.NodeKeyFor(dir, g, signature.KeyOf(key))
+			if err != nil {
+				return err
 			}
 			return remotesigner.Serve(cmd.Context(), remotesigner.ServeConfig{
-				Address: address, ChainID: g.ChainID, Key: key, NodeKey: g.Validators[self].Node(),
+				Address: address, ChainID: g.ChainID, Key: key, NodeKey: nodeKey,
 				Record: filepath.Join(dir, signrecord.FileName), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 			})
 		},

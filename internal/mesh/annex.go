@@ -17,12 +17,10 @@ const annexIdle = time.Minute
 // unused, and Send reports false until that connection is up.
 func (m *Mesh) Annex() *Mesh { return m.annex }
 
-func newAnnex(m *Mesh, addresses []string) *Mesh {
+func newAnnex(m *Mesh) *Mesh {
 	id := *m.identity
 	id.protocol += "/annex"
-	annex := &Mesh{identity: &id, log: m.log.With("annex", true), ctx: m.ctx, onDemand: true}
-	annex.addPeers(addresses)
-	return annex
+	return &Mesh{identity: &id, log: m.log.With("annex", true), ctx: m.ctx, onDemand: true}
 }
 
 // accepting lets in the peers of both meshes.
@@ -48,5 +46,5 @@ func (l *link) want(now time.Time) {
 }
 
 func (l *link) unwanted(now time.Time) bool {
-	return l.mesh.onDemand && now.Sub(l.wanted.get()) > annexIdle
+	return l.hasLeft || l.mesh.onDemand && now.Sub(l.wanted.get()) > annexIdle
 }

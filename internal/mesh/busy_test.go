@@ -25,7 +25,7 @@ func linkToASilentPeer(t *testing.T) *link {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = m.Close() })
-	return m.links[1]
+	return m.link(1)
 }
 
 // Bug 256.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync/atomic"
 )
 
 // identity proves this validator's number to its peers and learns theirs.
@@ -19,7 +20,7 @@ type identity struct {
 	self        int
 	protocol    string
 	certificate tls.Certificate
-	numbers     map[string]int // by public key
+	numbers     *atomic.Pointer[map[string]int] // by public key; the annex shares it
 }
 
 func newIdentity(cfg Config) (*identity, error) {
@@ -32,13 +33,7 @@ func newIdentity(cfg Config) (*identity, error) {
 		self:        cfg.Self,
 		protocol:    protocolOf(cfg),
 		certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: cfg.Key},
-		numbers:     make(map[string]int, len(cfg.Keys)),
-	}
-	for number, key := range cfg.Keys {
-		if other, taken := id.numbers[string(key)]; taken {
-			return nil, fmt.Errorf("validators %d and %d have the same key", other, number)
-		}
-		id.numbers[string(key)] = number
+		numbers:     new(atomic.Pointer[map[string]int]),
 	}
 	return id, nil
 }
@@ -57,7 +52,7 @@ func (id *identity) holderOf(state tls.ConnectionState) (int, error) {
 		return 0, errors.New("peer showed no key")
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	peer, known := id.numbers[string(key)]
+	peer, known := (*id.numbers.Load())[string(key)]
 	if !known || peer == id.self {
 		return 0, errors.New("peer's key is not another validator's")
 	}

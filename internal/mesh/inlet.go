@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,13 +49,16 @@ func (m *Mesh) serve(conn *tls.Conn, seat *list.Element) {
 		m.log.Debug("connection refused", "remote", conn.RemoteAddr(), "err", err)
 		return
 	}
+	if in == nil {
+		return
+	}
 	if err := in.serve(ctx, hangUp, conn); ctx.Err() == nil {
 		m.log.Debug("incoming connection lost", "peer", in.peer, "err", err)
 	}
 }
 
 // greet learns who has dialled, then waits for the first keepalive. A peer may
-// race several dials, and sends that only on the one that it keeps.
+// race several dials, and sends that only on the one that it keeps. An enquiry is answered at once, and has no inlet.
 func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
@@ -65,6 +69,8 @@ func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 	dialled, state := m, conn.ConnectionState()
 	if state.NegotiatedProtocol == m.annex.identity.protocol {
 		dialled = m.annex
+	} else if state.NegotiatedProtocol == m.identity.protocol+enquirySuffix {
+		return nil, m.serveEnquiry(conn)
 	} else if state.NegotiatedProtocol != m.identity.protocol {
 		return nil, m.refuseMismatch(state)
 	}
@@ -72,10 +78,13 @@ func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.inlet(peer).hasLeft.Load() {
+		return nil, errors.New("the validator has retired")
+	}
 	if err := readKeepalive(conn); err != nil {
 		return nil, err
 	}
-	return dialled.inlets[peer], conn.SetDeadline(time.Time{})
+	return dialled.inlet(peer), conn.SetDeadline(time.Time{})
 }
 
 // A lobby holds the connections that have yet to say who they are. When it is
@@ -109,6 +118,9 @@ type inlet struct {
 	warned instant       // when the peer was last refused in the log
 	turn   chan struct{} // held by the one goroutine that may call handlers
 
+	hasLeft   atomic.Bool
+	enquiring sync.Mutex // held while an enquiry is answered, and for enquiryGap afterwards
+
 	mu     sync.Mutex
 	hangUp context.CancelFunc // ends the newest connection
 }
@@ -120,7 +132,7 @@ func newInlet(m *Mesh, peer int) *inlet {
 func (in *inlet) tend(now time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if now.Sub(in.heard.get()) > deadAfter {
+	if in.hasLeft.Load() || now.Sub(in.heard.get()) > deadAfter {
 		in.hangUp()
 	}
 }

@@ -33,12 +33,13 @@ const (
 type link struct {
 	mesh    *Mesh
 	peer    int
-	address string
 	current atomic.Pointer[session] // nil while the link is down
 	wanted  instant                 // in an annex: when there was last something to send
 	pending atomic.Int32            // dials that have neither connected nor failed
 
 	mu        sync.Mutex
+	address   string
+	hasLeft   bool
 	dials     context.Context // of the dials under way; nil if none has begun
 	stopDials context.CancelFunc
 	failures  int // dials since the peer last acknowledged anything

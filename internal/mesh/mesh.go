@@ -66,13 +66,13 @@ type Mesh struct {
 	listener net.Listener
 	log      *slog.Logger
 	handlers [256]func(from int, msg []byte)
-	links    []*link  // outgoing, by peer; nil for Self
-	inlets   []*inlet // incoming, by peer; nil for Self
+	peers    atomic.Pointer[peerTable]
 	lobby    lobby
 	annex    *Mesh // nil in an annex
 	onDemand bool  // it is an annex
 
-	busyUntil instant // see noteTick
+	answerEnquiry func(question []byte) []byte
+	busyUntil     instant // see noteTick
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -96,28 +96,22 @@ func Listen(cfg Config) (*Mesh, error) {
 		log:      cfg.Logger,
 		lobby:    lobby{limit: lobbySeatsPerPeer * len(cfg.Keys)},
 	}
-	if m.listener == nil {
-		if m.listener, err = net.Listen("tcp", cfg.Listen); err != nil {
-			return nil, fmt.Errorf("mesh: %w", err)
-		}
-	}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.addPeers(cfg.Addresses)
-	m.annex = newAnnex(m, cfg.Addresses)
-	return m, nil
-}
-
-func (m *Mesh) addPeers(addresses []string) {
-	m.links, m.inlets = make([]*link, len(addresses)), make([]*inlet, len(addresses))
-	for peer, address := range addresses {
-		if peer != m.identity.self {
-			m.links[peer] = &link{mesh: m, peer: peer, address: address}
-			m.inlets[peer] = newInlet(m, peer)
-		}
+	m.annex = newAnnex(m)
+	peers := make([]Peer, len(cfg.Keys))
+	for i := range peers {
+		peers[i] = Peer{Key: cfg.Keys[i], Address: cfg.Addresses[i]}
 	}
+	if err = m.SetPeers(peers); err == nil && m.listener == nil {
+		m.listener, err = net.Listen("tcp", cfg.Listen)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("mesh: %w", err)
+	}
+	return m, nil
 }
 
 // Addr is the address that the mesh listens on.
@@ -146,9 +140,9 @@ func (m *Mesh) Send(to int, kind Kind, msg []byte) bool {
 		return false
 	}
 	if m.onDemand {
-		m.links[to].want(time.Now())
+		m.link(to).want(time.Now())
 	}
-	if s := m.links[to].current.Load(); s != nil && len(msg) <= MaxMessage && s.enqueue(kind, msg) {
+	if s := m.link(to).current.Load(); s != nil && len(msg) <= MaxMessage && s.enqueue(kind, msg) {
 		return true
 	}
 	m.dropped.Add(1)
@@ -157,7 +151,7 @@ func (m *Mesh) Send(to int, kind Kind, msg []byte) bool {
 
 // Broadcast sends msg to every peer. The queues share msg rather than copy it.
 func (m *Mesh) Broadcast(kind Kind, msg []byte) {
-	for peer := range m.links {
+	for peer := range m.peers.Load().links {
 		m.Send(peer, kind, msg)
 	}
 }
@@ -168,7 +162,7 @@ func (m *Mesh) Connected(peer int) bool {
 	if !m.isPeer(peer) {
 		return false
 	}
-	s := m.links[peer].current.Load()
+	s := m.link(peer).current.Load()
 	return s != nil && s.confirmed.Load() && !s.suspect(time.Now())
 }
 
@@ -177,7 +171,7 @@ func (m *Mesh) Queued(peer int) int {
 	if !m.isPeer(peer) {
 		return 0
 	}
-	if s := m.links[peer].current.Load(); s != nil {
+	if s := m.link(peer).current.Load(); s != nil {
 		return int(s.queued.Load())
 	}
 	return 0
@@ -190,7 +184,7 @@ func (m *Mesh) LastHeard(peer int) time.Time {
 	if !m.isPeer(peer) {
 		return time.Time{}
 	}
-	return m.inlets[peer].heard.get()
+	return m.inlet(peer).heard.get()
 }
 
 // Stats returns the traffic counters.
@@ -210,10 +204,6 @@ func (m *Mesh) Close() error {
 	return err
 }
 
-func (m *Mesh) isPeer(peer int) bool {
-	return peer >= 0 && peer < len(m.links) && m.links[peer] != nil
-}
-
 // tend does all timed work from one ticker, so that an idle mesh wakes four
 // times a second however many peers it has.
 func (m *Mesh) tend() {
@@ -221,12 +211,12 @@ func (m *Mesh) tend() {
 	defer ticker.Stop()
 	for {
 		now := time.Now()
-		for peer, l := range m.links {
-			if l != nil {
-				l.tend(now)
-				m.inlets[peer].tend(now)
-				m.annex.links[peer].tend(now)
-				m.annex.inlets[peer].tend(now)
+		for _, table := range []*peerTable{m.peers.Load(), m.annex.peers.Load()} {
+			for peer, l := range table.links {
+				if l != nil {
+					l.tend(now)
+					table.inlets[peer].tend(now)
+				}
 			}
 		}
 		select {

@@ -40,7 +40,7 @@ func (m *Mesh) refuseMismatch(state tls.ConnectionState) error {
 		return err
 	}
 	err = describeMismatch(m.identity.protocol, state.NegotiatedProtocol)
-	if in := m.inlets[peer]; time.Since(in.warned.get()) > mismatchWarningEvery {
+	if in := m.inlet(peer); time.Since(in.warned.get()) > mismatchWarningEvery {
 		in.warned.set(time.Now())
 		m.log.Warn("refusing a validator", "validator", peer, "why", err)
 	}

@@ -67,7 +67,7 @@ func (a *app) givesUpOnCuts(height unit.Height, round int32) bool {
 	outlook := monitor{a.node}.outlook(height)
 	sinceLastBlock := time.Since(a.started) - time.Duration(a.lastApplied.Load())
 	hasLongFailed := outlook.FailedRounds > 0 && sinceLastBlock >= longFailure
-	return hasLongFailed && !outlook.MayBeUnderAttack || int(round) >= len(a.Genesis.Validators)+spareRounds
+	return hasLongFailed && !outlook.MayBeUnderAttack || int(round) >= a.sitting().Sitting()+spareRounds
 }
 
 func (a *app) Check(height uint64, txs [][]byte) error {
@@ -130,6 +130,9 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	result, err := a.voter.Check(height, d.Txs)
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
+	}
+	if err := a.noteSeats(d, result); err != nil {
+		return [32]byte{}, err
 	}
 	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State

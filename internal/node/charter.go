@@ -32,7 +32,7 @@ func (n *node) finishBlock() error {
 func (n *node) describeProtocols(view census.View) health.Protocols {
 	head := n.voter.Head.Load()
 	p := health.Protocols{
-		Protocol: head.State.ProtocolAt(head.Height + 1), Newest: genesis.Newest, PowerByNewest: view.PowerByProtocol(n.Genesis.Validators),
+		Protocol: head.State.ProtocolAt(head.Height + 1), Newest: genesis.Newest, PowerByNewest: view.PowerByProtocol(view.Seats),
 	}
 	p.Pending, p.PendingHeight = head.State.Charters().Pending(head.Height + 1)
 	return p

@@ -86,13 +86,13 @@ func awaitVerdict(ctx context.Context, verdict string) error {
 
 // takeGoAheads passes the operator's go-aheads to the engine. One that was there before the start is dropped, since
 // it may have come from a backup.
-func (n *node) takeGoAheads(ctx context.Context, consensus *engine.Engine) error {
+func (n *node) takeGoAheads(ctx context.Context, consensus *engine.Succession) error {
 	for _, request := range goAheadRequests(n.Dir) {
 		if err := removeIfThere(request); err != nil {
 			return err
 		}
 	}
-	take := func(text []byte) error { return n.takeGoAhead(text, consensus) }
+	take := func(text []byte) error { return n.takeGoAhead(text, consensus.Engine()) }
 	for watch.Sleep(ctx, goAheadEvery) == nil {
 		if err := answerGoAheads(n.Dir, take); err != nil {
 			return err

@@ -51,7 +51,11 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 		return 0, err
 	}
 	options := cfg.archiveOptions()
-	options.Verify = cfg.decisions()
+	seats, err := cfg.openSeats()
+	if err != nil {
+		return 0, err
+	}
+	options.Verify = decisions(seats)
 	a, err := archive.Open(data.path(archiveDir), options)
 	if err != nil {
 		return 0, fmt.Errorf("%w (is the validator still running?)", err)

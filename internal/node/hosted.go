@@ -42,6 +42,10 @@ type Hosted struct {
 // Host assembles validator self on these networks and this disk.
 func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, disk vfs.FS) (*Hosted, error) {
 	n := &node{Config: cfg, self: self, started: time.Now(), control: control, annex: annex, orders: orders, disk: disk, hosted: true, running: watch.New[*served](nil)}
+	var err error
+	if n.seats, err = n.openSeats(); err != nil {
+		return nil, err
+	}
 	if err := n.assemble(); err != nil {
 		n.close()
 		return nil, err

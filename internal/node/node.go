@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,9 +48,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/handover"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -58,12 +58,14 @@ type Config struct {
 	Genesis *genesis.Genesis
 	// Key is the node key. ConsensusKey is nil if it is the same, or a remote signer has it.
 	Key, ConsensusKey ed25519.PrivateKey
-	Settings          config.Config
-	Dir               string // for all that it stores
-	Record            string // the file that holds what it has signed; by default it is in Dir
-	Version           string // of the binary, as other operators are told it
-	Logger            *slog.Logger
-	Taps              Taps
+	// RemoteKey is the consensus key of a newcomer that has a remote signer. A founder's is in the genesis.
+	RemoteKey unit.Key
+	Settings  config.Config
+	Dir       string // for all that it stores
+	Record    string // the file that holds what it has signed; by default it is in Dir
+	Version   string // of the binary, as other operators are told it
+	Logger    *slog.Logger
+	Taps      Taps
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
 	CPU func() cputime.Reading
 	// DiskUsage measures the disks of Dir. If it is nil, the node neither watches them nor keeps a reserve on them.
@@ -72,6 +74,8 @@ type Config struct {
 	ReloadPrices func() (feed.Settings, error)
 	// ReloadFollow, if set, does the same for who may follow this node.
 	ReloadFollow func() (config.Follow, error)
+	// ReloadPeers, if set, does the same for the addresses of the other validators.
+	ReloadPeers func() (config.Config, error)
 
 	coldStore *coldstore.Store // or nil
 	forecast  *room.Forecast   // nil if the disks are not watched
@@ -112,11 +116,16 @@ type node struct {
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 
-	handovers *handover.History
-	awaited   atomic.Pointer[engine.Turn] // the turn whose block is awaited
-	census    *census.Census
+	awaited atomic.Pointer[engine.Turn] // the turn whose block is awaited
+	census  *census.Census
 
 	readIndex *readindex.Poller
+
+	// See seats.go and peers.go.
+	seats     *seating.Record
+	enquiries sync.Map // the addresses that are being asked
+	peerPorts []peerPort
+	reloaded  atomic.Pointer[config.Config]
 
 	opened []func() error // how to close each, in the order opened
 }
@@ -135,11 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 // runValidator is Run for a validator.
 func runValidator(ctx context.Context, cfg Config) error {
-	self, ok := cfg.Genesis.Validators.Find(signature.KeyOf(cfg.Key))
-	if !ok {
-		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
-	}
-	signer, err := cfg.listenForSigner(self)
+	signer, err := cfg.listenForSigner()
 	if err != nil {
 		return err
 	} else if signer != nil {
@@ -149,12 +154,13 @@ func runValidator(ctx context.Context, cfg Config) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		err := (&node{Config: cfg, self: self, started: time.Now(), signer: signer, running: watch.New[*served](nil)}).live(ctx)
+		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil)}
+		err := n.live(ctx)
 		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
 		case !damaged(err):
 			return err
-		case cfg.Genesis.Validators[self].Power >= cfg.Genesis.Validators.Quorum():
+		case n.seats.Sitting(0).PowerOf(n.self) >= n.seats.Sitting(0).Quorum():
 			return fmt.Errorf("damaged_data: no other validator need hold this chain, so restore %s from a backup: %w", cfg.Dir, err)
 		default:
 			if err := cfg.startEmpty(err); err != nil {
@@ -178,6 +184,9 @@ func (c *Config) startEmpty(damage error) error {
 // live runs the validator on what its disk holds now, and closes all that it opened.
 func (n *node) live(ctx context.Context) error {
 	defer n.close()
+	if err := n.findSeat(ctx); err != nil {
+		return err
+	}
 	if err := n.listen(); err != nil {
 		return err
 	}
@@ -207,7 +216,7 @@ func (n *node) land(err error) error {
 var errJump = errors.New("jumping to a later ledger")
 
 // seekJump returns errJump when the validator is far behind and can skip ahead.
-func (n *node) seekJump(ctx context.Context, consensus *engine.Engine) error {
+func (n *node) seekJump(ctx context.Context, consensus *engine.Succession) error {
 	snapshot, err := n.ledgers.Seek(ctx, consensus, n.Settings.JumpAfter(n.Genesis))
 	n.jump = &snapshot
 	return cmp.Or(err, errJump)
@@ -223,34 +232,37 @@ func (n *node) close() {
 
 func (n *node) run(ctx context.Context) error {
 	n.readIndex = readindex.New(readindex.Config{
-		Self: n.self, Validators: n.Genesis.Validators, Control: n.control, Head: n.voter.Head, Precommitted: n.precommitted,
+		Self: n.self, Charters: n.seats.Charters, Control: n.control, Head: n.voter.Head, Precommitted: n.precommitted,
 	})
 	for _, m := range []mesh.Network{n.control, n.orders} {
 		m.Start()
 		n.opened = append(n.opened, m.Close)
 	}
-	consensus, err := engine.Start(n.engineConfig(), n.tappedApp())
+	if err := n.awaitSeatsOf(ctx, n.voter.Head.Load()); err != nil {
+		return err
+	}
+	consensus, err := engine.StartSuccession(n.engineConfig(), n.tappedApp())
 	if err != nil {
 		return err
 	}
 	defer consensus.Stop()
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
-	running := &served{shared: shared{n}, engine: consensus}
+	running := &served{shared: shared{n}, consensus: consensus}
 	running.admin = tapped(n.Taps.Admin, api.AdminHandler(running))
 	n.running.Store(running)
 	defer n.running.Store(nil)
 
 	group, ctx := errgroup.WithContext(ctx)
-	n.startParts(ctx, group, consensus, func() bool { return !consensus.InTouch() })
+	n.startParts(ctx, group, consensus, func() bool { return !consensus.Engine().InTouch() })
 	group.Go(func() error { return n.readIndex.Run(ctx) })
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
-	group.Go(func() error { return n.fillPast(ctx, consensus.Verify) })
-	group.Go(func() error { return n.offload(ctx, consensus) })
+	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })
+	group.Go(func() error { return n.offload(ctx, consensus.Engine()) })
 	group.Go(func() error {
 		prices := feed.Config{
 			Settings: n.Settings.Prices.Settings, Interval: n.Settings.Prices.Interval.Duration,
@@ -264,14 +276,11 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return hyperliquid.Run(ctx) })
 	n.servePublic(ctx, group, n.withScreen(public))
 	n.leadObservers(ctx, group, running, public)
+	group.Go(func() error { return n.followPeers(ctx, consensus) })
 	group.Go(func() error {
-		select {
-		case err := <-consensus.Failed():
-			return fmt.Errorf("consensus stopped: %w", err)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return n.enquire(ctx, func() bool { return running.CatchingUp() || n.seats.Lacks(n.voter.Head.Load().Height) })
 	})
+	group.Go(func() error { return fmt.Errorf("consensus stopped: %w", consensus.Run(ctx)) })
 	return group.Wait()
 }
 

@@ -79,8 +79,11 @@ func runObserver(ctx context.Context, cfg Config) error {
 }
 
 // live runs the observer on what its disk holds now, and closes all that it opened.
-func (o *observer) live(ctx context.Context) error {
+func (o *observer) live(ctx context.Context) (err error) {
 	defer o.close()
+	if o.seats, err = o.openSeats(); err != nil {
+		return err
+	}
 	if err := o.listenForClients(); err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (o *observer) assemble() error {
 	}
 	o.peers = o.upstreams.Mesh()
 	o.opened = append(o.opened, o.peers.Close)
-	o.commits = engine.NewCommits(o.Genesis.ChainID, o.engineValidators())
+	o.commits = engine.CommitsUnder(o.seats.Charters)
 	o.previews = watch.New[*follow.Preview](nil)
 	o.voter = voter.New(height, state)
 	o.readIndex = follow.NewIndexAsker(o.upstreams, o.voter.Head, o.commits)
@@ -119,7 +122,8 @@ func (o *observer) assemble() error {
 		return err
 	}
 	lanes := follow.LanesConfig{
-		Genesis: o.Genesis, Upstreams: o.upstreams, Cuts: saved.Cuts, Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
+		Genesis: o.Genesis, Charters: o.seats.Charters, Upstreams: o.upstreams, Cuts: saved.Cuts,
+		Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
 	}
 	if o.followPort != nil { // or else nobody can ask for them
 		lanes.RetainBytes = o.Settings.Gossip.RetainMiB << 20
@@ -132,19 +136,19 @@ func (o *observer) assemble() error {
 		return err
 	}
 	o.census = census.New(census.Config{
-		Validators: len(o.Genesis.Validators), Control: o.peers, Blocks: o.archive, Pace: o.Genesis.Rules.Pace(),
+		Seats: o.sitting, Control: o.peers, Blocks: o.archive, Pace: o.Genesis.Rules.Pace(),
 		Judge: func(unit.Validator) (lied, passedOver bool) { return false, false }, // it sees none of their messages
 	})
 	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Disk: disk, Dir: o.Dir, Logger: o.Logger}
 	o.replica = replica.New(book, height, state)
 	o.follower = follow.NewFollower(follow.FollowerConfig{
-		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Head: o.voter.Head, Replica: o.replica,
+		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Seats: o.seats, Head: o.voter.Head, Replica: o.replica,
 		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.JumpAfter(o.Genesis), Previews: o.previews, Logger: o.Logger,
 	})
 
 	nobody := unit.Validator(o.upstreams.Count()) // a number that no upstream has
 	recovering := recovery.Config{
-		Genesis: o.Genesis, Self: nobody, Control: o.peers, Orders: o.peers,
+		Genesis: o.Genesis, Seats: o.seats, Self: nobody, Control: o.peers, Orders: o.peers,
 		Head: o.voter.Head, Replica: o.replica, Dir: o.Dir, Logger: o.Logger,
 	}
 	o.seeker = recovery.NewObserverSeeker(recovering, o.upstreams.Count())
@@ -200,6 +204,7 @@ func (o *observer) run(ctx context.Context) error {
 		o.jump = &snapshot
 		return cmp.Or(err, errJump)
 	})
+	group.Go(func() error { return o.follower.SeekSeats(ctx) })
 	group.Go(func() error { return o.lanes.Run(ctx) })
 	group.Go(func() error { return o.replica.Follow(ctx) })
 	group.Go(func() error { return o.forwarder.Run(ctx) })
@@ -229,6 +234,9 @@ func (o *observer) apply(d engine.Decided, result *ledger.Result) (err error) {
 		if result, err = o.voter.Check(height, d.Txs); err != nil {
 			return fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
 		}
+	}
+	if err := o.noteSeats(d, result); err != nil {
+		return err
 	}
 	parent := o.voter.Head.Load().State
 	o.voter.Advance(result) // first, so that whoever sees a fill can read its balance
@@ -303,7 +311,7 @@ func (o *observer) readiness() health.Report {
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
 	r.Book.Fetched.Done, r.Book.Fetched.Total = o.seeker.Fetched()
 	r.Backfill = o.describeBackfill()
-	r.Network.Validators = len(o.Genesis.Validators)
+	r.Network.Validators = o.sitting().Sitting()
 	r.Traffic.ReceivedBytes = status.ReceivedBytes
 	r.Traffic.RetainedBytes = o.lanes.RetainedBytes()
 	return r

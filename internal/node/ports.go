@@ -17,7 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
-	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
 // listen binds the ports before anything is written, so that one in use changes nothing.
@@ -35,6 +35,7 @@ func (n *node) listen() (err error) {
 	if err != nil {
 		return err
 	}
+	control.HandleEnquiries(n.seats.Answer)
 	n.control, n.annex = control, tapped[mesh.Network](n.Taps.Annex, control.Annex())
 	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
 		return err
@@ -76,16 +77,21 @@ func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*
 	if err != nil {
 		return nil, err
 	}
-	cfg := mesh.Config{
-		Self: int(n.self), Key: n.Key, ChainID: n.Genesis.ChainID + "/" + name, Upgrade: n.Genesis.Upgrade.Hash(),
-		Listener: port, Logger: n.Logger.With("mesh", name),
+	cfg := n.meshIdentity(name)
+	cfg.Self, cfg.Listener, cfg.Logger = int(n.self), port, n.Logger.With("mesh", name)
+	for _, p := range n.peers(0) {
+		cfg.Keys = append(cfg.Keys, p.nodeKey[:])
+		cfg.Addresses = append(cfg.Addresses, address(p.Peer))
 	}
-	for v, peer := range n.Settings.Peers {
-		key := n.Genesis.Validators[v].Node()
-		cfg.Keys = append(cfg.Keys, key[:])
-		cfg.Addresses = append(cfg.Addresses, address(peer))
+	m, err := mesh.Listen(cfg)
+	if err == nil {
+		n.peerPorts = append(n.peerPorts, peerPort{m, address})
 	}
-	return mesh.Listen(cfg)
+	return m, err
+}
+
+func (c *Config) meshIdentity(name string) mesh.Config {
+	return mesh.Config{Key: c.Key, ChainID: c.Genesis.ChainID + "/" + name, Upgrade: c.Genesis.Upgrade.Hash()}
 }
 
 // guardAPI puts the limits by address, and TLS if there is a certificate, on the public port.
@@ -154,8 +160,11 @@ func (l serverLog) Handle(ctx context.Context, r slog.Record) error {
 }
 
 // listenForSigner returns nil if the consensus key is on this machine.
-func (c Config) listenForSigner(self unit.Validator) (*remotesigner.Link, error) {
-	settings, key := c.Settings.Signer, c.Genesis.Validators[self].Key
+func (c Config) listenForSigner() (*remotesigner.Link, error) {
+	settings, key := c.Settings.Signer, c.RemoteKey
+	if self, isFounder := c.Genesis.Validators.Find(signature.KeyOf(c.Key)); isFounder {
+		key = c.Genesis.Validators[self].Key
+	}
 	if settings.Listen == "" {
 		return nil, nil
 	}

@@ -17,29 +17,35 @@ func (n *node) readiness() health.Report {
 	if n.observer != nil {
 		return n.observer.readiness()
 	}
-	r := health.Report{Name: n.Genesis.Validators[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version, Pace: n.Genesis.Rules.Pace()}
+	seats := n.Genesis.Validators
+	if n.seats != nil {
+		seats = n.seats.Sitting(0)
+	}
+	r := health.Report{Name: seats[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version, Pace: n.Genesis.Rules.Pace()}
 	r.NodeKey = signature.KeyOf(n.Key)
 	s := n.running.Load()
 	if s == nil {
 		return r
 	}
-	status, progress := s.Status(), s.engine.Progress()
+	status, progress := s.Status(), s.engine().Progress()
 	r.Started = true
 	r.Ledger = health.Ledger{
 		Voting: status.Voting, Height: status.Height, Proven: unit.Height(progress.Proven), Current: progress.Current,
 		Age:       time.Since(n.started) - time.Duration(n.lastApplied.Load()),
 		SitsOutTo: unit.Height(progress.SitsOutTo), AwaitsStatusPoll: progress.AwaitsStatusPoll, SignerAway: !progress.HasKey,
 	}
+	r.Ledger.Retired = n.seats.Charters().TermsAt(status.Height + 1).Validators.IsRetired(n.self)
+	r.Ledger.AwaitsSeat = seats[n.self].Power == 0 && !r.Ledger.Retired
 	r.Ledger.Root = n.newestBlock().Root
 	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
 	r.Ledger.SignerRefuses = progress.SignerRefuses
 	for _, peer := range progress.Unheard {
-		r.Ledger.Unheard = append(r.Ledger.Unheard, n.Genesis.Validators[peer].Name)
+		r.Ledger.Unheard = append(r.Ledger.Unheard, n.sitting()[peer].Name)
 	}
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
 	r.Ledger.Fetched.Done, r.Ledger.Fetched.Total = n.ledgers.Fetched()
 	r.Book.Fetched.Done, r.Book.Fetched.Total = n.recovery.Fetched()
-	r.Network.Validators, r.Network.Peers, r.Traffic.ReceivedBytes = len(n.Genesis.Validators), status.Peers, status.ReceivedBytes
+	r.Network.Validators, r.Network.Peers, r.Traffic.ReceivedBytes = seats.Sitting(), status.Peers, status.ReceivedBytes
 	r.Traffic.SentBytes = status.SentBytes
 	r.Backfill = n.describeBackfill()
 	return r
@@ -98,14 +104,14 @@ func (n *node) reportOwnLane(r *health.Report, state *ledger.State) {
 	stats := n.gossip.Stats()
 	r.Traffic.Vouched = stats.Vouched
 	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
-	r.Traffic.LaneRate = int(state.Budget().Lanes[n.self].Rate)
+	r.Traffic.LaneRate = int(state.Budget().LaneOf(n.self).Rate)
 	r.Traffic.Demand = int(stats.Load.Demand)
 	r.Traffic.Capacity = int(stats.Load.Capacity)
 	r.Traffic.CancelsBackedUp = stats.Load.BackedUp
 }
 
 func (n *node) tally(network *health.Network, view census.View) {
-	validators := n.Genesis.Validators
+	validators := view.Seats
 	network.QuorumPower, network.VotingPower = validators.Quorum(), view.VotingPower(validators)
 	network.PassedOver = view.Members[n.self].PassedOver
 	network.Blocks = len(view.Blocks)
@@ -116,6 +122,9 @@ func (n *node) tally(network *health.Network, view census.View) {
 	}
 	network.States, network.Versions = map[census.State]int{}, map[string]int{}
 	for v, m := range view.Members {
+		if validators[v].Power == 0 {
+			continue
+		}
 		if network.States[m.State]++; m.State != census.Down {
 			network.Versions[m.Version]++
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -23,7 +24,7 @@ func (n *node) proveLast() (commit []byte, txs int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	commits := engine.NewCommits(n.Genesis.ChainID, n.engineValidators())
+	commits := engine.CommitsUnder(n.seats.Charters)
 	if err := checkLedger(commits, record, head.State.Root()); err != nil {
 		return nil, 0, fmt.Errorf("%w: %w", archive.ErrDamaged, err)
 	}
@@ -37,8 +38,8 @@ func (n *node) proveLast() (commit []byte, txs int, err error) {
 }
 
 // decisions is the archive's Verify.
-func (c *Config) decisions() func(commit []byte) (archive.Decision, error) {
-	commits := engine.NewCommits(c.Genesis.ChainID, c.engineValidators())
+func decisions(seats *seating.Record) func(commit []byte) (archive.Decision, error) {
+	commits := engine.CommitsUnder(seats.Charters)
 	return func(commit []byte) (archive.Decision, error) {
 		d, txsRoot, err := commits.Verify(commit)
 		return archive.Decision{

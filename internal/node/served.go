@@ -34,18 +34,20 @@ type shared struct{ *node }
 // served is the validator as the API sees it.
 type served struct {
 	shared
-	engine *engine.Engine
-	admin  http.Handler
+	consensus *engine.Succession
+	admin     http.Handler
 }
+
+func (s served) engine() *engine.Engine { return s.consensus.Engine() }
 
 func (s shared) Ledger() (*ledger.State, unit.Height) {
 	head := s.voter.Head.Load()
 	return head.State, head.Height
 }
 
-func (s served) CatchingUp() bool { return s.engine.Syncing() }
+func (s served) CatchingUp() bool { return s.engine().Syncing() }
 
-func (s served) KeepsUp() bool { return s.engine.InTouch() }
+func (s served) KeepsUp() bool { return s.engine().InTouch() }
 
 func (s served) Confirm(ctx context.Context) (unit.Height, error) { return s.readIndex.Confirm(ctx) }
 
@@ -55,17 +57,27 @@ func (n *node) precommitted() (unit.Height, bool) {
 	if running == nil {
 		return 0, false
 	}
-	height, known := running.engine.Precommitted()
+	height, known := running.consensus.Precommitted()
 	return unit.Height(height), known
 }
 
 func (s shared) BookLag() time.Duration { return s.replica.Lag() }
 
-func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
+func (s served) Admits(e *envelope.Envelope) error {
+	if err := s.checkLaneStaysOpen(); err != nil {
+		return err
+	}
+	return s.gossip.Admits(e)
+}
 
 var _ gate.Keeper = served{}
 
-func (s served) Keep(e *envelope.Envelope) (bool, error) { return s.gossip.Keep(e) }
+func (s served) Keep(e *envelope.Envelope) (bool, error) {
+	if err := s.checkLaneStaysOpen(); err != nil {
+		return false, err
+	}
+	return s.gossip.Keep(e)
+}
 
 var _ gate.Appraiser = served{}
 
@@ -79,16 +91,21 @@ func (s served) AwaitThisRun(ctx context.Context) { s.gossip.AwaitThisRun(ctx) }
 
 var _ gate.Restarter = served{}
 
-func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
+func (s served) Publish(e *envelope.Envelope) error {
+	if err := s.checkLaneStaysOpen(); err != nil {
+		return err
+	}
+	return s.gossip.Publish(e)
+}
 
 func (s shared) Evidence() *conduct.Evidence { return s.evidence }
 
-func (s shared) Handovers() *handover.History { return s.handovers }
+func (s shared) Handovers() *handover.History { return s.seats.Handovers() }
 
 func (s shared) History() *history.Index { return s.history }
 
 func (s served) Txs(height unit.Height) ([][]byte, error) {
-	d, err := s.engine.Block(uint64(height))
+	d, err := s.engine().Block(uint64(height))
 	if errors.Is(err, engine.ErrNoBlock) {
 		return s.archivedTxs(height)
 	}
@@ -158,9 +175,9 @@ func (s served) Status() api.Status {
 		HasBook:       book.HasBook,
 		BookHeight:    book.Height,
 		Book:          book.Book,
-		Voting:        s.engine.Voting(),
-		ReceivedBytes: s.engine.BytesReceived(),
-		SentBytes:     s.engine.BytesSent(),
+		Voting:        s.engine().Voting(),
+		ReceivedBytes: s.engine().BytesReceived(),
+		SentBytes:     s.engine().BytesSent(),
 	}
 	for _, connections := range []mesh.Stats{s.control.Stats(), s.annex.Stats(), s.orders.Stats()} {
 		status.ReceivedBytes += connections.BytesReceived
@@ -171,8 +188,8 @@ func (s served) Status() api.Status {
 		Batches: heard.Received, Bytes: s.orders.Stats().BytesReceived, DistinctBatches: heard.Kept, DistinctBytes: heard.KeptBytes,
 	}
 	status.Witnessing = census.Witnessing(status.Voting, book.HasBook, book.Height, head.Height, s.Genesis.Rules.Pace())
-	for v := range s.Genesis.Validators {
-		if s.control.Connected(v) {
+	for v, seat := range s.sitting() {
+		if seat.Power > 0 && s.control.Connected(v) {
 			status.Peers++
 		}
 	}

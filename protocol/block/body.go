@@ -143,8 +143,16 @@ func (s *Bits) Set(i int) {
 	(*s)[i/8] |= 1 << (i % 8)
 }
 
-// Cut says how far a block reads into each lane: one Tip for each validator.
+// Cut says how far a block reads into each lane: one Tip for each seat. So cuts grow longer when a decree adds a seat.
 type Cut []Tip
+
+// Resized is c with so many lanes. Any that it adds are at their start. It may share c's memory.
+func (c Cut) Resized(lanes int) Cut {
+	if lanes <= len(c) {
+		return c[:lanes]
+	}
+	return append(c[:len(c):len(c)], make(Cut, lanes-len(c))...)
+}
 
 // Tip names a batch of a lane, and by its hash all before it. The zero Tip is
 // the start of the lane.

@@ -224,3 +224,16 @@ func (h History) addedOperators(n Number) (keys []unit.Key) {
 	}
 	return keys
 }
+
+// WithAllSeats is the terms of charter n, but with the list that Seats gives.
+func (h History) WithAllSeats(n Number) *genesis.Genesis {
+	terms := h.Terms(n)
+	if len(terms.Validators) < len(h.Newest().Validators) {
+		terms = terms.Amendable()
+		terms.Validators = h.Seats(n)
+	}
+	return terms
+}
+
+// SeatsAdded is how many seats all the decrees have added. It does not need the terms.
+func (h History) SeatsAdded() int { return len(h.addedOperators(h.Last())) }

@@ -28,7 +28,8 @@ import (
 type Config struct {
 	Self           unit.Validator
 	Validators     int
-	Pace           int // see genesis.Rules.Pace; 0 means 1
+	Seats          func() int // optional: how many of Validators are in use so far
+	Pace           int        // see genesis.Rules.Pace; 0 means 1
 	Control, Annex mesh.Network
 	Archive        *archive.Archive
 	// BookLag is how long a committed block has been waiting for this validator's book.

@@ -77,7 +77,11 @@ func (f *fetcher) needs(h unit.Height) bool {
 // askNext asks the best peer not yet tried: one whose book claims to be there, if any does.
 func (f *fetcher) askNext(r *request, tried map[int]bool) (peer int, patience time.Duration, ok bool) {
 	reachable, current := make([]bool, f.Validators), make([]bool, f.Validators)
-	for p := range f.Validators {
+	seats := f.Validators
+	if f.Seats != nil {
+		seats = f.Seats()
+	}
+	for p := range seats {
 		reachable[p] = p != int(f.Self) && !tried[p] && f.Control.Connected(p)
 		current[p] = reachable[p] && f.PeerBook(unit.Validator(p))+f.blocks(advertLag) >= r.Height
 	}

@@ -199,7 +199,7 @@ type signedBy struct {
 }
 
 func newAnchorer(cfg Config) *anchorer {
-	return &anchorer{Config: cfg, certificates: make(chan *certified, 1), signers: make([]*signedBy, len(cfg.Genesis.Validators))}
+	return &anchorer{Config: cfg, certificates: make(chan *certified, 1), signers: make([]*signedBy, cfg.room())}
 }
 
 // run writes an anchor at each of their heights. A failure costs only that anchor.
@@ -306,21 +306,22 @@ func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
 // certificate is nil unless f+1 have signed this validator's newest anchor. It needs the lock.
 func (a *anchorer) certificate() *certified {
 	c := &certified{checkpoint: a.own.checkpoint}
+	validators := a.termsAt(c.Height).Validators
 	var power int64
-	for v, s := range a.signers {
+	for v, s := range a.signers[:len(validators)] {
 		if s == nil || s.checkpoint != c.checkpoint {
 			continue
 		}
 		if !s.checked {
 			s.checked = true
-			s.good = signature.Verify(a.Genesis.Validators[v].Node(), c.signedAsAnchor(a.Genesis.ChainID), s.Signature)
+			s.good = signature.Verify(validators[v].Node(), c.signedAsAnchor(a.Genesis.ChainID), s.Signature)
 		}
 		if s.good {
 			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: s.Signature})
-			power += a.Genesis.Validators[v].Power
+			power += validators[v].Power
 		}
 	}
-	if power < a.Genesis.Validators.OneHonest() {
+	if power < validators.OneHonest() {
 		return nil
 	}
 	return c

@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -12,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -108,7 +111,7 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 	b.restsUntil = make([]time.Time, peers)
 	for _, part := range searchOrder {
 		s := &search{
-			part: part, turn: rand.IntN(peers),
+			part: part, turn: rand.IntN(b.peerCount()),
 			answers: answers{}, vouched: answers{}, asked: map[unit.Validator]bool{},
 			lackers: map[uint64]map[unit.Validator]bool{},
 		}
@@ -135,6 +138,30 @@ func isCheckedByHash(part archive.Part) bool { return part == archive.Terms || p
 func neverGivenUp(part archive.Part) bool { return part == archive.Receipts || part == archive.Blocks }
 
 func (b *Backfill) isObserver() bool { return int(b.Self) >= b.peers }
+
+// peerCount is how many numbers are in use. A validator has room for more.
+func (b *Backfill) peerCount() int {
+	return cmp.Or(len(b.peerSeats()), b.peers)
+}
+
+// peerSeats is nil unless the peers are seats that can change.
+func (b *Backfill) peerSeats() genesis.Validators {
+	if b.isObserver() || b.Seats == nil {
+		return nil
+	}
+	return b.seats()
+}
+
+// sources lists the peers that are asked, and waited for. A seat with no power is one only while it is connected.
+func (b *Backfill) sources() (peers []unit.Validator) {
+	seats := b.peerSeats()
+	for peer := range unit.Validator(cmp.Or(len(seats), b.peers)) {
+		if peer != b.Self && (seats == nil || seats[peer].Power > 0 || b.Control.Connected(int(peer))) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
 
 // Status is safe for concurrent use.
 func (b *Backfill) Status() BackfillStatus { return b.status.Load() }
@@ -299,8 +326,8 @@ func (b *Backfill) mayAskForNext(s *search) bool {
 
 // hasAskedInVain reports whether some peer lacks a search's next item, and no other has given it in its turn.
 func (b *Backfill) hasAskedInVain(s *search) bool {
-	for peer := range unit.Validator(b.peers) {
-		if peer != b.Self && !s.asked[peer] {
+	for _, peer := range b.sources() {
+		if !s.asked[peer] {
 			return false
 		}
 	}
@@ -467,9 +494,10 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 
 // nextPeer moves a search's turn on to a peer that is not resting.
 func (b *Backfill) nextPeer(s *search, now time.Time) (unit.Validator, bool) {
+	sources := b.sources()
 	for range b.peers {
 		s.turn = (s.turn + 1) % b.peers
-		if s.turn != int(b.Self) && !now.Before(b.restsUntil[s.turn]) {
+		if slices.Contains(sources, unit.Validator(s.turn)) && !now.Before(b.restsUntil[s.turn]) {
 			return unit.Validator(s.turn), true
 		}
 	}
@@ -480,6 +508,6 @@ func (b *Backfill) nextPeer(s *search, now time.Time) (unit.Validator, bool) {
 // So liars that stall get no more than their share of the time, however long they make a page last.
 func (b *Backfill) restIfSlow(peer unit.Validator, began, ended time.Time) {
 	if took := ended.Sub(began); took > slowPage {
-		b.restsUntil[peer] = ended.Add(took * time.Duration(max(b.peers-2, 0)))
+		b.restsUntil[peer] = ended.Add(took * time.Duration(max(len(b.sources())-1, 0)))
 	}
 }

@@ -49,10 +49,10 @@ func (s *search) hearOfLack(peer unit.Validator, number uint64) {
 
 // mayAnyGive reports whether some peer may have the item with that hash.
 func (b *Backfill) mayAnyGive(s *search, number uint64, hash unit.Hash) bool {
-	for peer := range unit.Validator(b.peers) {
+	for _, peer := range b.sources() {
 		answer, heard := s.answers[number][peer]
 		lacksIt := s.lackers[number][peer] || heard && answer != hash
-		if peer != b.Self && !lacksIt {
+		if !lacksIt {
 			return true
 		}
 	}
@@ -69,7 +69,7 @@ func (b *Backfill) trueHash(s *search, number uint64) (_ unit.Hash, isKnown bool
 		return digest, true
 	}
 	hash, power := b.likeliest(s.vouched[number])
-	return hash, power >= b.Genesis.Validators.OneHonest()
+	return hash, power >= b.seats().OneHonest()
 }
 
 // likeliest returns the hash that the most power has given.
@@ -79,7 +79,7 @@ func (b *Backfill) likeliest(answers map[unit.Validator]unit.Hash) (best unit.Ha
 		if hash == (unit.Hash{}) {
 			continue
 		}
-		powers[hash] += b.Genesis.Validators[peer].Power
+		powers[hash] += b.seats()[peer].Power
 		if powers[hash] > most {
 			best, most = hash, powers[hash]
 		}
@@ -93,18 +93,18 @@ func (b *Backfill) hopeless(s *search, number uint64) bool {
 		return !b.mayAnyGive(s, number, hash)
 	}
 	if !isCheckedByHash(s.part) {
-		for peer := range unit.Validator(b.peers) {
-			if _, heard := s.answers[number][peer]; !heard && peer != b.Self {
+		for _, peer := range b.sources() {
+			if _, heard := s.answers[number][peer]; !heard {
 				return false
 			}
 		}
 		return true
 	}
 	_, power := b.likeliest(s.vouched[number])
-	for v := range unit.Validator(len(b.Genesis.Validators)) {
+	for v := range unit.Validator(len(b.seats())) {
 		if _, heard := s.vouched[number][v]; !heard && (v != b.Self || b.isObserver()) {
-			power += b.Genesis.Validators[v].Power
+			power += b.seats()[v].Power
 		}
 	}
-	return power < b.Genesis.Validators.OneHonest()
+	return power < b.seats().OneHonest()
 }

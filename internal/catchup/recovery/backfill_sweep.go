@@ -25,10 +25,8 @@ type sweep struct {
 // beginSweep has every peer asked what it holds, from the number top downwards.
 func (b *Backfill) beginSweep(s *search, top uint64) {
 	s.sweep = &sweep{left: make([]uint64, b.peers), turn: s.turn}
-	for peer := range s.sweep.left {
-		if peer != int(b.Self) {
-			s.sweep.left[peer] = top
-		}
+	for _, peer := range b.sources() {
+		s.sweep.left[peer] = top
 	}
 }
 
@@ -43,6 +41,10 @@ func (b *Backfill) sweep(ctx context.Context, s *search) error {
 	peer, found := b.nextSweptPeer(s.sweep, time.Now())
 	if !found {
 		return watch.Sleep(ctx, pageGap)
+	}
+	if !slices.Contains(b.sources(), peer) {
+		s.sweep.left[peer] = 0 // It has retired since the sweep began.
+		return nil
 	}
 	began := time.Now()
 	defer func() { b.restIfSlow(peer, began, time.Now()) }()

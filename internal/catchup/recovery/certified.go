@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -19,7 +18,7 @@ const certifiedRest = time.Minute
 
 // certifiedOffers is the checkpoints that peers hold and that f+1 have signed. One such peer is donor enough.
 type certifiedOffers struct {
-	genesis *genesis.Genesis
+	cfg Config
 
 	mu     sync.Mutex
 	offers map[unit.Validator]certifiedOffer
@@ -36,8 +35,8 @@ type certifiedOffer struct {
 	at  time.Time
 }
 
-func newCertifiedOffers(g *genesis.Genesis) *certifiedOffers {
-	return &certifiedOffers{genesis: g, offers: map[unit.Validator]certifiedOffer{}, tried: map[unit.Validator]bool{}}
+func newCertifiedOffers(cfg Config) *certifiedOffers {
+	return &certifiedOffers{cfg: cfg, offers: map[unit.Validator]certifiedOffer{}, tried: map[unit.Validator]bool{}}
 }
 
 func (o *certifiedOffers) onCertified(from int, msg []byte) {
@@ -64,7 +63,7 @@ func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (c
 	for v, offer := range offers {
 		for _, c := range offer.all {
 			switch {
-			case c.Height <= best.Height || !usable(c.Height) || !c.valid(o.genesis):
+			case c.Height <= best.Height || !usable(c.Height) || !c.valid(o.cfg.termsAt(c.Height)):
 			case o.tried[v] && time.Now().Before(o.restsUntil):
 				o.lastPutOff = time.Now()
 			default:
@@ -76,7 +75,7 @@ func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (c
 		return certified{}, nil
 	}
 	var donors []unit.Validator
-	for v := range unit.Validator(len(o.genesis.Validators)) {
+	for v := range unit.Validator(len(o.cfg.seats())) {
 		_, passedOn := offers[v]
 		signed := slices.ContainsFunc(best.Signers, func(e block.Endorsement) bool { return e.Validator == v })
 		holds := usual.offers[v] != nil && slices.Contains(usual.offers[v].Checkpoints, best.checkpoint)

@@ -32,7 +32,7 @@ func TestASignedCheckpointIsAlsoFetchedFromItsHonestSigner(t *testing.T) {
 			signed := signature.Sign(testkit.ValidatorKey(v), test.message)
 			passedOn.Signers = append(passedOn.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: signed})
 		}
-		offers := newCertifiedOffers(g)
+		offers := newCertifiedOffers(Config{Genesis: g})
 		offers.onCertified(liar, wire.AppendList(nil, []certified{passedOn}))
 		if _, donors := offers.newest(usual, func(unit.Height) bool { return true }); !slices.Equal(donors, test.donors) {
 			t.Errorf("%s: the donors are %v, want %v", name, donors, test.donors)
@@ -50,7 +50,7 @@ func TestLiarsCannotKeepASeekerBusyWithOldSignatures(t *testing.T) {
 			signed := signature.Sign(testkit.ValidatorKey(v), c.signed(g.ChainID))
 			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: signed})
 		}
-		offers := newCertifiedOffers(g)
+		offers := newCertifiedOffers(Config{Genesis: g})
 		donorsOfOfferBy := func(v int) []unit.Validator {
 			offers.onCertified(v, wire.AppendList(nil, []certified{c}))
 			_, donors := offers.newest(survey{validators: g.Validators}, func(unit.Height) bool { return true })

@@ -192,7 +192,7 @@ func (r *copyReader) certificate(head voter.Head) (*certified, error) {
 		return nil, err
 	}
 	empty := anchor.Chunks.Count == 0
-	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.Genesis)) {
+	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.termsAt(anchor.Height))) {
 		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
 	}
 	return anchor, nil
@@ -285,5 +285,6 @@ func spanOf(charters charter.History, batches []*lane.Batch, usage []block.Usage
 	if len(doubted) > 0 {
 		lane.Verify(charters, nil, doubted)
 	}
-	return lane.Merge(checked, len(charters.Newest().Validators))
+	seats := charters.Newest().Validators
+	return lane.MergeAmong(checked, len(seats), seats.Sitting())
 }

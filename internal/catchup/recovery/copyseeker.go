@@ -67,7 +67,7 @@ func newCopySeeker(cfg Config) *copySeeker {
 		Config:  cfg,
 		heard:   map[unit.Validator]heardCopy{},
 		running: map[unit.Validator]*copyTry{},
-		ended:   make(chan *copyTry, len(cfg.Genesis.Validators)),
+		ended:   make(chan *copyTry, cfg.room()),
 		spool:   newSpool(cfg),
 	}
 }
@@ -149,7 +149,7 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 // beginTries reports whether some copy that cannot be fetched yet is to be waited for.
 func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited bool) {
 	offers := s.recent(head.State.Root())
-	for _, i := range rand.Perm(len(s.Genesis.Validators)) {
+	for _, i := range rand.Perm(len(s.seats())) {
 		v := unit.Validator(i)
 		switch o := offers[v]; {
 		case o == nil || s.running[v] != nil || s.tried[v] >= copyTries || o.Anchor > head.Height:

@@ -98,7 +98,7 @@ func (h *holder) step(head voter.Head, syncing bool, now time.Time) (abstain boo
 		h.root, h.stood, h.waiting = head.State.Root(), now, despair{}
 	}
 	book := s.Replica.Position.Load()
-	if syncing || !book.HasBook || h.agent.askingPower() < s.Genesis.Validators.OneHonest() {
+	if syncing || !book.HasBook || h.agent.askingPower() < s.seats().OneHonest() {
 		h.wanted, h.unsure, h.waiting = now, now, despair{}
 		return false
 	}
@@ -125,7 +125,7 @@ func (h *holder) giveOrGiveUp(head voter.Head, now time.Time) {
 	offers.offers[s.Self] = &offer{HasBook: true}
 	s.ask()
 	with, without := offers.books()
-	tooFew := with < s.Genesis.Validators.OneHonest() && with+without >= s.Genesis.Validators.Quorum()
+	tooFew := with < s.seats().OneHonest() && with+without >= s.seats().Quorum()
 	if tooFew || now.Sub(h.unsure) >= signaturesWait {
 		h.copies.prepare(head)
 	}
@@ -149,6 +149,6 @@ func (h *holder) passOnSignatures() bool {
 		h.seeker.Control.Broadcast(mesh.KindCertified, wire.AppendList(nil, all))
 	}
 	return slices.ContainsFunc(all, func(c certified) bool {
-		return h.agent.powerAskingAfter(c.Height) < h.seeker.Genesis.Validators.OneHonest()
+		return h.agent.powerAskingAfter(c.Height) < h.seeker.seats().OneHonest()
 	})
 }

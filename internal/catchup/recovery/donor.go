@@ -22,7 +22,7 @@ type donor struct {
 }
 
 func newDonor(cfg Config) *donor {
-	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(2*len(cfg.Genesis.Validators), cfg.Genesis.Rules.Pace())}
+	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(2*cfg.room(), cfg.Genesis.Rules.Pace())}
 }
 
 func (d *donor) onWant(from unit.Validator, w *want) {
@@ -97,7 +97,7 @@ func (d *donor) donate(ctx context.Context, height unit.Height, askers []unit.Va
 	}
 	d.Logger.Info("wrote a checkpoint of the book for a peer", "height", height, "chunks", s.tree.Len(), "took", time.Since(began), "askers", askers)
 	d.restock(s)
-	for v := range unit.Validator(len(d.Genesis.Validators)) {
+	for v := range unit.Validator(len(d.seats())) {
 		if d.askedSince(v, began.Add(-askLife)) {
 			d.offer(v)
 		}
@@ -151,9 +151,9 @@ func (d *donor) powerAskingAfter(height unit.Height) int64 {
 func (d *donor) powerAsking(counts func(*asker) bool) (power int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for v := range d.Genesis.Validators {
+	for v := range d.seats() {
 		if a := &d.ration.askers[v]; a.asking(time.Now()) && counts(a) {
-			power += d.Genesis.Validators[v].Power
+			power += d.seats()[v].Power
 		}
 	}
 	return power

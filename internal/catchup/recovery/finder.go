@@ -64,7 +64,7 @@ func (f *finder) survey() survey {
 			offers[v] = h.offer
 		}
 	}
-	return survey{f.Genesis.Validators, offers}
+	return survey{f.seats(), offers}
 }
 
 // fetch has read consume a checkpoint as it arrives. Each failure quarters the pace

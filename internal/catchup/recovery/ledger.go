@@ -73,7 +73,7 @@ func NewLedgers(cfg Config) *Ledgers {
 		shelf:  newShelf(cfg, mesh.KindLedgerChunk),
 		finder: newFinder(cfg, mesh.KindLedgerGet),
 		lone:   newLoneSeeker(cfg),
-		ration: newRation(len(cfg.Genesis.Validators), cfg.Genesis.Rules.Pace()),
+		ration: newRation(cfg.room(), cfg.Genesis.Rules.Pace()),
 	}
 	cfg.Control.Handle(mesh.KindLedgerWant, mesh.Decoded(l.onWant))
 	cfg.Control.Handle(mesh.KindLedgerOffer, mesh.Decoded(l.finder.onOffer))

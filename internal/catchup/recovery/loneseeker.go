@@ -52,7 +52,7 @@ type rootSource func(context.Context, unit.Height) (unit.Hash, error)
 func newLoneSeeker(cfg Config) *loneSeeker {
 	return &loneSeeker{
 		Config:   cfg,
-		ended:    make(chan *loneTry, len(cfg.Genesis.Validators)),
+		ended:    make(chan *loneTry, cfg.room()),
 		checking: make(chan struct{}, 1),
 		tries:    map[unit.Validator]*loneTry{},
 	}

@@ -88,7 +88,7 @@ func (m *certified) validFor(g *genesis.Genesis, message []byte) bool {
 // observersOf is the asker that a validator's observers are charged as.
 // They have a ration of their own, so that they cannot delay that validator's own recovery.
 func (d *donor) observersOf(v unit.Validator) unit.Validator {
-	return unit.Validator(len(d.Genesis.Validators)) + v
+	return unit.Validator(d.room()) + v
 }
 
 func (d *donor) onObserverWant(from unit.Validator, w *want) {
@@ -127,7 +127,7 @@ type agent struct {
 }
 
 func newAgent(d *donor) *agent {
-	validators := len(d.Genesis.Validators)
+	validators := d.room()
 	return &agent{
 		donor:   d,
 		asks:    rate.NewLimiter(rate.Every(askEvery/2), 1),
@@ -143,7 +143,7 @@ func (a *agent) onAttestations(from unit.Validator, m *attestations) {
 		return
 	}
 	a.awaited[from] = false
-	key := a.Genesis.Validators[from].Node()
+	key := a.seats()[from].Node()
 	a.heard[from] = slices.DeleteFunc(*m, func(x attestation) bool {
 		return !signature.Verify(key, x.signed(a.Genesis.ChainID), x.Signature)
 	})
@@ -162,8 +162,9 @@ func (a *agent) certify(w *want) (all []certified) {
 	}
 	a.heard[a.Self] = a.attestations()
 	for _, own := range a.heard[a.Self] {
-		c, power := a.heard.certificate(own.checkpoint, a.Genesis.Validators)
-		if power >= a.Genesis.Validators.OneHonest() {
+		validators := a.termsAt(own.Height).Validators
+		c, power := a.heard.certificate(own.checkpoint, validators)
+		if power >= validators.OneHonest() {
 			all = append(all, c)
 		}
 	}
@@ -199,7 +200,7 @@ func (s signatures) of(v unit.Validator, c checkpoint) (_ signature.Signature, s
 // certificate is all the signatures of one checkpoint, and the power behind them.
 func (s signatures) certificate(c checkpoint, validators genesis.Validators) (all certified, power int64) {
 	all.checkpoint = c
-	for v := range unit.Validator(len(s)) {
+	for v := range unit.Validator(len(validators)) {
 		if sig, signed := s.of(v, c); signed {
 			all.Signers = append(all.Signers, block.Endorsement{Validator: v, Signature: sig})
 			power += validators[v].Power
@@ -250,7 +251,7 @@ func (s *ObserverSeeker) onCertified(from int, msg []byte) {
 	}
 	o := new(offer)
 	for _, c := range all {
-		if c.valid(s.seeker.Genesis) {
+		if c.valid(s.seeker.termsAt(c.Height)) {
 			o.Checkpoints = append(o.Checkpoints, c.checkpoint)
 		}
 	}

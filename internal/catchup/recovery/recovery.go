@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -32,6 +33,7 @@ import (
 // Config connects a Service.
 type Config struct {
 	Genesis *genesis.Genesis
+	Seats   *seating.Record // nil if they are those of the genesis
 	Self    unit.Validator
 	Key     ed25519.PrivateKey
 	// Chunks hold orders, so they travel with the orders. All else is control.

@@ -34,7 +34,7 @@ func (w word) holdsFor(root unit.Hash) bool {
 }
 
 func newResets(cfg Config) *resets {
-	return &resets{cfg: cfg, latest: make([]word, len(cfg.Genesis.Validators))}
+	return &resets{cfg: cfg, latest: make([]word, cfg.room())}
 }
 
 // sign gives this validator's word for a ledger. The word lapses once a block has changed that ledger.
@@ -60,7 +60,7 @@ func (r *resets) repeat(state *ledger.State) {
 
 func (r *resets) onBookless(from unit.Validator, m *bookless) {
 	g := r.cfg.Genesis
-	if signature.Verify(g.Validators[from].Node(), block.ResetMessage(g.ChainID, m.Ledger), m.Signature) {
+	if signature.Verify(r.cfg.seats()[from].Node(), block.ResetMessage(g.ChainID, m.Ledger), m.Signature) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.latest[from] = word{*m, time.Now()}
@@ -71,7 +71,7 @@ func (r *resets) onBookless(from unit.Validator, m *bookless) {
 func (r *resets) othersWant(root unit.Hash) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	validators := r.cfg.Genesis.Validators
+	validators := r.cfg.seats()
 	var power int64
 	for v, m := range r.latest {
 		if v != int(r.cfg.Self) && m.holdsFor(root) {
@@ -86,11 +86,11 @@ func (r *resets) othersWant(root unit.Hash) bool {
 func (r *resets) ResetBlock() *block.Block {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	head, validators := r.cfg.Head.Load(), r.cfg.Genesis.Validators
+	head, validators := r.cfg.Head.Load(), r.cfg.seats()
 	var certificate block.Certificate
 	var power int64
 	for v, m := range r.latest {
-		if m.holdsFor(head.State.Root()) {
+		if m.holdsFor(head.State.Root()) && validators[v].Power > 0 {
 			certificate = append(certificate, block.Endorsement{Validator: unit.Validator(v), Signature: m.Signature})
 			power += validators[v].Power
 		}

@@ -38,7 +38,7 @@ type seeker struct {
 }
 
 func newSeeker(cfg Config, resets *resets) *seeker {
-	return &seeker{finder: newFinder(cfg, mesh.KindGet), certified: newCertifiedOffers(cfg.Genesis), resets: resets}
+	return &seeker{finder: newFinder(cfg, mesh.KindGet), certified: newCertifiedOffers(cfg), resets: resets}
 }
 
 // A rest is the time after a checkpoint in which its book is not given up for lagging.
@@ -124,7 +124,7 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 func (s *seeker) tryCheckpoint(ctx context.Context, offers survey) bool {
 	heard := s.agent.signatures()
 	if best, donors := offers.signedIn(heard).best(s.Replica.CanAdopt); donors != nil {
-		signed, _ := heard.certificate(best, s.Genesis.Validators)
+		signed, _ := heard.certificate(best, s.termsAt(best.Height).Validators)
 		s.adopt(ctx, &signed, donors)
 		return true
 	}
@@ -158,7 +158,7 @@ func (s *seeker) repeatConsent() {
 func (s *seeker) ask() {
 	s.agent.expectAnswers()
 	w := want{s.Replica.AdoptsFrom()}
-	for v := range s.Genesis.Validators {
+	for v := range s.seats() {
 		if time.Since(s.Orders.LastHeard(v)) < offerLife {
 			s.Control.Send(v, mesh.KindWant, w.Append(nil))
 		}

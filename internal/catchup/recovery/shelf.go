@@ -45,7 +45,7 @@ type shelf struct {
 
 func newShelf(cfg Config, chunkKind mesh.Kind) *shelf {
 	s := &shelf{Config: cfg, chunkKind: chunkKind, keeps: keptCheckpoints}
-	for range cfg.Genesis.Validators {
+	for range cfg.room() {
 		s.gets = append(s.gets, rate.NewLimiter(chunksPerSecond, chunkBurst))
 	}
 	return s

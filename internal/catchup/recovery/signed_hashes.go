@@ -43,14 +43,15 @@ func (m *signedHashes) signed(chainID string) []byte {
 }
 
 // answers reports whether m is some validator's own answer to that question, and holds nothing longer than a hash.
-func (m *signedHashes) answers(question getPage, g *genesis.Genesis) bool {
+func (m *signedHashes) answers(question getPage, cfg Config) bool {
 	for _, hash := range m.Hashes {
 		if len(hash) > len(unit.Hash{}) {
 			return false
 		}
 	}
-	return m.Question == question && int(m.Signer.Validator) < len(g.Validators) &&
-		signature.Verify(g.Validators[m.Signer.Validator].Node(), m.signed(g.ChainID), m.Signer.Signature)
+	seats := cfg.seats()
+	return m.Question == question && int(m.Signer.Validator) < len(seats) &&
+		signature.Verify(seats[m.Signer.Validator].Node(), m.signed(cfg.Genesis.ChainID), m.Signer.Signature)
 }
 
 // gathered is the answers of several validators to one question.
@@ -68,8 +69,8 @@ type hashAgent struct {
 }
 
 func newHashAgent(p *pager) *hashAgent {
-	a := &hashAgent{pager: p, signsFrom: make([]time.Time, len(p.Genesis.Validators)), turn: make(chan struct{}, 1)}
-	for range p.Genesis.Validators {
+	a := &hashAgent{pager: p, signsFrom: make([]time.Time, p.room()), turn: make(chan struct{}, 1)}
+	for range p.room() {
 		a.heard = append(a.heard, make(chan *signedHashes, 2)) // There is room behind a late answer to the last question.
 	}
 	p.Control.Handle(mesh.KindGetHashes, mesh.Decoded(a.onGetHashes))
@@ -99,7 +100,7 @@ func (a *hashAgent) sign(asker unit.Validator, g *getPage) *signedHashes {
 	}
 	m := &signedHashes{Question: *g, Hashes: pageOf(a.archive, a.txs, g)}
 	m.Signer = block.Endorsement{Validator: a.Self, Signature: signature.Sign(a.Key, m.signed(a.Genesis.ChainID))}
-	a.signsFrom[asker] = began.Add(max(pageGap/2, 2*time.Duration(len(a.signsFrom))*time.Since(began)))
+	a.signsFrom[asker] = began.Add(max(pageGap/2, 2*time.Duration(a.seats().Sitting())*time.Since(began)))
 	return m
 }
 
@@ -114,7 +115,7 @@ func (a *hashAgent) gather(ctx context.Context, g *getPage) (all gathered) {
 		return nil
 	}
 	var awaited []chan *signedHashes
-	for v, heard := range a.heard {
+	for v, heard := range a.heard[:len(a.seats())] {
 		for len(heard) > 0 {
 			<-heard
 		}
@@ -148,7 +149,7 @@ func (a *hashAgent) await(ctx context.Context, heard chan *signedHashes, g *getP
 			}
 			m = <-heard
 		}
-		if m.answers(*g, a.Genesis) {
+		if m.answers(*g, a.Config) {
 			return m
 		}
 	}
@@ -193,7 +194,7 @@ func (b *Backfill) askValidators(ctx context.Context, s *search, upstream unit.V
 	case <-ctx.Done():
 	}
 	for _, m := range all {
-		if !m.answers(g, b.Genesis) {
+		if !m.answers(g, b.Config) {
 			return
 		}
 		for i, hash := range m.Hashes[:min(uint64(len(m.Hashes)), g.To-g.From+1)] {

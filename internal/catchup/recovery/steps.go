@@ -90,7 +90,7 @@ func (c Config) writeSteps(w io.Writer, from, to unit.Height) error {
 // takeSteps reads what writeSteps wrote, and keeps each step that this validator lacks, if its block's record proves it.
 // Before each section it tells expect how large that may be.
 func (r *copyReader) takeSteps(from, to unit.Height, expect func(bytes int64)) error {
-	limit := maxStepBytes(len(r.cfg.Genesis.Validators))
+	limit := maxStepBytes(len(r.cfg.seats()))
 	for range maxCopyBlocks*r.cfg.Genesis.Rules.Pace() + 1 {
 		expect(limit)
 		section, err := readSection(r.from, limit)

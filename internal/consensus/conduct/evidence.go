@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -55,7 +56,7 @@ func openEvidence(disk vfs.FS, dir string, validators int, logger *slog.Logger) 
 	if err := errors.Join(disk.MkdirAll(dir, 0o700), durable.SyncDirOn(disk, filepath.Dir(dir))); err != nil {
 		return nil, err
 	}
-	e := &Evidence{disk: disk, dir: dir, logger: logger, unsaved: make(chan *Lie, validators*int(kinds)), charges: map[heading]*Charge{}}
+	e := &Evidence{disk: disk, dir: dir, logger: logger, unsaved: make(chan *Lie, genesis.MaxValidators*int(kinds)), charges: map[heading]*Charge{}}
 	for v := range unit.Validator(validators) {
 		for kind := range kinds {
 			if lie, err := e.Proof(v, kind); err == nil {

@@ -42,7 +42,7 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	at := position{req.Height, round}
 	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
-	able := a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
+	able := !a.engine.isOver.Load() && a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
 	if !able || a.engine.lacksLockedBlock(at) || a.engine.leavesTurn(at) {
 		a.engine.signer.declined.Store(&at)
 		return &abci.ResponsePrepareProposal{}, nil
@@ -104,7 +104,11 @@ func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBloc
 	if err != nil {
 		return nil, a.engine.abort(fmt.Errorf("applying block %d: %w", req.Height, err))
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(len(req.Txs)), AppHash: appHash}, nil
+	return a.engine.resultOf(req.Height, len(req.Txs), appHash), nil
+}
+
+func (e *Engine) resultOf(height int64, txs int, appHash []byte) *abci.ResponseFinalizeBlock {
+	return &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(txs), AppHash: appHash, ValidatorUpdates: e.commits.seating.updatesIn(height)}
 }
 
 func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err error) {
@@ -119,6 +123,7 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	}
 	if !e.replaying() {
 		e.echo(votingStep{position{req.Height, d.Round}, cmtproto.PrecommitType})
+		e.isOver.Store(e.commits.seating.from(req.Height+1) != e.from)
 		e.schedule.reach(position{height: req.Height + 1})
 		e.poll.reach(req.Height + 1)
 	}
@@ -148,6 +153,9 @@ func (a *abciApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCo
 	retainHeight, err := a.engine.prune()
 	if err != nil {
 		return nil, a.engine.abort(fmt.Errorf("pruning: %w", err))
+	}
+	if a.engine.isOver.Load() {
+		close(a.engine.ended)
 	}
 	return &abci.ResponseCommit{RetainHeight: retainHeight}, nil
 }

@@ -15,12 +15,13 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A RotaConfig has proposers and timeouts follow from the committed blocks. It must be the same on every validator.
 type RotaConfig struct {
-	Network rota.Network
+	Network rota.Network // the founders'
 	// From is the first height that has a rota, and at least 1.
 	From int64
 	// Ledger describes the app's state after the last block that it has applied or adopted.
@@ -35,13 +36,27 @@ func splitAppHash(appHash []byte) (root, encodedRota []byte) {
 	return appHash[:size:size], appHash[size:]
 }
 
-// decode returns the rota of a height that has one, given the app's hash before that height.
-func (c *RotaConfig) decode(height int64, appHash []byte) (*rota.Rota, error) {
+// decodeRota returns the rota of a height that has one, given the app's hash before that height.
+func (e *Engine) decodeRota(height int64, appHash []byte) (*rota.Rota, error) {
+	c := e.cfg.Rota
 	if height == c.From {
 		return rota.First(c.Network, unit.Height(height)), nil
 	}
 	_, encoded := splitAppHash(appHash)
-	return rota.Decode(c.Network, unit.Height(height), encoded)
+	network := c.Network
+	if e.cfg.seating().from(height) > 1 {
+		terms := e.cfg.Charters().TermsAt(unit.Height(height))
+		network.Validators, network.Draw = terms.Validators, terms.Turns()
+	}
+	return rota.Decode(network, unit.Height(height), encoded)
+}
+
+// seatsAt are those of the rota of a height.
+func (e *Engine) seatsAt(height int64) genesis.Validators {
+	if e.cfg.Charters == nil {
+		return e.cfg.Rota.Network.Validators
+	}
+	return e.cfg.Charters().TermsAt(unit.Height(height)).Validators
 }
 
 // appHashAfter returns the app's hash after a block with so many txs, and the rota in that hash, if any.
@@ -51,12 +66,12 @@ func (e *Engine) appHashAfter(header *types.Header, txs int, root [32]byte) ([]b
 	if !c.covers(header.Height) {
 		return root[:], nil, nil
 	}
-	before, err := c.decode(header.Height, header.AppHash)
+	before, err := e.decodeRota(header.Height, header.AppHash)
 	if err != nil {
 		return nil, nil, err
 	}
 	next := before.After(rota.Block{
-		Height: unit.Height(header.Height), Maker: e.roster.index(header.ProposerAddress),
+		Height: unit.Height(header.Height), Maker: e.commits.at(header.Height).roster.index(header.ProposerAddress),
 		Time: unit.TimeOf(header.Time), IsEmpty: txs == 0, Ledger: c.Ledger(),
 	})
 	return next.Append(root[:]), next, nil
@@ -89,7 +104,7 @@ func (e *Engine) openSchedule(state sm.State) error {
 		return nil
 	}
 	height := max(state.LastBlockHeight+1, e.cfg.Rota.From)
-	r, err := e.cfg.Rota.decode(height, state.AppHash)
+	r, err := e.decodeRota(height, state.AppHash)
 	e.schedule.follow(height, r)
 	return err
 }

@@ -16,6 +16,9 @@ import (
 // onTimeoutWanted receives every timeout that CometBFT wants to set. Since each round begins with one, they also
 // tell the schedule where consensus is.
 func (e *Engine) onTimeoutWanted(timeout comet.Timeout) {
+	if e.isOver.Load() {
+		return // CometBFT then never begins the next height.
+	}
 	at := position{timeout.Height, timeout.Round}
 	e.schedule.reach(at)
 	e.direct.noteRound(at, time.Now())
@@ -39,6 +42,9 @@ func (e *Engine) onTimeoutWanted(timeout comet.Timeout) {
 
 // onIdle is called from the consensus goroutine between messages.
 func (e *Engine) onIdle() {
+	if e.isOver.Load() {
+		return
+	}
 	// If a height's block is already waiting, CometBFT goes straight to the prevote, and beginRound is not called.
 	// A peer that restarts must still be told that this height is open, or it would never be cleared to vote in it.
 	round := comet.RoundState(e.state)
@@ -135,9 +141,19 @@ type votingReactor struct {
 	engine *Engine
 }
 
+func (r *votingReactor) AddPeer(peer p2p.Peer) {
+	if r.engine.votesWith(peer) {
+		r.Reactor.AddPeer(peer)
+	}
+}
+
 func (r *votingReactor) Receive(m p2p.Envelope) {
 	e := r.engine
-	e.seen.note(e.indexes[m.Src.ID()], m, e.schedule.proposer)
+	from, votes := e.indexes[m.Src.ID()]
+	if !votes {
+		return
+	}
+	e.seen.note(from, m, e.schedule.proposer)
 	comet.MendFirstStep(m)
 	r.Reactor.Receive(m)
 }

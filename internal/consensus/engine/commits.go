@@ -4,32 +4,39 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 )
 
 // Commits checks that the validators decided a block. It needs no running engine, so an observer uses it too.
 // It is safe for concurrent use, and on hostile bytes.
 type Commits struct {
-	chainID    string
-	validators *types.ValidatorSet
-	roster     roster
+	chainID string
+	seating seating
+	*bench           // the founders'
+	later   sync.Map // of *bench, by first height
 }
 
 // NewCommits trusts the validators of a genesis.
 func NewCommits(chainID string, validators []Validator) *Commits {
-	members := make([]*types.Validator, len(validators))
-	for i, v := range validators {
-		members[i] = types.NewValidator(cmted25519.PubKey(v.PubKey), v.Power)
-	}
-	set := comet.SharedSet(types.NewValidatorSet(members))
-	return &Commits{chainID: chainID, validators: set, roster: newRoster(validators)}
+	return newCommits(chainID, seating{founders: validators})
+}
+
+// CommitsUnder judges each commit by the validators that the charters give for its height.
+func CommitsUnder(charters func() charter.History) *Commits {
+	g := charters().Terms(charter.OfGenesis)
+	return newCommits(g.ChainID, seating{ValidatorsOf(g.Validators), charters})
+}
+
+func newCommits(chainID string, s seating) *Commits {
+	return &Commits{chainID: chainID, seating: s, bench: newBench(1, s.founders)}
 }
 
 // Verify checks the Commit of a Decided that a peer supplied. It returns the
@@ -63,7 +70,7 @@ func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
 	if !bytes.Equal(types.ToTxs(txs).Hash(), signed.DataHash) {
 		return Proven{}, errors.New("its commit is for other transactions")
 	}
-	voted, err := sm.MedianTime(signed.Commit, c.validators)
+	voted, err := sm.MedianTime(signed.Commit, c.at(signed.Height).validators)
 	if err != nil {
 		return Proven{}, err
 	}
@@ -80,7 +87,7 @@ func isInherited(voted, blockTime time.Time) bool {
 }
 
 func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err error) {
-	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(c.validators.Size()) {
+	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(c.seating.count()) {
 		return signed, errors.New("an oversized signed header") // Decoding it could take forty times its size.
 	}
 	var encoded cmtproto.SignedHeader
@@ -98,18 +105,18 @@ func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err err
 	return signed, signed.ValidateBasic(c.chainID)
 }
 
-// checkCommit verifies that a quorum precommitted a block. Since the validators
-// never change, it needs no other block.
+// checkCommit verifies that a quorum precommitted a block. It needs no other block.
 func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, err error) {
 	err = comet.Catch(func() error {
 		if commit, err = types.CommitFromProto(encoded); err != nil {
 			return err
 		}
-		if err := c.validators.VerifyCommit(c.chainID, commit.BlockID, commit.Height, commit); err != nil {
+		validators := c.at(commit.Height).validators
+		if err := validators.VerifyCommit(c.chainID, commit.BlockID, commit.Height, commit); err != nil {
 			return err
 		}
 		for i, sig := range commit.Signatures { // the signatures do not cover these
-			if sig.BlockIDFlag != types.BlockIDFlagAbsent && !slices.Equal(sig.ValidatorAddress, c.validators.Validators[i].Address) {
+			if sig.BlockIDFlag != types.BlockIDFlagAbsent && !slices.Equal(sig.ValidatorAddress, validators.Validators[i].Address) {
 				return errors.New("a signature names the wrong validator")
 			}
 		}
@@ -120,20 +127,22 @@ func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, e
 
 // isPolka reports whether the signatures in the form of a commit are a quorum's prevotes for its block.
 func (c *Commits) isPolka(encoded *cmtproto.Commit) bool {
+	validators := c.at(encoded.GetHeight()).validators
 	var power int64
 	for _, vote := range c.validPrevotes(encoded) {
-		power += c.validators.Validators[vote.ValidatorIndex].VotingPower
+		power += validators.Validators[vote.ValidatorIndex].VotingPower
 	}
-	return 3*power > 2*c.validators.TotalVotingPower()
+	return 3*power > 2*validators.TotalVotingPower()
 }
 
 // validPrevotes returns those of the signatures in the form of a commit that are true prevotes for its block.
 func (c *Commits) validPrevotes(encoded *cmtproto.Commit) (votes []*cmtproto.Vote) {
+	validators := c.at(encoded.GetHeight()).validators
 	polka, err := types.CommitFromProto(encoded)
-	if err != nil || !polka.BlockID.IsComplete() || polka.Size() != c.validators.Size() {
+	if err != nil || !polka.BlockID.IsComplete() || polka.Size() != validators.Size() {
 		return nil
 	}
-	for i, validator := range c.validators.Validators {
+	for i, validator := range validators.Validators {
 		if polka.Signatures[i].BlockIDFlag != types.BlockIDFlagCommit {
 			continue
 		}
@@ -152,7 +161,7 @@ func (c *Commits) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, e
 	return Decided{
 		Height:   uint64(header.Height),
 		Round:    header.Commit.Round,
-		Proposer: c.roster.index(header.ProposerAddress),
+		Proposer: c.at(header.Height).roster.index(header.ProposerAddress),
 		Time:     header.Time,
 		Txs:      txs,
 		Commit:   signed,

@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 )
 
 // Defaults for the fields of Config that may be left zero.
@@ -36,7 +37,7 @@ const (
 	blockBytesLimit = 96 << 20
 )
 
-// A Validator is a member of the fixed validator set.
+// A Validator is one seat. One that has retired, or is yet to be seated, has no power.
 type Validator struct {
 	PubKey ed25519.PublicKey
 	Power  int64
@@ -64,9 +65,14 @@ type Config struct {
 	ChainID     string
 	Upgrade     [32]byte // the hash of upgrade.json; peers that name another are refused
 	GenesisTime time.Time
-	Validators  []Validator        // in genesis order, which numbers them
+	Validators  []Validator        // the founders, in genesis order, which numbers them
 	Key         ed25519.PrivateKey // authenticates connections
 	Listen      string             // host:port
+
+	// Charters, if set, has every change of seats that is known. That includes all in the blocks that the app has applied.
+	// The engine then stops at a change, and needs a Succession to go on.
+	Charters func() charter.History
+	contacts *contacts
 
 	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.
 	Record string
@@ -82,7 +88,7 @@ type Config struct {
 	Remote       RemoteSigner
 	ConsensusKey ed25519.PrivateKey
 
-	// Peers lists every other validator. Of each pair, the one with the lower index dials.
+	// Peers lists every other validator, and any other seats that may fetch blocks. Of each pair, the one with the lower index dials.
 	Peers []Peer
 
 	// ProposeTimeout is the timeout of round 0 at a height that has no rota, and otherwise its limit.
@@ -125,7 +131,7 @@ type Config struct {
 	// before ctx ends. It is called from several goroutines, also with a ctx that has ended. See backing.go.
 	Backs func(ctx context.Context, txs [][]byte) bool
 	// Saves, if set, is like Backs, but reports whether the data that a block names is safe on disk.
-	// TwoHonest is the power whose prevotes show that instead. See saved.go.
+	// TwoHonest is the power whose prevotes show that instead, while the founders sit. See saved.go.
 	Saves     func(ctx context.Context, txs [][]byte) bool
 	TwoHonest int64
 	// Premature, if set, reports that a block is dated too far ahead of this validator's clock. It is called from
@@ -193,21 +199,22 @@ func (c Config) check() (self int, err error) {
 		return 0, err
 	}
 	public := c.Key.Public().(ed25519.PublicKey)
-	self = slices.IndexFunc(c.Validators, func(v Validator) bool { return bytes.Equal(v.nodeKey(), public) })
+	seats := c.seating().at(1)
+	self = slices.IndexFunc(seats, func(v Validator) bool { return bytes.Equal(v.nodeKey(), public) })
 	if self < 0 {
 		return 0, fmt.Errorf("key %x is not among the validators", public)
 	}
-	if c.Remote == nil && !c.Validators[self].PubKey.Equal(c.ConsensusKey.Public()) {
+	if c.Remote == nil && !seats[self].PubKey.Equal(c.ConsensusKey.Public()) {
 		return 0, fmt.Errorf("there is neither a remote signer nor the consensus key of validator %d", self)
 	}
 	listed := map[int]bool{self: true}
 	for _, p := range c.Peers {
-		if p.Index < 0 || p.Index >= len(c.Validators) || listed[p.Index] {
+		if p.Index < 0 || p.Index >= len(seats) || listed[p.Index] {
 			return 0, fmt.Errorf("peer %d is unknown, repeated or this validator itself", p.Index)
 		}
 		listed[p.Index] = true
 	}
-	if len(listed) != len(c.Validators) {
+	if c.Charters == nil && len(listed) != len(c.Validators) {
 		return 0, fmt.Errorf("%d of the %d other validators are listed as peers", len(c.Peers), len(c.Validators)-1)
 	}
 	return self, nil
@@ -239,17 +246,21 @@ func checkTurns(turns []int, validators int) error {
 }
 
 func (c Config) peerPowers(self int) signguard.PeerPowers {
-	powers := make([]int64, len(c.Validators))
+	powers := make([]int64, c.ownContacts().room)
 	for i, v := range c.Validators {
 		powers[i] = v.Power
 	}
 	return signguard.NewPeerPowers(powers, self)
 }
 
-// wireBlockBytes is the size limit of a whole block, as CometBFT counts it.
+// wireBlockBytes is the size limit of a whole block, as CometBFT counts it. Every header commits to it, so it goes by the founders.
 func (c Config) wireBlockBytes() int64 {
+	founders := len(c.Validators)
+	if c.Charters != nil {
+		founders = len(c.Charters().Terms(charter.OfGenesis).Validators)
+	}
 	return c.MaxBlockBytes + framingBytes + intake.MaxEvidenceBytes +
-		types.MaxOverheadForBlock + types.MaxHeaderBytes + types.MaxCommitBytes(len(c.Validators))
+		types.MaxOverheadForBlock + types.MaxHeaderBytes + types.MaxCommitBytes(founders)
 }
 
 func (c Config) genesis() (*types.GenesisDoc, error) {
@@ -293,7 +304,9 @@ type roster map[string]int
 func newRoster(validators []Validator) roster {
 	r := make(roster, len(validators))
 	for i, v := range validators {
-		r[string(cmted25519.PubKey(v.PubKey).Address())] = i
+		if v.Power > 0 {
+			r[string(cmted25519.PubKey(v.PubKey).Address())] = i
+		}
 	}
 	return r
 }

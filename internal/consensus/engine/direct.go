@@ -89,7 +89,7 @@ func (l *link) send(e p2p.Envelope) {
 }
 
 func newDirect(e *Engine) *direct {
-	d := &direct{Reactor: e.reactor, engine: e, indexes: e.cfg.peerIndexes(), links: make([]link, len(e.cfg.Validators))}
+	d := &direct{Reactor: e.reactor, engine: e, indexes: e.cfg.voterIndexes(e.self), links: make([]link, len(e.cfg.Validators))}
 	for i := range d.links {
 		d.links[i].inbox = inbox{maxMessages: maxHeldVotes + d.maxEarlyVotes() + d.maxParts(), maxBytes: int(e.cfg.wireBlockBytes()) * 5 / 4}
 	}
@@ -133,6 +133,13 @@ func (d *direct) AddPeer(peer p2p.Peer) {
 	l := &d.links[d.indexes[peer.ID()]]
 	l.peer.Store(&peer)
 	d.greet(l)
+	if time.Since(d.engine.succeeded) < reunionTime {
+		for _, vote := range d.engine.seen.lastSent() {
+			if vote != nil {
+				l.send(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote}})
+			}
+		}
+	}
 }
 
 func (d *direct) Receive(e p2p.Envelope) {
@@ -175,9 +182,9 @@ func (d *direct) deliver(e p2p.Envelope) {
 }
 
 // open is the newest position whose messages CometBFT will take. It takes none
-// until it has replayed its log.
+// until it has replayed its log, or after its validators' last block.
 func (d *direct) open() position {
-	if !d.engine.running.Load() {
+	if !d.engine.running.Load() || d.engine.isOver.Load() {
 		return position{}
 	}
 	return d.engine.schedule.position()

@@ -27,20 +27,20 @@ func (e *Engine) echo(step votingStep) {
 // needsEveryVoter reports whether a quarter of the validators are mute, so that a quorum needs nearly all the others.
 func (e *Engine) needsEveryVoter() bool {
 	mutes := 0
-	for v := range e.addresses {
+	for _, v := range e.direct.indexes {
 		if e.isMute(v) {
 			mutes++
 		}
 	}
-	return 4*mutes >= len(e.addresses)
+	return 4*mutes >= len(e.direct.indexes)+1
 }
 
 // neighbour is the next voter of this validator's region, or else the next of any region.
 func (e *Engine) neighbour() int {
-	validators, neighbour := e.cfg.Rota.Network.Validators, e.self
+	validators, neighbour := e.seatsAt(e.from), e.self
 	for offset := 1; offset < len(validators); offset++ {
 		switch v := (e.self + offset) % len(validators); {
-		case e.isMute(v):
+		case validators[v].Power == 0 || e.isMute(v):
 		case validators[v].Region == validators[e.self].Region:
 			return v
 		case neighbour == e.self:

@@ -1,4 +1,4 @@
-// Package engine orders blocks among a fixed set of validators. It is the only
+// Package engine orders blocks among the validators. It is the only
 // part of a validator that knows CometBFT, and it knows nothing of trading.
 //
 // CometBFT's state machine, write-ahead log, block store and transport are used
@@ -20,7 +20,8 @@
 //
 // All that relies on CometBFT's behaviour beyond its documentation is in package comet.
 //
-// Validators are numbered from 0 in genesis order.
+// Validators are numbered from 0 in genesis order, and then as decrees add them. An Engine runs among one
+// set of them, and a Succession (succession.go) passes the chain from one to the next.
 package engine
 
 import (
@@ -32,7 +33,6 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
@@ -118,6 +118,16 @@ type Engine struct {
 	reactor    *consensus.Reactor
 	direct     *direct
 
+	peers   *p2p.Switch
+	dialled map[int]bool // the seats that keepDialling has been started for
+
+	// See succession.go.
+	from        int64         // the first height of its validators
+	isOver      atomic.Bool   // their last block is being applied, or has been
+	ended       chan struct{} // closed once it has been
+	succeeded   time.Time     // when it took over from another engine, or zero
+	closeStores func() error  // nil in such a one
+
 	withheldPrevote atomic.Pointer[position]   // the last prevote that was not signed when CometBFT asked for it
 	step            atomic.Pointer[votingStep] // see lostvotes.go
 
@@ -132,18 +142,20 @@ type Engine struct {
 
 // Start brings app up to the last stored block and joins the network.
 func Start(cfg Config, app App) (*Engine, error) {
-	cfg = cfg.withDefaults()
+	return launch(cfg.withDefaults(), func(e *Engine) error { return e.start(app) })
+}
+
+func launch(cfg Config, start func(*Engine) error) (*Engine, error) {
 	self, err := cfg.check()
 	if err != nil {
 		return nil, fmt.Errorf("consensus config: %w", err)
 	}
-	e := &Engine{cfg: cfg, self: self, roster: newRoster(cfg.Validators), indexes: cfg.peerIndexes(), failed: make(chan error, 1), dead: make(chan struct{})}
-	for _, v := range cfg.Validators {
-		e.addresses = append(e.addresses, cmted25519.PubKey(v.PubKey).Address())
+	e := &Engine{
+		cfg: cfg, self: self, commits: newCommits(cfg.ChainID, cfg.seating()), meter: newMeter(),
+		failed: make(chan error, 1), dead: make(chan struct{}), ended: make(chan struct{}),
 	}
-	e.commits = NewCommits(cfg.ChainID, cfg.Validators)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	if err := comet.Catch(func() error { return e.start(app) }); err != nil {
+	if err := comet.Catch(func() error { return start(e) }); err != nil {
 		select {
 		case cause := <-e.failed: // CometBFT keeps only the text of the app's error, and callers must tell damage.
 			err = cause
@@ -159,7 +171,7 @@ func (e *Engine) start(app App) (err error) {
 	if e.stores, err = storage.Open(e.cfg.Dir, e.cfg.Logger, e.fail); err != nil {
 		return err
 	}
-	e.onStop(e.stores.Close)
+	e.closeStores = sync.OnceValue(e.stores.Close)
 	if e.candidates, err = openCandidates(e.stores.DB()); err != nil {
 		return err
 	}
@@ -167,15 +179,32 @@ func (e *Engine) start(app App) (err error) {
 	if err != nil {
 		return err
 	}
-	conns := proxy.NewAppConns(proxy.NewLocalClientCreator(&abciApp{engine: e, app: app}), proxy.NopMetrics())
-	if err := conns.Start(); err != nil {
+	conns, err := e.connectApp(app)
+	if err != nil {
 		return err
 	}
-	e.onStop(conns.Stop)
 	state, err := e.replay(conns, app)
 	if err != nil {
 		return err
 	}
+	e.takeSeats(state.LastBlockHeight + 1)
+	if err := e.assemble(state, conns); err != nil {
+		return err
+	}
+	return e.join(state)
+}
+
+func (e *Engine) connectApp(app App) (proxy.AppConns, error) {
+	conns := proxy.NewAppConns(proxy.NewLocalClientCreator(&abciApp{engine: e, app: app}), proxy.NopMetrics())
+	if err := conns.Start(); err != nil {
+		return nil, err
+	}
+	e.onStop(conns.Stop)
+	return conns, nil
+}
+
+// assemble builds consensus and the parts around it, for the height after a state.
+func (e *Engine) assemble(state sm.State, conns proxy.AppConns) error {
 	if err := e.openSchedule(state); err != nil {
 		return err
 	}
@@ -195,10 +224,7 @@ func (e *Engine) start(app App) (err error) {
 	comet.InterceptTimeouts(e.state, comet.TimeoutHooks{Wanted: e.onTimeoutWanted, Idle: e.onIdle})
 	e.state.SetLogger(e.logger())
 	e.state.SetPrivValidator(e.signer)
-	if err := e.prepareLog(state.LastBlockHeight + 1); err != nil {
-		return err
-	}
-	return e.join(state)
+	return e.prepareLog(state.LastBlockHeight + 1)
 }
 
 // join connects to the peers and starts consensus, at whatever height the disk has.
@@ -215,7 +241,6 @@ func (e *Engine) join(state sm.State) error {
 	if e.cfg.Tap != nil {
 		voting.Reactor = e.cfg.Tap(voting.Reactor)
 	}
-	e.meter = newMeter()
 	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "POLL": e.poll, "FETCH": e.fetcher, "METER": e.meter}); err != nil {
 		return err
 	}
@@ -229,7 +254,7 @@ func (e *Engine) join(state sm.State) error {
 		e.spawn(e.signer.makeUp)
 	}
 	e.spawn(func(ctx context.Context) {
-		if e.begin(state) {
+		if e.awaitReunion(ctx); e.begin(state) {
 			e.fetcher.run(ctx)
 		}
 	})
@@ -265,6 +290,17 @@ func (e *Engine) onStop(undo func() error) { e.undo = append(e.undo, undo) }
 // Stop leaves the network and closes the stores. The app is not called after
 // it returns. It may be called more than once, but not from within the app.
 func (e *Engine) Stop() {
+	e.leave()
+	if e.closeStores == nil {
+		return
+	}
+	if err := e.closeStores(); err != nil {
+		e.cfg.Logger.Warn("closing the consensus data", "err", err)
+	}
+}
+
+// leave is all of Stop but the closing of the stores.
+func (e *Engine) leave() {
 	e.stopOnce.Do(func() {
 		e.cancel()
 		for i := len(e.undo) - 1; i >= 0; i-- {
@@ -308,7 +344,7 @@ func (e *Engine) InTouch() bool { return e.poll.inTouch() }
 // height. After a start it sits out a few heights, unless the chain needs it.
 func (e *Engine) Voting() bool {
 	_, voting := e.poll.standing()
-	return voting && e.signer.ready()
+	return voting && e.sits() && e.signer.ready()
 }
 
 // GoAhead lets a validator that may have forgotten what it signed go on without hearing from every peer. It is an

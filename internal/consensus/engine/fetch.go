@@ -33,10 +33,10 @@ const (
 type fetcher struct {
 	p2p.BaseReactor
 	fetcherNeeds
-	cfg     Config
-	indexes map[p2p.ID]int
-	wake    chan struct{}
-	owed    []chan *getBlock // by validator: the blocks that it has asked of us
+	cfg      Config
+	contacts *contacts
+	wake     chan struct{}
+	owed     []chan *getBlock // by validator: the blocks that it has asked of us
 
 	mu     sync.Mutex
 	wanted map[int64]*wanted
@@ -88,17 +88,18 @@ const (
 )
 
 func newFetcher(cfg Config, needs fetcherNeeds) *fetcher {
+	contacts := cfg.ownContacts()
 	f := &fetcher{
 		fetcherNeeds: needs,
 		cfg:          cfg,
-		indexes:      cfg.peerIndexes(),
+		contacts:     contacts,
 		wake:         make(chan struct{}, 1),
-		owed:         make([]chan *getBlock, len(cfg.Validators)),
+		owed:         make([]chan *getBlock, contacts.room),
 		wanted:       map[int64]*wanted{},
-		record:       make([]reliability, len(cfg.Validators)),
+		record:       make([]reliability, contacts.room),
 	}
-	for _, p := range cfg.Peers {
-		f.owed[p.Index] = make(chan *getBlock, 2*fetchWindow)
+	for v := range f.owed {
+		f.owed[v] = make(chan *getBlock, 2*fetchWindow)
 	}
 	f.BaseReactor = *p2p.NewBaseReactor("fetcher", f)
 	return f
@@ -106,18 +107,19 @@ func newFetcher(cfg Config, needs fetcherNeeds) *fetcher {
 
 func (f *fetcher) GetChannels() []*p2p.ChannelDescriptor {
 	cfg := f.cfg
-	blockBytes := cfg.wireBlockBytes() + types.MaxCommitBytes(len(cfg.Validators)) + maxSignedBytes
+	blockBytes := cfg.wireBlockBytes() + types.MaxCommitBytes(f.contacts.room) + maxSignedBytes
 	return []*p2p.ChannelDescriptor{channel(getBlockChannel, 5, 2*fetchWindow, maxSignedBytes), channel(blockChannel, 1, 1, int(blockBytes))}
 }
 
 // AddPeer serves the peer's requests, one at a time.
 func (f *fetcher) AddPeer(peer p2p.Peer) {
+	from, known := f.contacts.seatOf(peer.ID())
 	go func() {
-		for {
+		for known {
 			select {
 			case <-peer.Quit():
 				return
-			case get := <-f.owed[f.indexes[peer.ID()]]:
+			case get := <-f.owed[from]:
 				if sent, err := f.load(get); err == nil {
 					peer.Send(pack(blockChannel, sent))
 				}
@@ -127,7 +129,10 @@ func (f *fetcher) AddPeer(peer p2p.Peer) {
 }
 
 func (f *fetcher) Receive(e p2p.Envelope) {
-	from := f.indexes[e.Src.ID()]
+	from, known := f.contacts.seatOf(e.Src.ID())
+	if !known {
+		return
+	}
 	if e.ChannelID == blockChannel {
 		if sent := unpack[sentBlock](e); sent != nil {
 			f.receive(from, sent)
@@ -250,7 +255,7 @@ func (f *fetcher) want(height int64) *wanted {
 // those that have failed while there is any other.
 func (f *fetcher) choose(height int64) (int, p2p.Peer) {
 	_, holders := f.survey(height)
-	peer := func(v int) p2p.Peer { return f.Switch.Peers().Get(f.cfg.peerID(v)) }
+	peer := func(v int) p2p.Peer { return f.Switch.Peers().Get(f.contacts.of(v).id) }
 	if holders = slices.DeleteFunc(holders, func(v int) bool { return peer(v) == nil }); len(holders) == 0 {
 		return 0, nil
 	}
@@ -282,7 +287,7 @@ func (e *Engine) prove(sent *sentBlock) (*proved, error) {
 	if !parts.HasHeader(commit.BlockID.PartSetHeader) {
 		return nil, errors.New("its commit is for other bytes")
 	}
-	block, err := e.rules().Check(commit.Height, parts)
+	block, err := e.rulesOf(e.commits.at(commit.Height)).Check(commit.Height, parts)
 	if err != nil {
 		return nil, err
 	}

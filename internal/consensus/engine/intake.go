@@ -15,10 +15,20 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func (e *Engine) rules() intake.Rules {
-	return intake.Rules{ChainID: e.cfg.ChainID, Validators: e.validators, MaxBlockBytes: e.cfg.wireBlockBytes()}
+	return e.rulesOf(&bench{from: e.from, validators: e.validators})
+}
+
+func (e *Engine) rulesOf(b *bench) intake.Rules {
+	rules := intake.Rules{ChainID: e.cfg.ChainID, Validators: b.validators, MaxBlockBytes: e.cfg.wireBlockBytes()}
+	if b.from > 1 {
+		rules.From, rules.Predecessors = b.from, e.commits.at(b.from-1).validators
+		rules.RetiredSeats = len(e.cfg.Charters().TermsAt(unit.Height(b.from)).Validators) - b.validators.Size()
+	}
+	return rules
 }
 
 func (e *Engine) newBlockIntake() *intake.Blocks {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	sm "github.com/cometbft/cometbft/state"
@@ -57,6 +58,9 @@ func (e *Engine) awaitAhead(ctx context.Context, height int64) (*proved, error) 
 		if e.schedule.position().height >= height {
 			return nil, fmt.Errorf("the blocks before %d have been applied meanwhile", height)
 		}
+		if e.ctx.Err() != nil {
+			return nil, errors.New("the engine has stopped")
+		}
 		if b := e.fetcher.fetchAhead(height); b != nil {
 			return b, nil
 		}
@@ -91,7 +95,7 @@ func (e *Engine) land(first sm.State, app App) error {
 		if err != nil {
 			return err
 		}
-		state := comet.StateAfter(first, b.decided(), appHash)
+		state := e.commits.reseat(comet.StateAfter(first, b.decided(), appHash))
 		if err := e.stores.RestartAt(b.decided(), state); err != nil {
 			return err
 		}
@@ -99,7 +103,7 @@ func (e *Engine) land(first sm.State, app App) error {
 	return e.stores.ForgetLanding()
 }
 
-// Verify is Commits.Verify, for this engine's validators.
+// Verify is Commits.Verify, for this engine's chain.
 func (e *Engine) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
 	return e.commits.Verify(commit)
 }

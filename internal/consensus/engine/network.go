@@ -26,14 +26,18 @@ const (
 
 // peerID is the name by which CometBFT knows a validator's connections.
 func (c Config) peerID(validator int) p2p.ID {
-	return p2p.PubKeyToID(cmted25519.PubKey(c.Validators[validator].nodeKey()))
+	return c.Validators[validator].peerID()
 }
 
-// peerIndexes maps the ID of each configured peer to its index.
-func (c Config) peerIndexes() map[p2p.ID]int {
+func (v Validator) peerID() p2p.ID { return p2p.PubKeyToID(cmted25519.PubKey(v.nodeKey())) }
+
+// voterIndexes maps the ID of each peer with which a validator exchanges votes to its index.
+func (c Config) voterIndexes(self int) map[p2p.ID]int {
 	indexes := make(map[p2p.ID]int, len(c.Peers))
 	for _, p := range c.Peers {
-		indexes[c.peerID(p.Index)] = p.Index
+		if c.Validators[self].Power > 0 && c.Validators[p.Index].Power > 0 {
+			indexes[c.peerID(p.Index)] = p.Index
+		}
 	}
 	return indexes
 }
@@ -59,11 +63,10 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 	}
 	e.onStop(transport.Close)
 
-	peers := e.cfg.peerIndexes()
 	cfg := cmtconfig.DefaultP2PConfig()
-	cfg.AllowDuplicateIP, cfg.MaxNumInboundPeers = true, len(peers)
+	cfg.AllowDuplicateIP, cfg.MaxNumInboundPeers = true, e.cfg.contacts.room
 	sw := p2p.NewSwitch(cfg, transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, p p2p.Peer) error {
-		if _, ok := peers[p.ID()]; !ok {
+		if _, ok := e.cfg.contacts.seatOf(p.ID()); !ok {
 			return errors.New("not a configured peer")
 		}
 		strangers.leave(p)
@@ -78,12 +81,26 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 		return err
 	}
 	e.onStop(sw.Stop)
-	for _, p := range e.cfg.Peers {
-		if p.Index > e.self {
-			go e.keepDialling(sw, p)
+	e.peers, e.dialled = sw, map[int]bool{}
+	e.setPeers(e.cfg.Peers)
+	return nil
+}
+
+// setPeers replaces Config.Peers, and reports whether the engine has room for all of them. Calls must not overlap.
+func (e *Engine) setPeers(peers []Peer) (allFit bool) {
+	allFit = e.cfg.contacts.set(e.commits.seating.at(e.from), peers)
+	for _, p := range peers {
+		if p.Index > e.self && !e.dialled[p.Index] {
+			e.dialled[p.Index] = true
+			go e.keepDialling(e.peers, p.Index)
 		}
 	}
-	return nil
+	for _, peer := range e.peers.Peers().Copy() {
+		if _, known := e.cfg.contacts.seatOf(peer.ID()); !known {
+			e.peers.StopPeerGracefully(peer)
+		}
+	}
+	return allFit
 }
 
 // messagesVersion is that of the engine's own messages. It rises only with a change that cannot be rolled out.
@@ -108,7 +125,7 @@ func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strange
 		ListenAddr:      address.String(),
 		Network:         e.cfg.networkName(),
 		Version:         version.TMCoreSemVer,
-		Moniker:         fmt.Sprint("validator-", e.self),
+		Moniker:         e.moniker(e.self),
 	}
 	for _, reactor := range reactors {
 		for _, channel := range reactor.GetChannels() {
@@ -116,7 +133,7 @@ func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strange
 		}
 	}
 	transport := p2p.NewMultiplexTransport(info, p2p.NodeKey{PrivKey: cmted25519.PrivKey(e.cfg.Key)}, e.cfg.connection())
-	p2p.MultiplexTransportMaxIncomingConnections(len(e.cfg.Peers) + spareConnections)(transport)
+	p2p.MultiplexTransportMaxIncomingConnections(e.cfg.contacts.room - 1 + spareConnections)(transport)
 	strangers.port = address.Port
 	p2p.MultiplexTransportConnFilters(strangers.enter)(transport)
 	return transport, transport.Listen(*p2p.NewNetAddress(info.DefaultNodeID, address))
@@ -124,18 +141,26 @@ func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strange
 
 // keepDialling resolves the address afresh each time, since a replaced machine
 // may keep its name and not its IP address.
-func (e *Engine) keepDialling(sw *p2p.Switch, p Peer) {
-	id := e.cfg.peerID(p.Index)
+func (e *Engine) keepDialling(sw *p2p.Switch, seat int) {
+	id := e.cfg.contacts.of(seat).id
 	for e.ctx.Err() == nil {
+		address := e.cfg.contacts.of(seat).address
+		if address == "" {
+			break // It has left for good.
+		}
 		if peer := sw.Peers().Get(id); peer != nil {
 			select {
 			case <-peer.Quit():
 			case <-e.ctx.Done():
 			}
-		} else if err := dial(sw, id, p.Address); err != nil {
-			e.cfg.Logger.Debug("dialling a consensus peer", "validator", p.Index, "address", p.Address, "err", err)
+		} else if err := dial(sw, id, address); err != nil {
+			e.cfg.Logger.Debug("dialling a consensus peer", "validator", seat, "address", address, "err", err)
 		}
-		time.Sleep(redialInterval)
+		if time.Since(e.succeeded) < reunionTime {
+			time.Sleep(reunionDial)
+		} else {
+			time.Sleep(redialInterval)
+		}
 	}
 	if peer := sw.Peers().Get(id); peer != nil { // a dial that outlasted Stop
 		sw.StopPeerGracefully(peer)

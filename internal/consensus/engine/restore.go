@@ -43,7 +43,7 @@ func (e *Engine) restore(first, stored sm.State, app App) (sm.State, error) {
 	if err != nil {
 		return stored, err
 	}
-	state := comet.StateAfterHeader(first, signed, txs, appHash)
+	state := e.commits.reseat(comet.StateAfterHeader(first, signed, txs, appHash))
 	if err := e.stores.RestartAfter(signed.Commit, state); err != nil {
 		return stored, err
 	}

@@ -60,7 +60,7 @@ func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	record.UseWith(cfg.Validators[self].PubKey)
+	record.UseWith(cfg.seating().at(1)[self].PubKey)
 	if record.Unmarkable != nil {
 		cfg.Logger.Warn("every restart will count as a reboot: set "+signrecord.RuntimeDirVariable+" to a private folder in memory",
 			"why", record.Unmarkable)
@@ -69,14 +69,18 @@ func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
 		cfg.Logger.Warn("the record of signatures cannot be relied on: learning from the peers what this validator may sign",
 			"file", cfg.Record, "why", record.Loss)
 	}
+	return newSigner(cfg, self, record, needs), nil
+}
+
+func newSigner(cfg Config, self int, record *signrecord.File, needs signerNeeds) *signer {
 	return &signer{
 		signerNeeds: needs,
 		chainID:     cfg.ChainID,
-		key:         cmted25519.PubKey(cfg.Validators[self].PubKey),
+		key:         cmted25519.PubKey(cfg.seating().at(1)[self].PubKey),
 		private:     cfg.ConsensusKey,
 		record:      record,
 		remote:      cfg.Remote,
-	}, nil
+	}
 }
 
 // GetPubKey is asked at every height, and does not need the remote signer.

@@ -3,13 +3,13 @@ package engine
 // This file brings the stores and the app into agreement at a start.
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
-
-	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 )
 
 // replay loads the stored state and applies the blocks that the app lacks.
@@ -40,7 +40,9 @@ func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
 	if err != nil {
 		return state, err
 	}
-	e.validators = comet.SharedSet(state.Validators)
+	if !e.knowsValidatorsOf(state, app) {
+		return state, errors.New("it holds a chain with other validators")
+	}
 	if err := e.land(first, app); err != nil {
 		return state, err
 	}
@@ -56,9 +58,23 @@ func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
 		if err != nil {
 			return state, err
 		}
-		if err := e.stores.SaveResult(block, appHash); err != nil {
+		if err := e.stores.State.SaveFinalizeBlockResponse(block.Header.Height, e.resultOf(block.Header.Height, block.NumTxs, appHash)); err != nil {
 			return state, err
 		}
 	}
 	return state, e.stores.Agree(state, int64(applied))
+}
+
+// knowsValidatorsOf looks no further than the block after the app's last, since the app has yet to read any later decree.
+func (e *Engine) knowsValidatorsOf(state sm.State, app App) bool {
+	applied, _ := app.Last()
+	height, stored := state.LastBlockHeight+1, state.Validators.Hash()
+	if int64(applied) < state.LastBlockHeight {
+		next := e.stores.Blocks.LoadBlockMeta(int64(applied) + 1)
+		if next == nil {
+			return true // The stores are found to be damaged instead.
+		}
+		height, stored = next.Header.Height, next.Header.ValidatorsHash
+	}
+	return bytes.Equal(stored, e.commits.at(height).validators.Hash())
 }

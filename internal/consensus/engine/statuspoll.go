@@ -35,11 +35,14 @@ const (
 type statusPoll struct {
 	p2p.BaseReactor
 	pollNeeds
-	logger  *slog.Logger
-	indexes map[p2p.ID]int
-	powers  signguard.PeerPowers
-	began   time.Time
-	wake    chan struct{}
+	logger    *slog.Logger
+	contacts  *contacts
+	seating   seating
+	firstOpen int64 // a height of its own validators
+	hasVote   bool  // If not, it is sent no votes, and learns of blocks only by asking.
+	powers    signguard.PeerPowers
+	began     time.Time
+	wake      chan struct{}
 
 	onRecord signrecord.Record // what was last given to learn; only review uses it
 
@@ -97,13 +100,16 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 	p := &statusPoll{
 		pollNeeds: needs,
 		logger:    cfg.Logger,
-		indexes:   cfg.peerIndexes(),
+		contacts:  cfg.ownContacts(),
+		seating:   cfg.seating(),
+		firstOpen: applied + 1,
+		hasVote:   cfg.Validators[self].Power > 0,
 		powers:    powers,
 		began:     now,
 		wake:      make(chan struct{}, 1),
 		guard:     signguard.New(guarded, applied+1, now),
 		status:    signguard.NewSyncStatus(powers, applied).AtPace(cfg.Pace),
-		peers:     make([]polledPeer, len(cfg.Validators)),
+		peers:     make([]polledPeer, powers.Validators()),
 	}
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
 	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted}
@@ -123,7 +129,10 @@ func (p *statusPoll) GetChannels() []*p2p.ChannelDescriptor {
 func (p *statusPoll) AddPeer(peer p2p.Peer) { p.ask(peer) }
 
 func (p *statusPoll) Receive(e p2p.Envelope) {
-	from := p.indexes[e.Src.ID()]
+	from, known := p.contacts.seatOf(e.Src.ID())
+	if !known {
+		return
+	}
 	switch e.ChannelID {
 	case questionChannel:
 		q := unpack[question](e)
@@ -165,6 +174,9 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	if a.Height > max(q.Proven, 0) {
 		a.Commit = p.blocks.LoadSeenCommit(a.Height).ToProto()
 	}
+	if !p.powers.Sits(to) {
+		return a // It has cast no vote among these validators, and CometBFT would panic if asked for one.
+	}
 	replayed := p.replayed()
 	p.seen.handBack(to, a)
 	if !replayed {
@@ -201,9 +213,13 @@ func (p *statusPoll) handBackFromCommit(validator int, a *answer) {
 }
 
 func (p *statusPoll) ask(peer p2p.Peer) {
+	seat, known := p.contacts.seatOf(peer.ID())
+	if !known {
+		return
+	}
 	p.mu.Lock()
 	q := question{Asked: int64(time.Since(p.began)), Proven: p.status.Proven(), SignsFrom: p.guard.SignsFrom()}
-	asked := &p.peers[p.indexes[peer.ID()]]
+	asked := &p.peers[seat]
 	asked.owed = min(asked.owed+1, maxOwed)
 	p.mu.Unlock()
 	peer.TrySend(pack(questionChannel, &q))
@@ -221,6 +237,8 @@ func (p *statusPoll) hear(from int, a *answer) {
 		if commit, err := p.checkCommit(a.Commit); err == nil {
 			p.status.Prove(commit.Height)
 			p.guard.Prove(commit.Height, commit.BlockID.Hash)
+		} else if p.seating.charters != nil {
+			return // Validators that are still unknown here may have signed it. The peer must not seem to be no further on.
 		}
 	}
 	asked := p.began.Add(min(time.Duration(a.Asked), time.Since(p.began)))
@@ -248,6 +266,16 @@ func (p *statusPoll) poke() {
 	select {
 	case p.wake <- struct{}{}:
 	default:
+	}
+}
+
+// inherit takes over from the poll of an engine that has stopped. That one is over if it had reached a change of seats.
+func (p *statusPoll) inherit(last *statusPoll, isOver bool) {
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if isOver {
+		p.guard.Succeed(last.guard)
+		p.status.Succeed(last.status)
 	}
 }
 
@@ -334,6 +362,7 @@ func (p *statusPoll) review() {
 	p.mu.Lock()
 	now := time.Now()
 	p.status.Review(now)
+	p.guard.EndAt(p.seating.until(p.firstOpen))
 	for peer := range p.peers {
 		if !p.reachable(peer) {
 			p.guard.Lose(peer)
@@ -386,7 +415,7 @@ func (p *statusPoll) hasQuestions() bool {
 	defer p.mu.Unlock()
 	open := p.guard.Open()
 	behind := p.status.Proven() > open || p.seen.overtaken(open+1)
-	return behind || p.guard.InDoubt(open) || p.status.NeedsEvidence(time.Now())
+	return behind || !p.hasVote || p.guard.InDoubt(open) || p.status.NeedsEvidence(time.Now())
 }
 
 // admitVote reports whether to sign a vote now. A vote of a height in doubt is kept, and may be signed later.

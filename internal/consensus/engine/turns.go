@@ -291,5 +291,5 @@ func (x *excusedRounds) count(height int64) int {
 
 // reachable reports whether a validator has been heard from lately, and its connection has not closed.
 func (e *Engine) reachable(validator int) bool {
-	return !e.cfg.Absent(validator) && !e.direct.links[validator].broken()
+	return validator < len(e.direct.links) && !e.cfg.Absent(validator) && !e.direct.links[validator].broken()
 }

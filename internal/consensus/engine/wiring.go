@@ -16,8 +16,8 @@ import (
 // signerNeeds may be called before the other parts exist, as its functions look them up when they run.
 func (e *Engine) signerNeeds() signerNeeds {
 	return signerNeeds{
-		admitVote:  func(vote *cmtproto.Vote) bool { return e.poll.admitVote(vote) },
-		mayPropose: func(at position) bool { return e.poll.mayPropose(at) },
+		admitVote:  func(vote *cmtproto.Vote) bool { return !e.isOver.Load() && e.poll.admitVote(vote) },
+		mayPropose: func(at position) bool { return !e.isOver.Load() && e.poll.mayPropose(at) },
 		beforeVote: func(vote *cmtproto.Vote) error {
 			e.sendOwnBlock()
 			return e.syncLogFor(vote)
@@ -63,6 +63,10 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 // ingest has consensus commit a block that was decided without it. The block's commit has been checked, so if it is
 // invalid, this validator has diverged. Its last commit is not checked again, since the intake's rules have done that.
 func (e *Engine) ingest(b *proved) error {
+	if e.commits.seating.from(b.Height) > e.from {
+		<-e.ctx.Done() // The block is for the next engine.
+		return nil
+	}
 	if err := comet.Ingest(e.state, b.decided(), e.executor.ValidateBlockSkipLastCommit); err != nil {
 		return fmt.Errorf("decided block %d: %w", b.Height, err)
 	}

@@ -37,7 +37,7 @@ func (r *Rota) Append(b []byte) []byte {
 }
 
 // Decode reads the rota of a height, from bytes that a quorum has signed. The network may have gained validators since
-// they were written. Those begin as unready.
+// they were written. Those begin as unready. Any that have retired lose their turns.
 func Decode(network Network, height unit.Height, encoded []byte) (*Rota, error) {
 	r := &Rota{network: network, seats: make([]seat, len(network.Validators))}
 	in := wire.NewReader(encoded)
@@ -55,6 +55,7 @@ func Decode(network Network, height unit.Height, encoded []byte) (*Rota, error) 
 	if err := in.Close(); err != nil {
 		return nil, fmt.Errorf("the rota of height %d: %w", height, err)
 	}
+	r.replaceRetired()
 	r.order = r.drawRounds(height)
 	return r, nil
 }

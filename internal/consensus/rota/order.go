@@ -28,6 +28,9 @@ func (r *Rota) Proposers() []int { return r.order }
 // IsPassedOver reports whether a validator opens no heights for a reason that its operator should look into: it is
 // not ready, or it rests after repeated failures. Any validator may have to rest now and then.
 func (r *Rota) IsPassedOver(v int) bool {
+	if r.power(v) == 0 {
+		return false
+	}
 	return !r.isReady(v) || r.seats[v].strikes > 1 && !r.eligible()[v]
 }
 
@@ -77,6 +80,21 @@ func (r *Rota) drawOpener() {
 			return
 		}
 	}
+}
+
+// replaceRetired draws others for the turns that were fixed for validators who have retired since.
+func (r *Rota) replaceRetired() {
+	if r.powerOf(r.isReady) == 0 {
+		r.noteReadiness(nil)
+	}
+	openers := r.openers
+	for i, v := range openers {
+		if r.power(v) == 0 {
+			r.drawOpener()
+			openers[i] = r.openers[Lookahead-1]
+		}
+	}
+	r.openers = openers
 }
 
 // hasTurnInLap is true in power out of every strongest laps, evenly spread.

@@ -41,7 +41,7 @@ const (
 // nobody stands in for a validator's number.
 const nobody = -1
 
-// A Network is what a Rota takes from the genesis.
+// A Network is what a Rota takes from the charter of its height.
 type Network struct {
 	Validators genesis.Validators
 	// Draw lists every validator once, in the order in which they open heights.
@@ -296,7 +296,7 @@ func (r *Rota) medianCost() unit.Time {
 
 func (r *Rota) isReady(v int) bool { return r.seats[v].isReady }
 
-func (r *Rota) power(v int) int64 { return r.network.Validators[v].Power }
+func (r *Rota) power(v int) int64 { return r.network.Validators.PowerOf(unit.Validator(v)) }
 
 // those lists the validators that have any power and pass a test, in the order of the draw.
 func (r *Rota) those(passes func(v int) bool) []int {

@@ -82,6 +82,12 @@
 //
 // A network of 3f+1 has no slack, and no such rule would be safe there. journal/bug-270-rolled-back-volumes.md shows why.
 //
+// # Rule 7: one set of validators cannot speak for the next
+//
+// Quorums of two sets need not share an honest validator. So the answers settle nothing if the heights that they put in
+// doubt reach past a change of seats. Each set has a guard of its own, and the next one asks again. If the doubt did end
+// before the change, the validator has been running ever since, and the next guard begins with none.
+//
 // # An example
 //
 // Validator A of four is put back, memory and all, to height 100. B and C answer with a commit of height 500,

@@ -78,6 +78,8 @@ type Guard struct {
 	exposed    bool // since this start, a peer has handed back a vote that the record should have shown
 
 	open openHeight
+
+	lastHeight int64 // of these validators; see rule 7
 }
 
 // openHeight is what a Guard knows about the open height. It is forgotten when the next one opens.
@@ -103,6 +105,7 @@ func New(cfg Config, height int64, now time.Time) *Guard {
 		peerDisks:     make([]Disk, cfg.Powers.Validators()),
 		lastInDoubt:   unknown,
 		forgotTo:      unknown,
+		lastHeight:    unknown,
 	}
 	g.Enter(height, now)
 	g.Remember(cfg.Record)
@@ -209,7 +212,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	needFirstEstimate := justCleared && g.lastInDoubt == unknown
 	if quorumAnswered || needFirstEstimate {
 		g.lastInDoubt = max(g.decidedHeight+heightsInDoubt, g.highestSigned)
-		g.settled = quorumAnswered
+		g.settled = quorumAnswered && g.lastInDoubt <= g.lastHeight
 	}
 	return justCleared
 }

@@ -127,12 +127,13 @@ func (g *Guard) rebootIsCoveredBy(in func(peer int) bool) bool {
 
 // boundForgotten finds the last height at which a validator with a lost record may have signed, if the answers allow.
 func (g *Guard) boundForgotten() {
-	if g.forgotTo != unknown {
+	bound := max(g.decidedHeight+heightsInDoubt, g.highestSigned)
+	if g.forgotTo != unknown || bound > g.lastHeight {
 		return
 	}
 	intact := func(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
 	if g.cfg.Powers.QuorumWithoutSelf(intact) || g.cfg.Powers.All(g.heard) || g.rebootIsCoveredBy(g.heard) {
-		g.forgotTo = max(g.decidedHeight+heightsInDoubt, g.highestSigned)
+		g.forgotTo = bound
 	}
 }
 
@@ -193,7 +194,7 @@ func (g *Guard) Unheard() (peers []int) {
 		return nil
 	}
 	for peer := range g.answered {
-		if peer != g.cfg.Powers.self && !g.heardAtOpenHeight(peer) {
+		if peer != g.cfg.Powers.self && g.cfg.Powers.Sits(peer) && !g.heardAtOpenHeight(peer) {
 			peers = append(peers, peer)
 		}
 	}

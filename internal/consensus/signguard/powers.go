@@ -33,6 +33,11 @@ func (p PeerPowers) Validators() int {
 	return len(p.powers)
 }
 
+// Sits reports whether a validator has any power.
+func (p PeerPowers) Sits(validator int) bool {
+	return p.powers[validator] > 0
+}
+
 // All reports whether the set has every validator.
 func (p PeerPowers) All(in func(peer int) bool) bool {
 	return p.withSelf(in) == p.total
@@ -95,7 +100,7 @@ func (p PeerPowers) withSelf(in func(peer int) bool) int64 {
 
 func (p PeerPowers) withoutSelf(in func(peer int) bool) (sum int64) {
 	for peer, power := range p.powers {
-		if peer != p.self && in(peer) {
+		if peer != p.self && power > 0 && in(peer) {
 			sum += power
 		}
 	}

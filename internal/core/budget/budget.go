@@ -82,8 +82,45 @@ func New(validators int) Budget {
 
 // Next is the budget after a block that came elapsed after the one before.
 // Loads holds each validator's recent report, or nil if it has none. Usage is by
-// validator too, or else empty.
+// validator too, or else empty. Loads also has a place for each seat that a pending charter adds.
 func (b Budget) Next(validators genesis.Validators, loads []*block.Load, usage []block.Usage, elapsed unit.Time) Budget {
+	if len(loads) > len(validators) || validators.Sitting() < len(validators) {
+		return b.nextAmongOpen(validators, loads, usage, elapsed)
+	}
+	return b.next(validators, loads, usage, elapsed)
+}
+
+// nextAmongOpen opens a lane for each seat that is new, and leaves nothing to those that have retired.
+func (b Budget) nextAmongOpen(validators genesis.Validators, loads []*block.Load, usage []block.Usage, elapsed unit.Time) Budget {
+	var seats []int
+	for v := range loads {
+		if !validators.IsRetired(unit.Validator(v)) {
+			seats = append(seats, v)
+		}
+	}
+	open := b
+	open.Lanes = slices.Repeat([]Lane{{Credit: minCredit}}, len(seats))
+	powers, openLoads, openUsage := make(genesis.Validators, len(seats)), make([]*block.Load, len(seats)), make([]block.Usage, len(seats))
+	for i, v := range seats {
+		powers[i].Power, openLoads[i] = validators.PowerOf(unit.Validator(v)), loads[v]
+		if v < len(b.Lanes) {
+			open.Lanes[i] = b.Lanes[v]
+		}
+		if v < len(usage) {
+			openUsage[i] = usage[v]
+		}
+	}
+
+	next := open.next(powers, openLoads, openUsage, elapsed)
+	all := make([]Lane, len(loads))
+	for i, v := range seats {
+		all[v] = next.Lanes[i]
+	}
+	next.Lanes = all
+	return next
+}
+
+func (b Budget) next(validators genesis.Validators, loads []*block.Load, usage []block.Usage, elapsed unit.Time) Budget {
 	next := Budget{Total: b.Total, Lanes: slices.Clone(b.Lanes)}
 	capacity, quorumReports := commonCapacity(validators, loads)
 	if quorumReports {
@@ -137,6 +174,14 @@ func creditLimit(rate unit.Work) unit.Work { return max(rate.During(creditTime),
 
 // BlockWork is the most that one block should cost.
 func (b Budget) BlockWork() unit.Work { return b.Total.During(blockTime) }
+
+// LaneOf is zero for a seat that has no lane yet.
+func (b Budget) LaneOf(v unit.Validator) Lane {
+	if int(v) >= len(b.Lanes) {
+		return Lane{}
+	}
+	return b.Lanes[v]
+}
 
 // Credits lists each lane's.
 func (b Budget) Credits() []unit.Work {

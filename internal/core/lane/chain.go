@@ -40,9 +40,10 @@ func (s *Store) Between(from, to block.Cut) ([]Checked, error) {
 // Link parses the batches of one block, given by origin and then by number, and checks by their hashes that they
 // are exactly those after from and up to to. It checks no signature, and is safe on hostile input.
 func Link(from, to block.Cut, raws [][]byte) ([]*Batch, error) {
-	if len(from) != len(to) {
+	if len(from) > len(to) {
 		return nil, ErrBadCut
 	}
+	from = from.Resized(len(to))
 	batches := make([]*Batch, len(raws))
 	next := slices.Clone(to) // the batch of each lane to find next, going backwards
 	origin := len(to) - 1

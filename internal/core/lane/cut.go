@@ -72,12 +72,9 @@ func (s *Store) Fallback(from block.Cut, credits Credits, room Work) block.Cut {
 // choose reads up to soundLimit of each lane, or up to forkedLimit if it has an open fork.
 func (s *Store) choose(from block.Cut, credits Credits, room, soundLimit, forkedLimit Work) block.Cut {
 	cut := slices.Clone(from)
-	if len(cut) != len(s.lanes) {
-		return cut
-	}
 	room = min(max(room, MaxBatchWork), MaxBlockWork)
 	var cursors []*cursor
-	for i, l := range s.lanes {
+	for i, l := range s.lanes[:min(len(s.lanes), len(from))] {
 		c := &cursor{lane: l, limit: min(soundLimit, credits.of(i))}
 		if l.forkedAfter(from[i]) {
 			c.limit = min(forkedLimit, credits.of(i))
@@ -202,7 +199,8 @@ func (s *Store) Omissions(from, to block.Cut, credits Credits, tolerance unit.Ti
 		}
 	}
 	var omissions []Omission
-	for i, l := range s.lanes {
+	from = from.Resized(len(to))
+	for i, l := range s.lanes[:min(len(s.lanes), len(to))] {
 		if read[i] > credits.of(i) {
 			return nil, fmt.Errorf("%w: it reads %d of lane %d, which has %d", ErrOverdrawn, read[i], i, credits.of(i))
 		}

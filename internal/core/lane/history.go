@@ -34,9 +34,10 @@ type history struct {
 // Commit records the ledger's newest cut. Of blocks up to the first one that it
 // is told of, the store keeps nothing.
 func (s *Store) Commit(height unit.Height, cut block.Cut, now unit.Time) {
-	if len(cut) != len(s.lanes) || (s.started && height <= s.height) {
+	if !s.fits(cut) || (s.started && height <= s.height) {
 		return
 	}
+	cut = cut.Resized(len(s.lanes))
 	if !s.started {
 		s.started, s.floor = true, height
 	} else if from := s.committedCut(); !slices.Equal(from, cut) {
@@ -91,11 +92,11 @@ func (s *Store) ahead() []*Walk {
 
 // Follow records that the book has applied the block at height, whose cut is cut.
 func (s *Store) Follow(height unit.Height, cut block.Cut) {
-	if len(cut) != len(s.lanes) {
+	if !s.fits(cut) {
 		return
 	}
 	first, end := s.above(min(s.book, height)), s.above(height)
-	s.book, s.followed = height, slices.Clone(cut)
+	s.book, s.followed = height, slices.Clone(cut.Resized(len(s.lanes)))
 	skipped := 0
 	for i := first; i < end; i++ {
 		s.blocks[i].dropContents()

@@ -36,7 +36,7 @@ type draw struct {
 //
 // The lots depend on every lane's last batch, so an origin cannot know its own when it seals one. The start is no
 // earlier than some honest lane's first stamp, so liars cannot have a slot to themselves.
-func newDraw(batches []Checked, lanes int) draw {
+func newDraw(batches []Checked, sitting int) draw {
 	var d draw
 	var firstStamps []unit.Time
 	var tips []byte
@@ -49,13 +49,14 @@ func newDraw(batches []Checked, lanes int) draw {
 		}
 	}
 	if len(firstStamps) > 0 {
-		mostLiars := (lanes - 1) / 3
 		slices.Sort(firstStamps)
-		d.start = firstStamps[min(mostLiars, len(firstStamps)-1)]
+		d.start = firstStamps[min(mostLiars(sitting), len(firstStamps)-1)]
 	}
 	d.seed = unit.Sum(tips)
 	return d
 }
+
+func mostLiars(sitting int) int { return (sitting - 1) / 3 }
 
 // slot is safe on any stamps: the difference of two cannot overflow as an unsigned number.
 func (d draw) slot(stamp unit.Time) uint64 {

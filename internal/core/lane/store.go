@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -42,6 +44,26 @@ func NewStore(validators int) *Store {
 		s.lanes[i] = newLane(s.limits.quota)
 	}
 	return s
+}
+
+// Reseat gives the store at least so many lanes, of which so many are those of sitting validators.
+func (s *Store) Reseat(lanes, sitting int) {
+	s.limits = limitsFor(sitting)
+	for len(s.lanes) < lanes {
+		s.lanes = append(s.lanes, newLane(0))
+	}
+	for _, l := range s.lanes {
+		l.quota = s.limits.quota
+	}
+	if s.followed != nil {
+		s.followed = s.followed.Resized(len(s.lanes))
+	}
+}
+
+// fits reports whether the store has every lane of which a cut has read anything.
+func (s *Store) fits(cut block.Cut) bool {
+	beyond := cut[min(len(cut), len(s.lanes)):]
+	return len(cut) > 0 && !slices.ContainsFunc(beyond, func(tip block.Tip) bool { return tip != block.Tip{} })
 }
 
 // AtPace suits a new store to a network with that pace (see genesis.Rules.Pace), and returns it.

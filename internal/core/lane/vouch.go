@@ -21,7 +21,7 @@ var ErrUnverified = errors.New("the cut reads a batch that this validator has no
 // Vouch follows the Commit of a witnessed block, and gives that block's usage. It returns
 // the batches that the store lacks and would now take from AddVouched, one for each lane at most.
 func (s *Store) Vouch(height unit.Height, usage []block.Usage) (lacking []block.Tip) {
-	if len(s.blocks) == 0 || len(usage) != len(s.lanes) {
+	if len(s.blocks) == 0 || len(usage) == 0 {
 		return nil
 	}
 	w := s.blocks[len(s.blocks)-1]
@@ -29,7 +29,7 @@ func (s *Store) Vouch(height unit.Height, usage []block.Usage) (lacking []block.
 		return nil
 	}
 	for _, t := range w.trails {
-		t.vouched = usage[t.origin].Sound
+		t.vouched = int(t.origin) < len(usage) && usage[t.origin].Sound
 		if t.vouched && !t.arrived() {
 			lacking = append(lacking, t.next)
 		}

@@ -55,10 +55,11 @@ func (s *Store) Walk(from, to block.Cut, now unit.Time) *Walk {
 }
 
 func (s *Store) begin(w *Walk, from, to block.Cut) {
-	if len(from) != len(s.lanes) || len(to) != len(s.lanes) {
+	if len(to) < len(from) || !s.fits(to) {
 		w.err = fmt.Errorf("%w: it has %d lanes and the last %d, of %d", ErrBadCut, len(to), len(from), len(s.lanes))
 		return
 	}
+	from = from.Resized(len(to))
 	var batches uint64
 	for i := range to {
 		if to[i] == from[i] {

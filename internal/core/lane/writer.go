@@ -75,7 +75,7 @@ type sealed struct {
 func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, now unit.Time) *Writer {
 	started := uint64(now / unit.Millisecond)
 	return &Writer{
-		charters: charter.Founding(g), genesis: g, self: self, key: key, limits: limitsFor(len(g.Validators)),
+		charters: charter.Founding(g), genesis: g, self: self, key: key, limits: limitsFor(g.Validators.Sitting()),
 		tip: block.Tip{Incarnation: started}, leap: 1 + started%maxLeap,
 	}
 }
@@ -83,6 +83,7 @@ func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, 
 // Follow gives the Writer the ledger's charters, and the number of the next block's.
 func (w *Writer) Follow(charters charter.History, next charter.Number) {
 	w.charters, w.charter = charters, max(w.charter, next)
+	w.limits = limitsFor(charters.Terms(w.charter).Validators.Sitting())
 	w.custodiansChange = charters.ChangesCustodians(charter.OfGenesis, math.MaxUint64)
 }
 
@@ -92,6 +93,9 @@ func (w *Writer) isSound(e *envelope.Envelope) bool {
 	terms := w.charters.Terms(w.charter)
 	if e.Request != nil {
 		return !slices.ContainsFunc(e.Request.Items, func(item eip712.Item) bool { return int(item.Asset) >= len(terms.Markets) })
+	}
+	if d := e.Decree(); d != nil && d.Amends != w.charter { // Its signers may have retired since.
+		return d.CheckSignatures(terms, w.charters.Operators(w.charter)) == nil
 	}
 	return !w.custodiansChange || e.DepositsAttested(terms)
 }

@@ -33,7 +33,7 @@ func (h *head) ReopeningLimit(market unit.Market, side unit.Side) unit.Ticks {
 
 // recentReports is each validator's report, or nil if it has none that still counts.
 func (d *Draft) recentReports() []*block.Report {
-	reports := make([]*block.Report, len(d.genesis.Validators))
+	reports := make([]*block.Report, d.lanes())
 	for _, p := range d.reports.Range(nil) {
 		if d.recent(&p.Report) {
 			reports[p.Validator] = &p.Report
@@ -44,12 +44,12 @@ func (d *Draft) recentReports() []*block.Report {
 
 // chooseMode decides, from the reports and the cut, whether the block is cancel-only.
 func (d *Draft) chooseMode() {
-	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
+	d.mode = d.mode.Next(d.charters.WithAllSeats(d.charter), d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
 }
 
 // lanesRead lists the validators in whose lanes the block's cut has moved on.
 func (d *Draft) lanesRead() (read []unit.Validator) {
-	for i, before := range d.parent.cut {
+	for i, before := range d.parent.NextCut() {
 		if i < len(d.cut) && d.cut[i] != before {
 			read = append(read, unit.Validator(i))
 		}
@@ -58,9 +58,9 @@ func (d *Draft) lanesRead() (read []unit.Validator) {
 }
 
 // Charge records what each lane carried in this block. It must come before Seal.
-// A list that does not have one entry for each validator is ignored.
+// A list that does not have one entry for each lane is ignored.
 func (d *Draft) Charge(usage []block.Usage) {
-	if len(usage) == len(d.genesis.Validators) {
+	if len(usage) == d.parent.lanes() {
 		d.body.Usage = slices.Clone(usage)
 	}
 }
@@ -76,7 +76,7 @@ func (r *Result) Witnessed() []block.Usage {
 
 // renewBudget works out the budget for the block after this one.
 func (d *Draft) renewBudget() {
-	loads := make([]*block.Load, len(d.genesis.Validators))
+	loads := make([]*block.Load, d.lanes())
 	for i, report := range d.recentReports() {
 		if report != nil {
 			loads[i] = &report.Load

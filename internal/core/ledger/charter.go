@@ -130,7 +130,7 @@ func (h *head) checkContents(decree *charter.Decree, wallets bindings, height un
 
 // checkDecreeSignatures is for a decree that the charters have admitted.
 func (h *head) checkDecreeSignatures(decree *charter.Decree) error {
-	return decree.CheckSignatures(h.genesis, h.charters.Operators(decree.Amends))
+	return decree.CheckSignatures(h.charters.Terms(decree.Amends), h.charters.Operators(decree.Amends))
 }
 
 // Enactable reports whether Act would enact a decree now, if its signatures are good.

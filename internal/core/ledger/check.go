@@ -15,7 +15,7 @@ import (
 // effect if it passes. It needs no book, gossip or clock, so all honest
 // validators give the same answer. It is safe on hostile blocks.
 func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
-	if err := b.Certificate.VerifyIfAny(s.genesis, &b.Header); err != nil {
+	if err := b.Certificate.VerifyIfAny(s.charters.TermsAt(height), &b.Header); err != nil {
 		return nil, err
 	}
 	return s.CheckContents(height, b, nil)
@@ -46,7 +46,7 @@ func (s *State) check(height unit.Height, b *block.Block, known *signature.Memor
 	}
 	// Every vote waits on this, so the two halves run side by side.
 	signed := make(chan error)
-	go func() { signed <- checkSignatures(s.charters.TermsAt(height), &b.Body, known) }()
+	go func() { signed <- checkSignatures(s.charters.WithAllSeats(s.charters.At(height)), &b.Body, known) }()
 	r, err := execute(b)
 	if forged := <-signed; forged != nil {
 		return nil, forged
@@ -59,11 +59,12 @@ func (s *State) CheckCut(time unit.Time, cut block.Cut) error {
 	if earliest := s.time + s.genesis.Rules.BlockInterval; time < earliest || time > unit.MaxID.Time() {
 		return fmt.Errorf("time %d is before %d, or out of range", time, earliest)
 	}
-	if len(cut) != len(s.cut) {
-		return fmt.Errorf("cut of %d lanes, not %d", len(cut), len(s.cut))
+	from := s.NextCut()
+	if len(cut) != len(from) {
+		return fmt.Errorf("cut of %d lanes, not %d", len(cut), len(from))
 	}
 	for i, tip := range cut {
-		if tip != s.cut[i] && (!s.cut[i].Before(tip) || tip.Number == 0) {
+		if tip != from[i] && (!from[i].Before(tip) || tip.Number == 0) {
 			return fmt.Errorf("cut goes back or sideways in lane %d", i)
 		}
 	}

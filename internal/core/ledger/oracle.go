@@ -15,7 +15,7 @@ func (p *report) AppendTo(b []byte) []byte { return p.Append(b) }
 
 // LatestReports is each validator's last committed report, or nil if it has none. The caller must not change them.
 func (s *State) LatestReports() []*block.Report {
-	reports := make([]*block.Report, len(s.genesis.Validators))
+	reports := make([]*block.Report, s.lanes())
 	for _, p := range s.reports.Range(nil) {
 		reports[p.Validator] = &p.Report
 	}
@@ -35,7 +35,7 @@ func (d *Draft) takeReports(reports []block.Report) {
 
 func (d *Draft) usable(p *block.Report) bool {
 	taken := d.body.Reports
-	if int(p.Validator) >= len(d.genesis.Validators) || len(taken) > 0 && p.Validator <= taken[len(taken)-1].Validator {
+	if !d.hasOpenLane(p.Validator) || len(taken) > 0 && p.Validator <= taken[len(taken)-1].Validator {
 		return false
 	}
 	if last, ok := d.reports.Get(numberKey(uint64(p.Validator))); ok && p.Time <= last.Time {
@@ -62,7 +62,7 @@ func (d *Draft) reportedPrices() []unit.Ticks {
 		votes = votes[:0]
 		for _, p := range recent {
 			if i < len(p.Prices) && p.Prices[i] > 0 {
-				votes = append(votes, vote{p.Prices[i], d.genesis.Validators[p.Validator].Power})
+				votes = append(votes, vote{p.Prices[i], d.genesis.Validators.PowerOf(p.Validator)})
 			}
 		}
 		if price, ok := median(votes, quorum); ok && !d.awaitsSettlement(i) {

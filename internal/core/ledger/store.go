@@ -232,7 +232,8 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	if r.Fill(h.genesisHash[:]); h.genesisHash != g.Hash() {
 		r.Fail("the ledger belongs to another genesis")
 	}
-	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, len(g.Validators))
+	lanes := len(g.Founding().Validators) + h.charters.SeatsAdded()
+	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, lanes)
 	h.floor, h.resets, h.withdrawals = wire.Uint[unit.ID](r), wire.Uint[uint64](r), wire.Uint[uint64](r)
 	r.Fill(h.notesHash[:])
 	r.Fill(h.reviewed.account[:])
@@ -251,7 +252,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	if h.protocol >= genesis.Protocol2 {
 		h.roll = readRoll(r)
 	}
-	h.budget = budget.Read(r, len(g.Validators))
+	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r)
 	h.markets = make([]market, len(g.Markets))
 	for i := range h.markets {

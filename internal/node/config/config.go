@@ -17,10 +17,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,6 +64,9 @@ type Config struct {
 	Gossip         Gossip  `toml:"gossip"`
 	Prices         Prices  `toml:"prices"`
 	Peers          []Peer  `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
+
+	Newcomer  bool            `toml:"newcomer,omitempty" comment:"This validator is not in genesis.json: a decree seats it."`
+	Addresses map[string]Peer `toml:"addresses,omitempty" comment:"Where to reach validators, by name. These take the place of any in peers, or in a decree."`
 }
 
 // Listen is the addresses of one validator's own sockets.
@@ -129,6 +134,17 @@ type Peer struct {
 	Consensus string `toml:"consensus" json:"consensus"`
 	Control   string `toml:"control" json:"control"`
 	Orders    string `toml:"orders" json:"orders"`
+}
+
+// AddressOf says where to reach the validator that has a seat.
+func (c *Config) AddressOf(number int, seat genesis.Validator) Peer {
+	if named, found := c.Addresses[seat.Name]; found {
+		return named
+	}
+	if number < len(c.Peers) {
+		return c.Peers[number]
+	}
+	return Peer{seat.Contact.Consensus, seat.Contact.Control, seat.Contact.Orders}
 }
 
 // History says how long traders can look back.
@@ -284,6 +300,9 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 	}
 	if len(c.Peers) != len(g.Validators) {
 		problems = append(problems, fmt.Errorf("there are %d peers, but genesis has %d validators", len(c.Peers), len(g.Validators)))
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Addresses)) {
+		problems = append(problems, c.Addresses[name].validate("addresses."+name))
 	}
 	for i, p := range c.Peers {
 		problems = append(problems, p.validate(fmt.Sprintf("peers[%d]", i)))

@@ -116,13 +116,7 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	if g.Hash().String() != hash {
-		return nil, fmt.Errorf("%w: the one in %s has the hash %v, not %v", genesis.ErrInvalid, assembled, g.Hash(), hash)
-	}
-	if old, err := ReadGenesis(filepath.Join(dir, GenesisFile)); !errors.Is(err, fs.ErrNotExist) && (err != nil || old.Hash() != g.Hash()) {
-		return nil, fmt.Errorf("%w: %s already holds another genesis", ErrInvalid, dir)
-	}
-	if err := refuseSecondGenesis(dir, hash); err != nil {
+	if err := checkJoinable(dir, assembled, g, hash); err != nil {
 		return nil, err
 	}
 	var cards []Card
@@ -140,17 +134,36 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if h.Config, err = ReadConfig(dir); err != nil {
 		return nil, err
 	}
-	h.Config.Peers = nil
+	h.Config.Peers = peersOf(cards)
+	return h.join(founding)
+}
+
+func peersOf(cards []Card) (peers []Peer) {
 	for _, card := range cards {
-		h.Config.Peers = append(h.Config.Peers, card.Peer)
+		peers = append(peers, card.Peer)
 	}
+	return peers
+}
+
+// join checks the home, and only then writes it.
+func (h *Home) join(f *upgrade.File) (*Home, error) {
 	if err := h.complete(); err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(filepath.Join(dir, joinedFile), []byte(hash), 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(h.Dir, joinedFile), []byte(h.Genesis.Hash().String()), 0o644); err != nil {
 		return nil, err
 	}
-	return h, errors.Join(WriteConfig(dir, h.Config), writeNetwork(dir, g, founding))
+	return h, errors.Join(WriteConfig(h.Dir, h.Config), writeNetwork(h.Dir, h.Genesis, f))
+}
+
+func checkJoinable(dir, assembled string, g *genesis.Genesis, hash string) error {
+	if g.Hash().String() != hash {
+		return fmt.Errorf("%w: the one in %s has the hash %v, not %v", genesis.ErrInvalid, assembled, g.Hash(), hash)
+	}
+	if old, err := ReadGenesis(filepath.Join(dir, GenesisFile)); !errors.Is(err, fs.ErrNotExist) && (err != nil || old.Hash() != g.Hash()) {
+		return fmt.Errorf("%w: %s already holds another genesis", ErrInvalid, dir)
+	}
+	return refuseSecondGenesis(dir, hash)
 }
 
 // refuseSecondGenesis keeps a home's keys to one network, even if its genesis has been removed. Votes name only the

@@ -37,10 +37,12 @@ type Home struct {
 	Dir     string
 	Config  Config
 	Genesis *genesis.Genesis
-	Self    unit.Validator // its index in genesis, unless it is an observer
+	Self    unit.Validator // its index in genesis, unless it is an observer or a newcomer
 	// Key is the node key. ConsensusKey is the same if genesis gives the validator
 	// only one, and nil if a remote signer has it.
 	Key, ConsensusKey ed25519.PrivateKey
+	// RemoteKey is the consensus key of a newcomer that has a remote signer.
+	RemoteKey unit.Key
 }
 
 // DataDir is where the validator stores things.
@@ -105,14 +107,20 @@ func (h *Home) Settings() Config {
 	return c
 }
 
-// ReloadPrices reads the price settings as the config file has them now. The whole file must be
-// valid, so that one which an editor has half written is not taken for one with fewer sources.
-func (h *Home) ReloadPrices() (feed.Settings, error) {
+// Reload reads the config file as it is now. The whole file must be valid, so that
+// one which an editor has half written is not taken for one with fewer sources or peers.
+func (h *Home) Reload() (Config, error) {
 	c, err := ReadConfig(h.Dir)
 	if err != nil {
-		return feed.Settings{}, err
+		return Config{}, err
 	}
-	return c.Prices.Settings, c.Validate(h.Genesis)
+	return c, c.Validate(h.Genesis)
+}
+
+// ReloadPrices is the price settings of Reload.
+func (h *Home) ReloadPrices() (feed.Settings, error) {
+	c, err := h.Reload()
+	return c.Prices.Settings, err
 }
 
 // complete checks the config against the genesis, and reads the keys.
@@ -138,8 +146,11 @@ func (h *Home) complete() (err error) {
 		return err
 	}
 	var found bool
-	if h.Self, found = h.Genesis.Validators.Find(signature.KeyOf(h.Key)); !found {
-		return fmt.Errorf("%w: the key in %s is not that of a validator in %s", ErrInvalid, path, GenesisFile)
+	if h.Self, found = h.Genesis.Validators.Find(signature.KeyOf(h.Key)); !found && h.Config.Newcomer {
+		return h.completeNewcomer()
+	} else if !found {
+		const text = "%w: the key in %s is not that of a validator in %s (one that a decree is to seat joins with --newcomer)"
+		return fmt.Errorf(text, ErrInvalid, path, GenesisFile)
 	}
 	self := &h.Genesis.Validators[h.Self]
 	if self.Node() != signature.KeyOf(h.Key) {
@@ -153,6 +164,29 @@ func (h *Home) complete() (err error) {
 		return fmt.Errorf("%w: %s must hold %s's consensus key, %v", ErrInvalid, path, self.Name, self.Key)
 	}
 	return err
+}
+
+// completeNewcomer finds the consensus key of a validator that the genesis does not list.
+func (h *Home) completeNewcomer() (err error) {
+	if h.Config.Signer.Listen == "" {
+		h.ConsensusKey, err = ReadKey(filepath.Join(h.Dir, KeyFile))
+		return err
+	}
+	card, err := ReadCard(filepath.Join(h.Dir, CardFile))
+	h.RemoteKey = card.Key
+	return err
+}
+
+// NodeKeyFor finds the node key that goes with a remote signer's key: in the genesis, or else on the card in its folder.
+func NodeKeyFor(dir string, g *genesis.Genesis, key unit.Key) (unit.Key, error) {
+	if self, found := g.Validators.Find(key); found && g.Validators[self].Key == key {
+		return g.Validators[self].Node(), nil
+	}
+	if card, err := ReadCard(filepath.Join(dir, CardFile)); err == nil && card.Key == key {
+		return card.NodeKey, card.Verify(g.ChainID)
+	}
+	const text = "%w: %s is not the consensus key of a validator in %s, or of a newcomer whose %s is beside it"
+	return unit.Key{}, fmt.Errorf(text, ErrInvalid, KeyFile, GenesisFile, CardFile)
 }
 
 // Write makes a new home folder. The key must never have signed on that network. It never replaces a key.

@@ -181,9 +181,6 @@ func EnsureObserver(dir, genesisFile string, edit func(*Config)) (*Home, error) 
 
 // ReloadFollow reads who may follow, as the config file has it now. The whole file must be valid.
 func (h *Home) ReloadFollow() (Follow, error) {
-	c, err := ReadConfig(h.Dir)
-	if err != nil {
-		return Follow{}, err
-	}
-	return c.Follow, c.Validate(h.Genesis)
+	c, err := h.Reload()
+	return c.Follow, err
 }

@@ -65,9 +65,9 @@ func (g *Gossip) advertise(tick int) {
 	a := g.ownAdvert()
 	g.peers[g.cfg.Self].advert, g.peers[g.cfg.Self].advertised = a, g.now()
 	mayHurry := !g.answersAreSlow()
+	schedule := advertSchedule{self: g.cfg.Self, validators: len(g.peers)}
 	g.mu.Unlock()
 
-	schedule := advertSchedule{self: g.cfg.Self, validators: len(g.peers)}
 	if g.cfg.Proposers != nil {
 		schedule.proposers = g.cfg.Proposers()
 	}
@@ -85,6 +85,7 @@ func (g *Gossip) advertise(tick int) {
 func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	a.fit(len(g.cfg.Genesis.Founding().Validators), len(g.peers))
 	if len(a.tips) == len(g.peers) {
 		g.onTips(from, nextBranch, a.tips)
 		g.onTips(from, latestBranch, a.restartedTips())

@@ -86,7 +86,7 @@ func (g *Gossip) ownTips() (tips []block.Tip, restarts []restart) {
 
 // advertiseTips sends the tips alone to the peers that are due for them and get no whole advert on this tick.
 func (g *Gossip) advertiseTips(tick int, whole advertSchedule, tips *advert) {
-	n := len(g.peers)
+	n := whole.validators
 	period := max(waryTicks, n/maxWaryAdverts)
 	msg := tips.Append(nil)
 	for offset := 1 + tick%period; offset < n; offset += period {
@@ -148,7 +148,7 @@ func (g *Gossip) chase(from unit.Validator, v view) {
 // lanesToChase lists the lanes in which a peer's tip is missing. If liars' lanes are too few to explain that,
 // this validator's own gossip is late, and it lists none.
 func (g *Gossip) lanesToChase(tips []block.Tip) (origins []unit.Validator) {
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	var power int64
 	for origin := range unit.Validator(len(tips)) {
 		_, hasRoom := g.store.Head(origin)
@@ -176,7 +176,7 @@ func (g *Gossip) drawsToChase(origin unit.Validator, v view) bool {
 			claims++
 		}
 	}
-	return rand.IntN(max(claims-len(g.peers)/3, 1)) < reminders
+	return rand.IntN(max(claims-g.seats().Sitting()/3, 1)) < reminders
 }
 
 // wantUpTo asks for a peer's branch from its start, or from where this validator's own ends if the peer's goes further.

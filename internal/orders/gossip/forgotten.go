@@ -30,7 +30,7 @@ func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 		return false
 	}
 	c := census{blank: blank, restored: height <= g.cfg.RestoredTo, gathered: g.store.BytesOf(func(h unit.Height) bool { return h == height })}
-	validators, now := g.cfg.Genesis.Validators, g.now()
+	validators, now := g.seats(), g.now()
 	for i := range g.peers {
 		audible := i == int(g.cfg.Self) || time.Since(g.cfg.Orders.LastHeard(i)) < silentAfter
 		if p := &g.peers[i]; now-p.advertised <= advertLife {

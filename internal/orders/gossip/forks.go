@@ -46,7 +46,7 @@ func (g *Gossip) onForks(from unit.Validator, m *forks) {
 		if !g.worthChecking(from, &f) {
 			continue
 		}
-		valid := f.Verify(g.cfg.Genesis)
+		valid := f.Verify(g.seating.Load())
 		g.mu.Lock()
 		if valid {
 			g.noteFork(&f)

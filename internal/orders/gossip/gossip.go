@@ -142,6 +142,8 @@ type Gossip struct {
 	doubt   doubt
 	stats   Stats
 
+	seatedBy seatedBy // only Committed uses it
+
 	bookGivenUp  bool        // since Forgotten said so, and until there is another book
 	hurrying     int         // calls of Hurry that have not ended
 	giveWayUntil unit.Time   // or 0; see giveway.go
@@ -150,7 +152,7 @@ type Gossip struct {
 
 // New registers gossip's handlers, so call it before starting the meshes.
 func New(cfg Config) *Gossip {
-	cfg.SealInterval = cmp.Or(cfg.SealInterval, defaultSealInterval(len(cfg.Genesis.Validators)))
+	cfg.SealInterval = cmp.Or(cfg.SealInterval, defaultSealInterval(cfg.Genesis.Validators.Sitting()))
 	cfg.DirectRate = cmp.Or(cfg.DirectRate, DefaultDirectRate)
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, DefaultRetainBytes)
 	cfg.RetainFor = cmp.Or(cfg.RetainFor, DefaultRetainFor)
@@ -170,15 +172,15 @@ func New(cfg Config) *Gossip {
 		forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
 	}
 	g.Publisher = newPublisher(&g.cfg, now)
-	cfg.Orders.Handle(mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
-	cfg.Orders.Handle(mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
-	cfg.Orders.Handle(mesh.KindEntrust, mesh.Decoded(g.onEntrusted))
-	cfg.Orders.Handle(mesh.KindForward, func(from int, msg []byte) { g.onForwarded(unit.Validator(from), msg) })
-	cfg.Control.Handle(mesh.KindMissed, mesh.Decoded(g.onMissed))
-	cfg.Orders.Handle(mesh.KindServed, mesh.Decoded(g.onServed))
-	cfg.Control.Handle(mesh.KindAdvert, mesh.Decoded(g.onAdvert))
-	cfg.Control.Handle(mesh.KindPull, mesh.Decoded(g.onPull))
-	cfg.Control.Handle(mesh.KindForks, mesh.Decoded(g.onForks))
+	g.handle(cfg.Orders, mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
+	g.handle(cfg.Orders, mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
+	g.handle(cfg.Orders, mesh.KindEntrust, mesh.Decoded(g.onEntrusted))
+	g.handle(cfg.Orders, mesh.KindForward, func(from int, msg []byte) { g.onForwarded(unit.Validator(from), msg) })
+	g.handle(cfg.Control, mesh.KindMissed, mesh.Decoded(g.onMissed))
+	g.handle(cfg.Orders, mesh.KindServed, mesh.Decoded(g.onServed))
+	g.handle(cfg.Control, mesh.KindAdvert, mesh.Decoded(g.onAdvert))
+	g.handle(cfg.Control, mesh.KindPull, mesh.Decoded(g.onPull))
+	g.handle(cfg.Control, mesh.KindForks, mesh.Decoded(g.onForks))
 	return g
 }
 
@@ -265,7 +267,7 @@ func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Valid
 	}
 	batches, err := r.walk.Batches()
 	g.mu.Unlock()
-	return lane.Merge(batches, len(g.peers)), err
+	return lane.MergeAmong(batches, len(to), g.seats().Sitting()), err
 }
 
 // wakeReaders must follow every addition to the store.
@@ -297,6 +299,7 @@ type Ledger interface {
 // Committed gives the newest state of the ledger: first at start-up, then after each block.
 // Usage is what that block's witnesses vouch for, and nil if it had none or is not at hand. Fills is how many it made.
 func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage, fills int) {
+	g.followSeats(state.Charters(), height+1)
 	backlog := g.commitToStore(height, state, usage)
 	g.committed(height, state, usage, fills, backlog)
 }

@@ -18,7 +18,7 @@ const lagAfter = 1500 * unit.Millisecond
 // holding returns the time of arrival before which a validator advertises every batch of those runs. The validator
 // lags if it lacks old batches in the lanes of f+1 origins, since liars' lanes are too few for that.
 func (g *Gossip) holding(v unit.Validator, runs []lane.Run) (until unit.Time, lags bool) {
-	validators, now := g.cfg.Genesis.Validators, g.now()
+	validators, now := g.seats(), g.now()
 	var lacking int64
 	until = now
 	for origin, run := range runs {
@@ -42,13 +42,14 @@ func (g *Gossip) holding(v unit.Validator, runs []lane.Run) (until unit.Time, la
 func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	from = from.Resized(len(g.peers))
 	runs := make([]lane.Run, len(from))
 	for origin := range unit.Validator(len(runs)) {
 		if !g.store.Forked(origin) { // Adverts do not tell branches apart, so nothing of a forked lane counts as held.
 			runs[origin] = g.store.RunAfter(origin, from[origin])
 		}
 	}
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	holders, enough := g.possibleHolders(voters)
 	holdsUntil := make([]unit.Time, len(validators))
 	var keepingUp int64
@@ -63,7 +64,7 @@ func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, l
 	}
 	until := max(reachedBy(enough, validators, func(v int) unit.Time { return holdsUntil[v] }), g.now()-span(longest))
 	credits = slices.Clone(credits)
-	for origin := range credits {
+	for origin := range min(len(credits), len(runs)) {
 		credits[origin] = min(credits[origin], runs[origin].WorkBefore(until))
 	}
 	return credits
@@ -71,7 +72,7 @@ func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, l
 
 // possibleHolders lists the validators that may save a block's batches, and says how much of their power must.
 func (g *Gossip) possibleHolders(voters []bool) (holders []unit.Validator, enough int64) {
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	var heard, voting []unit.Validator
 	var heardPower, votingPower int64
 	for v := range unit.Validator(len(validators)) {
@@ -79,7 +80,7 @@ func (g *Gossip) possibleHolders(voters []bool) (holders []unit.Validator, enoug
 			continue
 		}
 		heard, heardPower = append(heard, v), heardPower+validators[v].Power
-		if voters != nil && voters[v] {
+		if int(v) < len(voters) && voters[v] {
 			voting, votingPower = append(voting, v), votingPower+validators[v].Power
 		}
 	}

@@ -70,7 +70,7 @@ func newPeers(n int) []peer {
 func (g *Gossip) Behind() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	validators, now := g.cfg.Genesis.Validators, g.now()
+	validators, now := g.seats(), g.now()
 	enough, lacking := validators.OneHonest(), int64(0)
 	for origin := range unit.Validator(len(g.peers)) {
 		head, room := g.store.Head(origin)
@@ -102,13 +102,13 @@ func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
 
 // quorumBookHeight is the greatest height that a quorum's books claim to have reached.
 func (g *Gossip) quorumBookHeight() unit.Height {
-	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Height { return g.peers[v].book })
+	return reachedByQuorum(g.seats(), func(v int) unit.Height { return g.peers[v].book })
 }
 
 // quorumHeard is the latest time since which a quorum has been heard from, this validator included. It is 0 if none ever has.
 func (g *Gossip) quorumHeard() unit.Time {
 	now := time.Now()
-	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Time {
+	return reachedByQuorum(g.seats(), func(v int) unit.Time {
 		if v == int(g.cfg.Self) {
 			return unit.TimeOf(now)
 		}

@@ -53,13 +53,16 @@ func (p *prober) note(answered probe, now unit.Time) {
 }
 
 func (g *Gossip) probe(tick int) {
-	n := len(g.peers)
+	n := len(g.seats())
 	if tick%probeTicks != 0 || n == 1 {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p, next := &g.repair.prober, probe{unit.Validator((int(g.cfg.Self) + 1 + rand.IntN(n-1)) % n), g.now()}
+	if g.seats()[next.peer].Power == 0 {
+		return
+	}
 	p.open[p.sent%openProbes] = next
 	p.sent++
 	g.cfg.Control.Send(int(next.peer), mesh.KindPull, (&pull{sent: next.sent}).Append(nil))

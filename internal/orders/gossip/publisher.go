@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -24,8 +25,9 @@ import (
 type Publisher struct {
 	cfg *Config
 
-	charters     atomic.Pointer[knownCharters] // see followCharter
-	runIsReached *watch.Value[bool]            // see restarts.go
+	charters     atomic.Pointer[knownCharters]   // see followCharter
+	seating      atomic.Pointer[genesis.Genesis] // see seats.go
+	runIsReached *watch.Value[bool]              // see restarts.go
 
 	sealWake signal
 	dueWake  signal        // admission has signatures to be checked
@@ -59,6 +61,7 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 		queue:        admission.New(cfg.Self, cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
 	}
 	p.writer.Sealer = cfg.Seal
+	p.seating.Store(cfg.Genesis)
 	p.charters.Store(&knownCharters{History: charter.Founding(cfg.Genesis)})
 	return p
 }
@@ -140,7 +143,7 @@ func (p *Publisher) CutWork(b budget.Budget) lane.Work {
 
 // committed follows each block, after which all lanes together have that backlog.
 func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Usage, fills int, backlog lane.Work) {
-	tip, share := state.Cut()[p.cfg.Self], state.Budget().Lanes[p.cfg.Self]
+	tip, share := state.Cut().Resized(int(p.cfg.Self) + 1)[p.cfg.Self], state.Budget().LaneOf(p.cfg.Self)
 	var work lane.Work
 	for _, used := range usage {
 		work += used.Work

@@ -51,6 +51,10 @@ func (g *Gossip) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, b
 	defer g.mu.Unlock()
 	g.stats.Received++
 	g.stats.ReceivedBytes += uint64(bytes)
+	if b != nil && (g.isAheadOfLedger(b.Origin) || route == lane.Direct && g.hasRetired(b.Origin)) {
+		g.stats.Dropped++
+		return false
+	}
 	if b == nil || int(b.Origin) >= len(g.peers) || (route == lane.Direct && b.Origin != from) {
 		g.punish(from)
 		return false

@@ -60,7 +60,7 @@ type departure struct {
 // copies for all peers together come to less than one block's work.
 func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
 	p.relayed = slices.DeleteFunc(p.relayed, func(earlier *lane.Batch) bool { return !p.writer.Uncommitted(earlier) })
-	upload := len(b.Raw) * (len(p.cfg.Genesis.Validators) - 1)
+	upload := len(b.Raw) * (p.seats().Sitting() - 1)
 	affordable := p.directUpload.AllowN(time.Now(), upload)
 	isUrgent := p.writer.WithinQuota() && hasCancel(b)
 	switch {
@@ -107,7 +107,7 @@ func (g *Gossip) onEntrusted(origin unit.Validator, m *entrusted) {
 		return
 	}
 	allowed := g.chargeCheck(origin) && g.chargeForwarding(b, len(m.recipients))
-	if allowed && b.SignedByOrigin(g.cfg.Genesis) {
+	if allowed && b.SignedByOrigin(g.seating.Load()) {
 		for _, to := range m.recipients {
 			if g.cfg.Orders.Queued(int(to)) < maxForwardQueue {
 				g.cfg.Orders.Send(int(to), mesh.KindForward, b.Raw)
@@ -121,7 +121,9 @@ func (g *Gossip) onEntrusted(origin unit.Validator, m *entrusted) {
 // cover it. An origin's is what its lane could commit, so a liar cannot spend much of a relay's upload.
 func (g *Gossip) chargeForwarding(b *lane.Batch, copies int) bool {
 	now := time.Now()
+	g.mu.Lock()
 	withinShare := g.peers[b.Origin].entrustable.AllowN(now, int(b.Work()))
+	g.mu.Unlock()
 	if !withinShare {
 		return false
 	}
@@ -137,18 +139,20 @@ func (g *Gossip) chargeForwarding(b *lane.Batch, copies int) bool {
 // forwards for liars too, and their batches must not use up the room for others'.
 func (g *Gossip) onForwarded(relay unit.Validator, raw []byte) {
 	b, err := lane.Parse(raw)
-	if err != nil || int(b.Origin) >= len(g.peers) {
+	if err != nil || int(b.Origin) >= len(g.seats()) {
 		g.takeIn(relay, lane.Direct, nil, len(raw))
 		return
 	}
 	if !g.deservesCheck(relay, b) {
 		return
 	}
-	if !b.SignedByOrigin(g.cfg.Genesis) {
+	if !b.SignedByOrigin(g.seating.Load()) {
 		g.takeIn(relay, lane.Direct, nil, len(raw))
 		return
 	}
+	g.mu.Lock()
 	g.peers[b.Origin].relayChecks.Reserve()
+	g.mu.Unlock()
 	g.takeIn(b.Origin, lane.Direct, b, len(raw))
 }
 

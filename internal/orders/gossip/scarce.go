@@ -28,7 +28,7 @@ var errTooFarAhead = errors.New("too many books have yet to fetch the blocks tha
 
 // scarce reports whether at most half of the power says that its book has followed a block.
 func (g *Gossip) scarce(height unit.Height) bool {
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	var followed int64
 	for i := range g.peers {
 		if g.peers[i].book >= height {
@@ -41,7 +41,7 @@ func (g *Gossip) scarce(height unit.Height) bool {
 // awaited reports whether f+1 that are in touch say that they have yet to follow a block. If they do not, then f+1
 // honest books have followed it, whatever liars say, and those can give anyone else a checkpoint.
 func (g *Gossip) awaited(height unit.Height) bool {
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	var waiting int64
 	for i := range g.peers {
 		p := &g.peers[i]

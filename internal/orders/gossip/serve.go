@@ -81,7 +81,7 @@ func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut, credits lan
 func (g *Gossip) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Want {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	omissions, _ := g.store.Omissions(from, to, credits, remindAfter)
 	var omitted int64
 	var wants []lane.Want
@@ -108,7 +108,7 @@ func (g *Gossip) honestHolders(b *lane.Batch) int {
 			claims++
 		}
 	}
-	return max(claims-len(g.peers)/3, 1)
+	return max(claims-g.seats().Sitting()/3, 1)
 }
 
 // Spread passes on the batches between two cuts that few others have. A witness
@@ -139,10 +139,10 @@ func (g *Gossip) common(b *lane.Batch) bool {
 	var power int64
 	for i := range g.peers {
 		if i != int(g.cfg.Self) && g.advertised(i, b) {
-			power += g.cfg.Genesis.Validators[i].Power
+			power += g.seats()[i].Power
 		}
 	}
-	return power >= g.cfg.Genesis.Validators.OneHonest()
+	return power >= g.seats().OneHonest()
 }
 
 // advertised reports whether a peer claims to hold b. Adverts carry no hashes,

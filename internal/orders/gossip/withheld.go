@@ -27,7 +27,7 @@ const (
 
 // noteWithheld follows the reading of a cut, which took that long, and for which those lanes had to be pulled.
 func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	var power int64
 	for _, origin := range pulled {
 		power += validators[origin].Power
@@ -65,7 +65,7 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 	spread := slices.Clone(credits)
 	var rare []rareLane
 	readsAFork := false
-	for _, i := range rand.Perm(len(credits)) {
+	for _, i := range rand.Perm(min(len(credits), len(g.peers))) {
 		origin := unit.Validator(i)
 		if !distrusts(&g.peers[origin]) {
 			continue
@@ -107,7 +107,7 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 // a busy honest lane would count as rare whenever many validators are down or lag.
 func (g *Gossip) mostHoldMore(origin unit.Validator, from block.Tip, run lane.Run, read lane.Work) bool {
 	var all, holdingMore int64
-	for v, validator := range g.cfg.Genesis.Validators {
+	for v, validator := range g.seats() {
 		if !g.isHeard(unit.Validator(v)) || !g.peers[v].reaches(origin, from) {
 			continue
 		}
@@ -116,7 +116,7 @@ func (g *Gossip) mostHoldMore(origin unit.Validator, from block.Tip, run lane.Ru
 			holdingMore += validator.Power
 		}
 	}
-	return 2*holdingMore > all && holdingMore >= g.cfg.Genesis.Validators.OneHonest()
+	return 2*holdingMore > all && holdingMore >= g.seats().OneHonest()
 }
 
 // A rareLane has so much work that has long been here, though most validators do not say that they have it.
@@ -129,7 +129,7 @@ type rareLane struct {
 // validator more than it can pass on in time, so that is one batch's worth in all. If the lanes are too many to be
 // liars', it is the peers that lag, and all are read.
 func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	var power int64
 	room := lane.MaxBatchWork
 	for _, l := range rare {
@@ -153,7 +153,7 @@ func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 // each of their lanes to different validators, and leave none that has them all.
 func (g *Gossip) heldWork(origin unit.Validator, run lane.Run) (widely, byMost lane.Work) {
 	const recently, longAgo = 2, keptTips - 1 // in adverts
-	validators := g.cfg.Genesis.Validators
+	validators := g.seats()
 	heldBy := func(power int64, ago int) lane.Work {
 		return reachedBy(power, validators, func(v int) lane.Work {
 			if v == int(g.cfg.Self) || v == int(origin) {

@@ -35,7 +35,7 @@ func isDueForRenewal(head voter.Head) bool {
 // cutAfter is the cut that this validator proposes after head.
 func (s *Service) cutAfter(head voter.Head) block.Cut {
 	outlook := s.Outlook(head.Height + 1)
-	from, credits := head.State.Cut(), s.credits(head, outlook)
+	from, credits := head.State.NextCut(), s.credits(head, outlook)
 	switch failed := head.Idle + outlook.FailedRounds; {
 	case isDueForRenewal(head) && !outlook.MayBeUnderAttack:
 		// A cut that reads nothing is always level, and its block gives the lanes new credit.
@@ -63,9 +63,9 @@ func (s *Service) credits(head voter.Head, outlook Outlook) lane.Credits {
 		voters = nil
 	}
 	lagLimit := firstLagLimit << min(head.Idle, maxLagDoublings)
-	credits := s.Lanes.OnlyHeld(head.State.Cut(), head.State.Budget().Credits(), voters, lagLimit)
+	credits := s.Lanes.OnlyHeld(head.State.NextCut(), head.State.Budget().Credits(), voters, lagLimit)
 	if outlook.MustBeCareful {
-		return s.Lanes.OnlySpread(head.State.Cut(), credits)
+		return s.Lanes.OnlySpread(head.State.NextCut(), credits)
 	}
 	return credits
 }

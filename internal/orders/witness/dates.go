@@ -34,5 +34,5 @@ func (s *Service) AwaitDate(ctx context.Context, cut unit.Time, height unit.Heig
 // An honest cut is at most cutLife old when its turn begins, and its block then comes within the timeout and its match.
 func (s *Service) IsOutdated(cut unit.Time, height unit.Height, timeout time.Duration) bool {
 	excess := time.Since(cut.Clock()) - cutLife - timeout
-	return !slices.ContainsFunc(s.desks, func(d *desk) bool { return excess <= d.matchTime(height) })
+	return !slices.ContainsFunc(s.seatedDesks(), func(d *desk) bool { return excess <= d.matchTime(height) })
 }

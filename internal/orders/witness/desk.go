@@ -205,7 +205,7 @@ func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Hea
 func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *question) (*match.Result, time.Duration, error) {
 	d.restart.followClock()
 	switch {
-	case len(q.Cut) != len(d.Genesis.Validators):
+	case len(q.Cut) != len(head.State.NextCut()):
 		return nil, 0, errors.New("the cut is not for this validator set")
 	case q.Time < head.Earliest():
 		return nil, 0, errors.New("the cut comes too soon after the last")

@@ -68,7 +68,7 @@ func (s *Service) headerToSave(txs [][]byte) *block.Header {
 	if err != nil {
 		return nil
 	}
-	validators := s.Genesis.Validators
+	validators := s.Head.Load().State.Charters().TermsAt(header.Height).Validators
 	var power int64
 	for _, e := range certificate {
 		if int(e.Validator) < len(validators) {

@@ -112,7 +112,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{Config: cfg, witnessed: watch.New[[]unit.Hash](nil), savings: make(chan saving)}
 	s.restart.begin(unit.TimeOf(time.Now()))
-	for v := range cfg.Genesis.Validators {
+	for v := range genesis.MaxValidators { // A decree may add seats.
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}
 	s.Control.Handle(mesh.KindRequest, mesh.Decoded(func(from unit.Validator, q *Request) {
@@ -132,10 +132,26 @@ func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	s.serving.Store(&serving{ctx, turns})
 	group.Go(func() error { return s.timing.follow(ctx, s.Head) })
 	group.Go(func() error { return s.serveSavings(ctx, group) })
-	for _, d := range s.desks {
-		group.Go(func() error { return d.serve(ctx, turns) })
-	}
+	group.Go(func() error { return s.openDesks(ctx, group, turns) })
 	return group.Wait()
+}
+
+// openDesks serves the desk of each seat, from when the ledger has it.
+func (s *Service) openDesks(ctx context.Context, group *errgroup.Group, turns Turns) error {
+	for open := 0; ; {
+		seats := s.seatedDesks()
+		for _, d := range seats[open:] {
+			group.Go(func() error { return d.serve(ctx, turns) })
+		}
+		open = len(seats)
+		if _, err := s.Head.Await(ctx, func(voter.Head) bool { return len(s.seatedDesks()) > open }); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) seatedDesks() []*desk {
+	return s.desks[:len(s.Head.Load().State.Charters().Newest().Validators)]
 }
 
 // CouldWitness reports whether this validator could begin at once on a cut that was taken now.

@@ -20,17 +20,21 @@ func (x *exchange) GetNetwork(ctx context.Context, _ *connect.Request[pb.GetNetw
 }
 
 func describeNetwork(g *genesis.Genesis, status Status, view census.View) *pb.GetNetworkResponse {
+	seats := view.Seats
+	if seats == nil {
+		seats = g.Validators
+	}
 	response := &pb.GetNetworkResponse{
 		Validator: uint32(status.Validator), Height: uint64(status.Height), Clock: time.Now().UnixMicro(),
 		BlockIntervalUs: view.BlockInterval().Microseconds(), FillsPerSecond: view.FillsPerSecond(), OutcomesPerSecond: view.OutcomesPerSecond,
-		QuorumPower: g.Validators.Quorum(), VotingPower: view.VotingPower(g.Validators),
+		QuorumPower: seats.Quorum(), VotingPower: view.VotingPower(seats),
 	}
 	for _, record := range view.Blocks {
 		response.Blocks, response.Proposer = append(response.Blocks, renderer{}.block(record)), uint32(record.Proposer)
 	}
 	for i, m := range view.Members {
 		v := &pb.NetworkValidator{
-			Index: uint32(i), Name: g.Validators[i].Name, Region: g.Validators[i].Region, Power: g.Validators[i].Power,
+			Index: uint32(i), Name: seats[i].Name, Region: seats[i].Region, Power: seats[i].Power,
 			State: string(m.State), CaughtLying: m.Lied, PassedOver: m.PassedOver, Book: string(m.Agreement),
 			Height: uint64(m.Height), Voting: m.Voting, Witnessing: m.Witnessing, Api: m.API, Version: m.Version,
 			NewestProtocol: uint32(m.NewestProtocol),

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -32,9 +33,11 @@ const (
 type Config struct {
 	Self       unit.Validator
 	Validators int
-	Pace       int          // see Trails
-	Control    mesh.Network // not yet started
-	Blocks     Blocks
+	// Seats, if set, lists every known seat with its present power. They may come to be more than Validators.
+	Seats   func() genesis.Validators
+	Pace    int          // see Trails
+	Control mesh.Network // not yet started
+	Blocks  Blocks
 	// Judge gives this validator's opinion of another.
 	Judge func(unit.Validator) (lied, passedOver bool)
 }
@@ -113,7 +116,19 @@ func (c *Census) hear(from unit.Validator, b Bulletin, now time.Time) {
 	ours := c.cfg.Blocks.Height()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.makeRoom()
 	c.reports[from] = report{b, now, ours}
+}
+
+// makeRoom gives each known seat a place among the reports, and returns the seats. It needs the lock.
+func (c *Census) makeRoom() (seats genesis.Validators) {
+	if c.cfg.Seats != nil {
+		seats = c.cfg.Seats()
+	}
+	for len(c.reports) < len(seats) {
+		c.reports = append(c.reports, report{})
+	}
+	return seats
 }
 
 func (c *Census) sample(now time.Time) {

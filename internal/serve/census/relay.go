@@ -55,6 +55,7 @@ func (c *Census) Relay(now time.Time) (all []Relayed) {
 func (c *Census) HearRelayed(all []Relayed, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.makeRoom()
 	for _, m := range all {
 		if int(m.Validator) < len(c.reports) {
 			heard := now.Add(-max(m.Age.Duration(), 0))

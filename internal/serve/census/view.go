@@ -60,8 +60,9 @@ type Member struct {
 
 // A View is the network at one moment.
 type View struct {
-	Members           []Member          // by validator
-	Blocks            []*archive.Record // the newest, oldest first
+	Seats             genesis.Validators // as many as Members, or nil if the census was given none
+	Members           []Member           // by validator
+	Blocks            []*archive.Record  // the newest, oldest first
 	OutcomesPerSecond float64
 	// ClockAhead is this clock less the median peer's, plus the way from that peer.
 	ClockAhead time.Duration
@@ -71,6 +72,7 @@ type View struct {
 func (c *Census) View(now time.Time) View {
 	view := View{Blocks: c.recent()}
 	c.mu.Lock()
+	view.Seats = c.makeRoom()
 	reports := slices.Clone(c.reports)
 	if len(c.samples) > 1 {
 		first, last := c.samples[0], c.samples[len(c.samples)-1]

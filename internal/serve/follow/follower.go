@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -65,6 +66,7 @@ type FollowerConfig struct {
 	Genesis   *genesis.Genesis
 	Upstreams *Upstreams
 	Commits   *engine.Commits
+	Seats     *seating.Record // optional
 	Head      *watch.Value[voter.Head]
 	Replica   *replica.Replica
 	Lanes     *Lanes
@@ -396,7 +398,7 @@ func (e effort) wastedOn(g *guess) bool {
 
 func (f *Follower) match(ctx context.Context, g *guess) effort {
 	began := time.Now()
-	span := f.cfg.Lanes.merge(g.batches, g.unsound)
+	span := f.cfg.Lanes.merge(g.input)
 	e := effort{took: time.Since(began), ended: time.Now()}
 	charters := f.cfg.Head.Load().State.Charters()
 	span, _ = span.Under(charters, charters.At(g.height))
@@ -468,6 +470,9 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	body := bufio.NewReader(&pacedReader{Reader: response.Body, timer: timer, deadline: began.Add(ledgerWait)})
 	_, message, err := readFrame(body)
 	if err != nil {
+		return snapshot, err
+	}
+	if err := f.askForSeats(ctx, u); err != nil { // Validators that are unknown here may have signed the block.
 		return snapshot, err
 	}
 	b, err := f.prove(message)

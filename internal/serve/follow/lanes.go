@@ -35,6 +35,7 @@ const (
 // LanesConfig connects a Lanes.
 type LanesConfig struct {
 	Genesis   *genesis.Genesis
+	Charters  func() charter.History // the ledger's; by default the founding ones
 	Upstreams *Upstreams
 	Cuts      *cutlog.Log // of the saved book
 	// Batches that the book has followed are kept for downstreams, within both of these.
@@ -297,23 +298,27 @@ func vouched(batches []*lane.Batch) []lane.Checked {
 }
 
 // merge makes a block's input of its batches. It checks signatures only in the unsound lanes.
-func (l *Lanes) merge(batches []*lane.Batch, unsound block.Bits) lane.Span {
-	checked := vouched(batches)
+func (l *Lanes) merge(in *input) lane.Span {
+	charters := charter.Founding(l.cfg.Genesis)
+	if l.cfg.Charters != nil {
+		charters = l.cfg.Charters()
+	}
+	checked := vouched(in.batches)
 	var doubted []*lane.Checked
 	for i := range checked {
-		if unsound.Has(int(checked[i].Origin)) {
+		if in.unsound.Has(int(checked[i].Origin)) {
 			doubted = append(doubted, &checked[i])
 		}
 	}
 	if len(doubted) > 0 {
-		lane.Verify(charter.Founding(l.cfg.Genesis), nil, doubted) // Span.Under verifies those of later charters.
+		lane.Verify(charters, nil, doubted) // Span.Under verifies those of later charters.
 	}
-	return lane.Merge(checked, len(l.cfg.Genesis.Validators))
+	return lane.MergeAmong(checked, len(in.to), charters.Newest().Validators.Sitting())
 }
 
 // Read waits for the batches between two committed cuts. It and the methods below are replica.Lanes.
 func (l *Lanes) Read(ctx context.Context, from, to block.Cut, _ unit.Validator) (lane.Span, error) {
-	var found input
+	found := input{to: to}
 	_, err := l.changed.Await(ctx, func(struct{}) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -327,7 +332,7 @@ func (l *Lanes) Read(ctx context.Context, from, to block.Cut, _ unit.Validator) 
 	if err != nil {
 		return lane.Span{}, err
 	}
-	return l.merge(found.batches, found.unsound), nil
+	return l.merge(&found), nil
 }
 
 // Followed says that the book is at that height.

@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -65,6 +66,7 @@ type ServerConfig struct {
 	Admission func() Admission
 	Source    Source
 	Archive   *archive.Archive
+	Seats     *seating.Record // optional
 	Head      *watch.Value[voter.Head]
 	// BookHeight is the last block that the node's book has followed.
 	BookHeight func() unit.Height
@@ -132,6 +134,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /blocks/{number}", s.handle(0, s.streamBlocks))
 	mux.Handle("POST /batches/{number}", s.handle(0, s.serveBatches))
 	mux.Handle("POST /ledger", s.handle(0, s.serveLedger))
+	mux.Handle("POST /seats", s.handle(maxAskBytes, s.serveSeats))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
 	mux.Handle("POST /index", s.handle(0, s.serveIndex))

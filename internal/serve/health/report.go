@@ -60,6 +60,9 @@ type Ledger struct {
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
 	SignedAt      unit.Height `json:"signed_at,omitempty"`
 	SignerRefuses bool        `json:"signer_refuses"`
+	// AwaitsSeat says that a decree has added it, and its charter has not begun. Retired says that one has ended its seat.
+	AwaitsSeat bool `json:"awaits_seat,omitempty"`
+	Retired    bool `json:"retired,omitempty"`
 }
 
 // Book is all that decides whether the validator witnesses.
@@ -186,6 +189,8 @@ func (r *Report) WhyNotVoting() string {
 		return "it is reading its disk"
 	case l.Voting:
 		return ""
+	case l.Retired:
+		return "its seat is retired. It serves its peers for a day, and may be stopped"
 	case l.SignerRefuses:
 		return "its remote signer refuses to sign: read the signer's log"
 	case l.SignerAway:
@@ -194,6 +199,8 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
 	case l.Proven > l.Height+1:
 		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
+	case l.AwaitsSeat:
+		return "it follows the chain until the charter that seats it begins"
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case len(l.Unheard) > 0:

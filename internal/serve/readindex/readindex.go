@@ -7,6 +7,9 @@
 //
 // A liar that gives too low a height is one of the f that this allows for. One that gives too high a height, or none,
 // only leaves itself out. No clock is trusted. While a quorum cannot be reached, there is no read index.
+//
+// Quorums of two sets of validators need not share an honest one. So the answers are weighed by the set that decides the
+// block after this node's newest. If that changes while a question waits, the same answers are weighed again.
 package readindex
 
 import (
@@ -21,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -48,8 +52,10 @@ var ErrUnconfirmed = refusal.Errorf(refusal.CatchingUp, "this node cannot confir
 type Config struct {
 	Self       unit.Validator
 	Validators []genesis.Validator
-	Control    mesh.Network
-	Head       *watch.Value[voter.Head]
+	// Charters, if set, has every change of the validators that the Head has.
+	Charters func() charter.History
+	Control  mesh.Network
+	Head     *watch.Value[voter.Head]
 	// Precommitted is a height above which this validator has never precommitted a block, in this run or any earlier.
 	// It reports false while the validator cannot tell.
 	Precommitted func() (unit.Height, bool)
@@ -67,10 +73,11 @@ type Poller struct {
 
 // A poll is one asking of all validators.
 type poll struct {
-	number  uint64
-	began   time.Time
-	heights []unit.Height // by validator
-	index   *watch.Value[unit.Height]
+	number      uint64
+	began       time.Time
+	heights     []unit.Height             // by validator
+	index       *watch.Value[unit.Height] // it may rise again only when the validators change
+	weighedFrom unit.Height               // the first height of those that gave the index
 }
 
 // New must be called before the mesh starts.
@@ -84,7 +91,48 @@ func New(cfg Config) *Poller {
 }
 
 func (p *Poller) newPoll(number uint64) *poll {
-	return &poll{number: number, heights: slices.Repeat([]unit.Height{unknown}, len(p.cfg.Validators)), index: watch.New(unknown)}
+	return &poll{number: number, index: watch.New(unknown)}
+}
+
+// seatsAfter lists every known seat with its power in the block after head, and gives the first height of those powers.
+func (p *Poller) seatsAfter(head unit.Height) (seats genesis.Validators, from unit.Height) {
+	if p.cfg.Charters == nil {
+		return p.cfg.Validators, 1
+	}
+	charters := p.cfg.Charters()
+	return charters.SeatsAt(head + 1), charters.SeatedFrom(head + 1)
+}
+
+func (p *Poller) seats() genesis.Validators {
+	seats, _ := p.seatsAfter(p.cfg.Head.Load().Height)
+	return seats
+}
+
+// makeRoom gives the poll a place for each of so many seats.
+func (asked *poll) makeRoom(seats int) {
+	for len(asked.heights) < seats {
+		asked.heights = append(asked.heights, unknown)
+	}
+}
+
+// weigh brings the poll's index up to date. The seats know nothing of the blocks before their first, so those all count.
+func (asked *poll) weigh(seats genesis.Validators, from unit.Height) {
+	asked.makeRoom(len(seats))
+	asked.weighedFrom = from
+	if index := max(indexOf(asked.heights, seats), from-1); index != asked.index.Load() {
+		asked.index.Store(index)
+	}
+}
+
+// watchIndex is a poll's index by the validators of the block after head.
+func (p *Poller) watchIndex(asked *poll, head unit.Height) (unit.Height, <-chan struct{}) {
+	seats, from := p.seatsAfter(head)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if asked.weighedFrom != from {
+		asked.weigh(seats, from)
+	}
+	return asked.index.Watch()
 }
 
 // Confirm returns a read index, once the ledger has reached it. No higher block was committed before the call.
@@ -98,8 +146,8 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 	again := time.NewTimer(wait)
 	defer again.Stop()
 	for {
-		index, lowered := mine.index.Watch()
 		head, advanced := p.cfg.Head.Watch()
+		index, lowered := p.watchIndex(mine, head.Height)
 		if index <= head.Height {
 			return index, nil
 		}
@@ -129,24 +177,27 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 func (p *Poller) isFinal(asked *poll) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	seats := p.seats()
+	asked.makeRoom(len(seats))
 	atBest := slices.Clone(asked.heights)
 	for v, height := range atBest {
 		if height == unknown {
 			atBest[v] = 0
 		}
 	}
-	return indexOf(atBest, p.cfg.Validators) == asked.index.Load()
+	return indexOf(atBest, seats) == indexOf(asked.heights, seats)
 }
 
 // hearsQuorum reports whether it is worth waiting. A validator that is up is heard from more than once a second.
 func (p *Poller) hearsQuorum() bool {
-	heights := slices.Repeat([]unit.Height{unknown}, len(p.cfg.Validators))
+	seats := p.seats()
+	heights := slices.Repeat([]unit.Height{unknown}, len(seats))
 	for v := range heights {
 		if v == int(p.cfg.Self) || time.Since(p.cfg.Control.LastHeard(v)) < Patience {
 			heights[v] = 0
 		}
 	}
-	return indexOf(heights, p.cfg.Validators) != unknown
+	return indexOf(heights, seats) != unknown
 }
 
 // request returns a poll that will be sent after the call has begun.
@@ -162,7 +213,6 @@ func (p *Poller) request() *poll {
 
 // Run sends the polls that questions wait for, until ctx ends. It sends none while there is no question.
 func (p *Poller) Run(ctx context.Context) error {
-	gap := gapPerValidator * time.Duration(len(p.cfg.Validators)-1)
 	for {
 		select {
 		case <-p.wake:
@@ -170,6 +220,7 @@ func (p *Poller) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		p.send(p.begin())
+		gap := gapPerValidator * time.Duration(p.seats().Sitting()-1)
 		if err := watch.Sleep(ctx, gap); err != nil {
 			return err
 		}
@@ -226,7 +277,9 @@ func (p *Poller) hear(from unit.Validator, a *answer) {
 	if a.number >= p.next.number || a.height == unknown {
 		return
 	}
+	seats, seatedFrom := p.seatsAfter(p.cfg.Head.Load().Height)
 	for _, sent := range slices.Backward(p.sent) {
+		sent.makeRoom(len(seats))
 		if sent.number > a.number {
 			continue
 		}
@@ -234,9 +287,7 @@ func (p *Poller) hear(from unit.Validator, a *answer) {
 			break
 		}
 		sent.heights[from] = a.height
-		if index := indexOf(sent.heights, p.cfg.Validators); index < sent.index.Load() {
-			sent.index.Store(index)
-		}
+		sent.weigh(seats, seatedFrom)
 	}
 }
 

@@ -15,6 +15,7 @@ func (l *Log) LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch
 	for _, b := range l.Load(height) {
 		byHash[b.Hash] = b
 	}
+	from = from.Resized(max(len(from), len(to)))
 	var raws [][]byte
 	for origin, tip := range slices.Backward(to) {
 		for b := byHash[tip.Hash]; b != nil && from[origin].Before(b.Tip()); b = byHash[b.Parent().Hash] {

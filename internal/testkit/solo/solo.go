@@ -245,7 +245,7 @@ func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
 	defer c.mu.Unlock()
 	now := max(unit.TimeOf(time.Now())+c.skew, c.state.Time()+1)
 	r := c.matcher.Run(c.state, match.Input{
-		Height: c.height + 1, Time: now, Cut: c.state.Cut(),
+		Height: c.height + 1, Time: now, Cut: c.state.NextCut(),
 		Reports: testkit.Reports(c.state.Charters().Newest(), now, c.prices...), Envelopes: append(c.lane, others...),
 	})
 	c.mirrors.Committing(c.matcher, c.height+1)

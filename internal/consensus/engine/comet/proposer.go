@@ -17,7 +17,9 @@ func SetProposer(state *consensus.State, proposer types.Address) {
 
 // SetFirstProposer names the proposer of round 0, in a set that consensus has not yet been given.
 func SetFirstProposer(set *types.ValidatorSet, proposer types.Address) {
-	_, set.Proposer = set.GetByAddress(proposer)
+	if _, member := set.GetByAddress(proposer); member != nil { // The rota may name one that is about to retire.
+		set.Proposer = member
+	}
 }
 
 // WithFirstProposers wraps the store of a block executor. CometBFT saves each state before it begins the next height

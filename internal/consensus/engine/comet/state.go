@@ -26,8 +26,8 @@ func FirstState(genesis *types.GenesisDoc, place func(types.Address) int) (sm.St
 	return state, nil
 }
 
-// StateAfter returns CometBFT's state after a block, without the blocks before it. The validators and parameters
-// never change, so all of it follows from the first state, that block and the app's root. The next block's header
+// StateAfter returns CometBFT's state after a block, without the blocks before it. While the founders
+// sit, all of it follows from the first state, that block and the app's root. The next block's header
 // repeats that root, so a wrong one stops the engine.
 func StateAfter(first sm.State, d Decided, root []byte) sm.State {
 	return StateAfterHeader(first, types.SignedHeader{Header: &d.Block.Header, Commit: d.Commit}, len(d.Block.Txs), root)

@@ -29,7 +29,7 @@ func (r Rules) checkEvidence(block *types.Block) error {
 		switch {
 		case accused[address]:
 			return errors.New("it accuses one validator twice")
-		case !isRecent(proof, block.Height):
+		case !isRecent(proof, block.Height) || proof.Height() < r.From:
 			return fmt.Errorf("a double vote at height %d is not recent", proof.Height())
 		case proof.Timestamp.After(block.Time):
 			return errors.New("it is dated after the block")
@@ -48,7 +48,7 @@ func isRecent(proof *types.DuplicateVoteEvidence, height int64) bool {
 }
 
 // Evidence takes the place of CometBFT's evidence pool, which stores every double
-// vote. Halyard never removes a validator, so there would be no end to them.
+// vote. No proof removes a validator, so there would be no end to them.
 //
 // One proof says all there is to say about a validator. So Evidence keeps one for
 // each, in memory, until a block carries one or it is too old. A restart loses

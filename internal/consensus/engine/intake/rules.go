@@ -10,7 +10,7 @@
 // CometBFT also logs every vote that it is given, and stores every double vote.
 // [Votes] bounds the first, and [Evidence] the second.
 //
-// The validator set never changes, so nothing here needs the chain's state.
+// Each of these is for one set of validators, so nothing here needs the chain's state.
 package intake
 
 import (
@@ -30,6 +30,11 @@ type Rules struct {
 	Validators *types.ValidatorSet
 	// MaxBlockBytes bounds a block's whole encoding.
 	MaxBlockBytes int64
+
+	// These are zero for the founders. Otherwise From is the validators' first height, and Predecessors decided the one before.
+	From         int64
+	Predecessors *types.ValidatorSet
+	RetiredSeats int // They still have their places in the rota.
 }
 
 // Check decodes a complete set of parts as the block of a height.
@@ -121,6 +126,9 @@ func partsFor(bytes int64) uint32 {
 
 func (r Rules) checkLastCommit(block *types.Block) error {
 	commit := block.LastCommit
+	if block.Height == r.From {
+		return r.Predecessors.VerifyCommit(r.ChainID, block.LastBlockID, block.Height-1, commit)
+	}
 	if block.Height > 1 {
 		return r.Validators.VerifyCommit(r.ChainID, block.LastBlockID, block.Height-1, commit)
 	}

@@ -27,11 +27,12 @@ const (
 // checkSizes bounds the memory that decoding a block can take. Without it, two
 // bytes could stand for an empty signature or transaction that takes a hundred.
 func (r Rules) checkSizes(encoded []byte) error {
+	seats := r.Validators.Size() + r.RetiredSeats
 	room := map[protowire.Number]int64{
-		headerField:     types.MaxHeaderBytes + int64(rota.MaxBytes(r.Validators.Size())), // The app's hash carries the rota.
+		headerField:     types.MaxHeaderBytes + int64(rota.MaxBytes(seats)), // The app's hash carries the rota.
 		dataField:       r.MaxBlockBytes,
 		evidenceField:   MaxEvidenceBytes,
-		lastCommitField: types.MaxCommitBytes(r.Validators.Size()),
+		lastCommitField: types.MaxCommitBytes(seats),
 	}
 	txs := 0
 	countTx := func(protowire.Number, []byte) error {

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 
 	dbm "github.com/cometbft/cometbft-db"
-	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
@@ -68,12 +67,6 @@ func (s *Stores) LacksResultOf(state sm.State, app int64) *types.BlockMeta {
 		return nil
 	}
 	return s.Blocks.LoadBlockMeta(app)
-}
-
-// SaveResult stores what FinalizeBlock answers for a block.
-func (s *Stores) SaveResult(block *types.BlockMeta, appHash []byte) error {
-	result := &abci.ResponseFinalizeBlock{TxResults: comet.BlankResults(block.NumTxs), AppHash: appHash}
-	return s.State.SaveFinalizeBlockResponse(block.Header.Height, result)
 }
 
 // Agree checks the stores against one another, and against the height of the app. A block is synced, with all that was
@@ -133,8 +126,6 @@ func (s *Stores) LoadState(first sm.State) (sm.State, error) {
 		return first.Copy(), nil
 	case state.ChainID != first.ChainID:
 		return state, fmt.Errorf("it holds chain %q, not %q", state.ChainID, first.ChainID)
-	case !bytes.Equal(state.Validators.Hash(), first.Validators.Hash()):
-		return state, errors.New("it holds a chain with other validators")
 	case !bytes.Equal(state.ConsensusParams.Hash(), first.ConsensusParams.Hash()):
 		return state, errors.New("it holds a chain with another limit on block size")
 	}

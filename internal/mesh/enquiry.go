@@ -1,0 +1,68 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"time"
+)
+
+// An enquiry is one question and its answer, on a connection of its own. It is for a validator that may not know the
+// others' keys yet, because they were seated after its disk was written. So the asker checks no key, and the answer
+// must prove itself. The one that is asked still talks to no stranger.
+
+const (
+	enquirySuffix    = "/enquiry"
+	maxQuestionBytes = 64
+	// enquiryGap is the least time between two answers to one peer. An answer must be read within enquiryTime.
+	enquiryGap  = 500 * time.Millisecond
+	enquiryTime = 30 * time.Second
+)
+
+// Enquire puts a question to whoever listens at an address. It uses only the Key, ChainID and Upgrade of cfg.
+func Enquire(ctx context.Context, cfg Config, address string, question []byte) (answer []byte, err error) {
+	id, err := newIdentity(cfg)
+	if err != nil {
+		return nil, err
+	}
+	id.protocol += enquirySuffix
+	ctx, cancel := context.WithTimeout(ctx, enquiryTime)
+	defer cancel()
+	dialer := tls.Dialer{Config: id.config(func(tls.ConnectionState) error { return nil })}
+	dialled, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := dialled.(*tls.Conn)
+	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	if _, err := conn.Write(question); err != nil {
+		return nil, err
+	}
+	if err := conn.CloseWrite(); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(conn, MaxMessage))
+}
+
+// HandleEnquiries must be called before Start.
+func (m *Mesh) HandleEnquiries(answer func(question []byte) []byte) { m.answerEnquiry = answer }
+
+func (m *Mesh) serveEnquiry(conn *tls.Conn) error {
+	peer, err := m.identity.holderOf(conn.ConnectionState())
+	if err != nil {
+		return err
+	}
+	in := m.inlet(peer)
+	if m.answerEnquiry == nil || !in.enquiring.TryLock() {
+		return errors.New("an enquiry cannot be answered now")
+	}
+	defer time.AfterFunc(enquiryGap, in.enquiring.Unlock)
+
+	question, err := io.ReadAll(io.LimitReader(conn, maxQuestionBytes))
+	if err = errors.Join(err, conn.SetDeadline(time.Now().Add(enquiryTime))); err != nil {
+		return err
+	}
+	_, err = conn.Write(m.answerEnquiry(question))
+	return errors.Join(err, conn.CloseWrite())
+}

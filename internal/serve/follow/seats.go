@@ -1,0 +1,56 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
+)
+
+// This file tells an observer of the changes of validators that it has not seen in blocks; see package seating.
+
+const (
+	// askForSeatsEvery is the pace of questions while the observer is behind, or lacks a handover.
+	askForSeatsEvery = time.Second
+	seatsWait        = 10 * time.Second
+)
+
+func (s *Server) serveSeats(c *call) error {
+	if s.Seats == nil {
+		return c.reply(nil)
+	}
+	return c.replyLarge(func() ([]byte, error) { return s.Seats.Answer(c.request), nil })
+}
+
+// askForSeats returns only an error of the observer's own disk. Another upstream may give what this one has not.
+func (f *Follower) askForSeats(ctx context.Context, u *upstream) error {
+	if f.cfg.Seats == nil {
+		return nil
+	}
+	answer, err := u.call(ctx, seatsWait, "/seats", f.cfg.Seats.Question(), seating.MaxBytes)
+	if err != nil {
+		return nil
+	}
+	if err = f.cfg.Seats.Learn(answer); errors.Is(err, seating.ErrFalse) {
+		f.cfg.Upstreams.leave(u, lie(err))
+		return nil
+	}
+	return err
+}
+
+// SeekSeats asks the upstreams in turn, whenever the observer may have missed a change, until ctx ends.
+func (f *Follower) SeekSeats(ctx context.Context) error {
+	for turn := 0; ctx.Err() == nil; turn++ {
+		u := f.cfg.Upstreams.all[turn%len(f.cfg.Upstreams.all)]
+		mayHaveMissed := f.Behind() || f.cfg.Seats.Lacks(f.cfg.Head.Load().Height)
+		if mayHaveMissed && u.standing() != down {
+			if err := f.askForSeats(ctx, u); err != nil {
+				return err
+			}
+		}
+		_ = watch.Sleep(ctx, askForSeatsEvery) // the loop looks at ctx
+	}
+	return ctx.Err()
+}

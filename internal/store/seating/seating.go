@@ -1,0 +1,210 @@
+// Package seating keeps a node's knowledge of who validates each height, with the proof of it.
+//
+// The ledger has the charters, but it cannot be the only source. A new or old disk must learn the validators before it
+// can talk to them or check their commits, and a ledger from a copy cannot vouch for its own signers. So each node also
+// keeps every handover, and a proof of the charters under a header to which those lead. That is small, proves itself
+// from the genesis, and is never pruned. Any peer may supply it, and it is checked again at each start.
+package seating
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// MaxBytes bounds an answer. It has room for 2,000 handovers among 100 validators.
+const MaxBytes = 32 << 20
+
+// ErrFalse is wrapped by every complaint about an answer.
+var ErrFalse = errors.New("the validators are not proved")
+
+// A Record only grows. It is safe for concurrent use.
+type Record struct {
+	genesis   *genesis.Genesis
+	path      string
+	handovers *handover.History
+	charters  *watch.Value[charter.History]
+
+	mu     sync.Mutex
+	proof  proof
+	isKept bool // see Keep
+}
+
+// Open reads the file at path, which need not exist. A damaged one counts as none, since peers can replace it.
+func Open(path string, g *genesis.Genesis, logger *slog.Logger) (*Record, error) {
+	r := &Record{genesis: g, path: path, handovers: handover.Founding(g), charters: watch.New(charter.Founding(g))}
+	saved, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := r.Learn(saved); err != nil {
+		logger.Warn("the saved handovers are of no use: asking peers for them", "file", path, "err", err)
+	}
+	return r, nil
+}
+
+// Keep saves the Record now and whenever it grows. Until then nothing is written, so its folder need not exist.
+func (r *Record) Keep() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isKept = true
+	return r.save(&r.proof)
+}
+
+func (r *Record) save(p *proof) error {
+	if !r.isKept || p.progress() == 0 {
+		return nil
+	}
+	return durable.WriteFile(r.path, p.Append(nil), 0o644)
+}
+
+// Charters has every known change of seats. It may lack later charters that change none.
+func (r *Record) Charters() charter.History { return r.charters.Load() }
+
+// Changed is closed when a change of seats, or a handover, is next learnt.
+func (r *Record) Changed() <-chan struct{} {
+	_, changed := r.charters.Watch()
+	return changed
+}
+
+// Handovers must only be read.
+func (r *Record) Handovers() *handover.History { return r.handovers }
+
+// Reached is the first height of the newest validators that are known to have taken over.
+func (r *Record) Reached() unit.Height { return r.handovers.Newest().First }
+
+// Sitting lists every known seat, with its power after the block at head, or after a later one if that is known to have been decided.
+func (r *Record) Sitting(head unit.Height) genesis.Validators {
+	return r.Charters().SeatsAt(max(head+1, r.Reached()))
+}
+
+// Knows reports whether r has each change of seats that a ledger's charters make up to a height.
+func (r *Record) Knows(charters charter.History, height unit.Height) bool {
+	return r.Charters().SeatedFrom(height) >= charters.SeatedFrom(height)
+}
+
+// Lacks reports whether some change of seats up to a height has no handover here.
+func (r *Record) Lacks(height unit.Height) bool { return r.Reached() < r.Charters().SeatedFrom(height) }
+
+// Question asks a peer for what r lacks.
+func (r *Record) Question() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return wire.AppendUint(nil, r.proof.progress())
+}
+
+// Answer is empty unless r has more than the asker.
+func (r *Record) Answer(question []byte) []byte {
+	r.mu.Lock()
+	p := r.proof
+	r.mu.Unlock()
+	if wire.Uint[uint64](wire.NewReader(question)) >= p.progress() {
+		return nil
+	}
+	return p.Append(nil)
+}
+
+// Learn takes in an answer, from anyone. Any error but ErrFalse is the disk's.
+func (r *Record) Learn(answer []byte) error {
+	if len(answer) == 0 {
+		return nil
+	}
+	offered, err := wire.Decode[proof](answer)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFalse, err)
+	}
+	return r.learn(offered)
+}
+
+func (r *Record) learn(offered *proof) error {
+	charters, err := offered.verify(r.genesis) // without the lock, for which a block may wait
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFalse, err)
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if offered.progress() <= r.proof.progress() {
+		return nil
+	}
+	// Retired keys can sign another history, but not one that agrees with the charters which retired them.
+	if !agree(charters, r.Charters()) {
+		return fmt.Errorf("%w: they contradict the charters that this node has seen", ErrFalse)
+	}
+	if err := r.save(offered); err != nil {
+		return err
+	}
+	r.adopt(charters)
+	if err := r.handovers.Add(offered.Handovers...); err != nil {
+		return fmt.Errorf("%w: %w", ErrFalse, err)
+	}
+	r.proof = *offered
+	r.charters.Store(r.Charters())
+	return nil
+}
+
+// agree reports whether one history begins with the other, as far as decrees go.
+func agree(a, b charter.History) bool {
+	first, end := charter.OfUpgrade+1, min(len(a), len(b))
+	return a[first:end].Hash() == b[first:end].Hash()
+}
+
+// adopt needs the lock.
+func (r *Record) adopt(charters charter.History) {
+	if len(charters.Seatings()) > len(r.Charters().Seatings()) {
+		r.charters.Store(charters)
+	}
+}
+
+// A Ledger is a state that committed blocks have given.
+type Ledger interface {
+	Charters() charter.History
+	ProveCharters() *block.CharterProof
+}
+
+// Applied follows each block, and gives its signed header and the ledgers before and after it.
+func (r *Record) Applied(height unit.Height, signedHeader []byte, before, after Ledger) error {
+	charters := after.Charters()
+	if charters.Last() == charter.OfUpgrade {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.adopt(charters)
+
+	// A node that has jumped over a handover can add nothing, until a peer has given it that one.
+	p, ended := r.proof, len(r.proof.Handovers)
+	if r.Reached() != charters.SeatedFrom(height) {
+		return nil
+	}
+	if p.seatings() == ended && len(before.Charters().Seatings()) > ended {
+		p.SignedHeader, p.Charters = signedHeader, before.ProveCharters()
+	}
+	if charters.SeatedFrom(height+1) == height+1 {
+		last := handover.Handover{SignedHeader: signedHeader, Next: handover.Sitting(charters.SeatsAt(height + 1))}
+		if err := r.handovers.Add(last); err != nil {
+			return err
+		}
+		p.Handovers = r.handovers.From(0)
+	}
+	if p.progress() == r.proof.progress() {
+		return nil
+	}
+	r.proof = p
+	r.charters.Store(r.Charters())
+	return r.save(&p)
+}
