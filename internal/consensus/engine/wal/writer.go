@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -30,10 +31,14 @@ type Writer struct {
 
 	mu        sync.Mutex
 	unwritten *bytes.Buffer
+	hasMark   bool // unwritten has the end of a height
 
-	syncing sync.Mutex // for the rest
-	spare   *bytes.Buffer
-	failure error // The files may then lack entries, so no later sync succeeds.
+	neededFrom atomic.Int64 // the number of the oldest file to keep
+
+	syncing   sync.Mutex // for the rest
+	spare     *bytes.Buffer
+	markFiles []int // see noteMark
+	failure   error // The files may then lack entries, so no later sync succeeds.
 }
 
 // NewWriter takes over a log that has been started. obeysSyncs is called from the consensus goroutine whenever CometBFT
@@ -51,6 +56,9 @@ func NewWriter(files *consensus.BaseWAL, obeysSyncs func() bool, fail func(error
 func (w *Writer) Write(entry consensus.WALMessage) error {
 	w.mu.Lock()
 	err := consensus.NewWALEncoder(w.unwritten).Encode(&consensus.TimedWALMessage{Time: time.Now().UTC(), Msg: entry})
+	if _, isMark := entry.(consensus.EndHeightMessage); isMark {
+		w.hasMark = true
+	}
 	isFull := w.unwritten.Len() > maxUnwrittenBytes
 	w.mu.Unlock()
 	if err == nil && isFull {
@@ -80,12 +88,16 @@ func (w *Writer) Sync() error {
 	w.syncing.Lock()
 	defer w.syncing.Unlock()
 	w.mu.Lock()
-	entries := w.unwritten
+	entries, hasMark := w.unwritten, w.hasMark
+	w.hasMark = false
 	w.unwritten, w.spare = w.spare, entries
 	w.mu.Unlock()
 	defer entries.Reset()
 	if w.failure != nil || entries.Len() == 0 {
 		return w.failure
+	}
+	if hasMark {
+		w.noteMark(w.Group().MaxIndex())
 	}
 	_, err := w.Group().Write(entries.Bytes())
 	if err == nil {
@@ -108,6 +120,7 @@ func (w *Writer) SyncSoon() {
 
 func (w *Writer) syncInBackground() {
 	defer close(w.stopped)
+	oldestFile := w.Group().MinIndex()
 	for isStopping := false; !isStopping; {
 		select {
 		case <-w.soon:
@@ -116,6 +129,7 @@ func (w *Writer) syncInBackground() {
 			isStopping = true
 		}
 		_ = w.Sync() // It reports its own failure.
+		oldestFile = w.trim(oldestFile)
 	}
 }
 
