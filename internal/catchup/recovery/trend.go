@@ -14,7 +14,7 @@ const (
 type trend struct {
 	began      time.Time     // when the present window did
 	lag        time.Duration // at that time
-	catchingUp bool          // in the last whole window
+	catchingUp bool          // in the last whole window, or there has been none
 }
 
 // observe notes the book's lag.
@@ -24,7 +24,8 @@ func (t *trend) observe(lag time.Duration, now time.Time) {
 		return
 	}
 	gainedPerSecond := (t.lag - lag).Seconds() / elapsed.Seconds()
-	t.catchingUp = gainedPerSecond*catchUpWithin.Seconds() >= lag.Seconds()
+	isFirst := t.began.IsZero() // A book that has just been read from the disk is a whole period behind, and has yet to show its pace.
+	t.catchingUp = isFirst || gainedPerSecond*catchUpWithin.Seconds() >= lag.Seconds()
 	t.began = now
 	t.lag = lag
 }
