@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -31,6 +32,7 @@ import (
 var (
 	lab         = flag.String("lab", "bin/halyard-lab", "the lab's binary; arguments after -- are passed to it")
 	outDir      = flag.String("out", "out/soak", "the folder for the run and the store, which is replaced")
+	homeDir     = flag.String("home", "", "start nothing, and watch the validator with this home, which a lab on several machines is about to start")
 	duration    = flag.Duration("for", time.Hour, "how long the peak's load lasts")
 	localBlocks = flag.Int("local-blocks", 4096, "store.local_blocks")
 	keep        = flag.Duration("keep", 5*time.Minute, "history.keep_unfilled; the disk is level only once that is full")
@@ -54,6 +56,9 @@ func main() {
 }
 
 func run() error {
+	if *homeDir != "" {
+		return watch(*homeDir)
+	}
 	store, err := filepath.Abs(filepath.Join(*outDir, "store"))
 	workload := filepath.Join(*outDir, "workload.toml")
 	err = errors.Join(err, os.RemoveAll(*outDir), os.MkdirAll(store, 0o700),
@@ -126,6 +131,7 @@ func get(home *config.Home, path string, read func(*http.Response) error) error 
 }
 
 func take(home *config.Home) (s sample, err error) {
+	sizes := map[uint64]int64{} // by inode, since a file may have two names
 	_ = filepath.WalkDir(home.DataDir(), func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && entry.Name() == "outcomes" {
 			return fs.SkipDir
@@ -134,10 +140,13 @@ func take(home *config.Home) (s sample, err error) {
 			return nil // Files come and go.
 		}
 		if info, err := entry.Info(); err == nil {
-			s.disk += float64(info.Size())
+			sizes[info.Sys().(*syscall.Stat_t).Ino] = info.Size()
 		}
 		return nil
 	})
+	for _, size := range sizes {
+		s.disk += float64(size)
+	}
 	var report health.Report
 	err = errors.Join(
 		get(home, "/status", func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&report) }),
