@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,28 +24,10 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 			return err
 		}
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".draft-*")
-	if err != nil {
+	return Replace(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
 		return err
-	}
-	err = errors.Join(fill(draft, data, mode), draft.Close())
-	if err == nil {
-		err = Rename(draft.Name(), path)
-	}
-	if err != nil {
-		os.Remove(draft.Name())
-	}
-	return err
-}
-
-func fill(file *os.File, data []byte, mode fs.FileMode) error {
-	if err := file.Chmod(mode); err != nil {
-		return err
-	}
-	if _, err := file.Write(data); err != nil {
-		return err
-	}
-	return file.Sync()
+	})
 }
 
 // Overwrite writes over bytes that a file already has. That changes no metadata which matters, so it does not wait for

@@ -175,6 +175,11 @@ func (f *AnchorFolder) tidy() {
 	}
 }
 
+// writeFile replaces one file of the anchor of that height. A draft that a crash leaves goes with its anchor.
+func (f *AnchorFolder) writeFile(height unit.Height, suffix string, fill func(io.Writer) error) error {
+	return durable.Replace(f.path(height, suffix), 0o600, fill)
+}
+
 func (f *AnchorFolder) writeLedger(height unit.Height, state *ledger.State) error {
 	return f.writeFile(height, ledgerSuffix, func(file io.Writer) error {
 		buffered := bufio.NewWriter(background.Writer(file))
@@ -235,15 +240,18 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 	}
 	var state *ledger.State
 	var chunks *chunker
-	err := a.Anchors.writeFile(height, bookSuffix, func(file io.Writer) error {
+	var keptAt func(path string)
+	err := a.Anchors.writeFile(height, bookSuffix, func(file io.Writer) (err error) {
 		chunks = &chunker{file: file}
 		// The ledger is at hand when the book has just reached its height, and may not be once the book has been written.
 		w := &firstWrite{Writer: chunks, before: func() { state = a.Replica.LedgerAt(height) }}
-		return errors.Join(a.Replica.WriteCheckpoint(ctx, height, w), chunks.finish())
+		keptAt, err = a.Replica.WriteBase(ctx, height, w)
+		return errors.Join(err, chunks.finish())
 	})
 	if err != nil {
 		return err
 	}
+	keptAt(a.Anchors.path(height, bookSuffix))
 	if state == nil {
 		return errors.New("its ledger is no longer at hand")
 	}

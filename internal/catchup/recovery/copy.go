@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -217,7 +218,7 @@ func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) 
 }
 
 // book writes the anchor's book to kept. It restores nothing until all the bytes have proved to be those that were signed.
-func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (*match.Matcher, error) {
+func (r *copyReader) book(signed block.List, state *ledger.State, kept *durable.Draft) (*match.Matcher, error) {
 	if signed.Count == 0 {
 		if !replica.StartsEmpty(state) {
 			return nil, errors.New("its anchor's book was not empty")
@@ -236,7 +237,7 @@ func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (
 	if block.ListOf(chunks.tree()) != signed {
 		return nil, errors.New("its anchor's book is not the one that was signed")
 	}
-	return match.Restore(r.cfg.Genesis, io.NewSectionReader(kept.file, 0, written))
+	return match.Restore(r.cfg.Genesis, io.NewSectionReader(kept, 0, written))
 }
 
 // matchAgain reads a block's batches, applies them to the book, saves them, and returns the ledger after the block.

@@ -7,6 +7,7 @@ package recovery
 import (
 	"io"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 )
 
@@ -14,13 +15,13 @@ import (
 type inheritance struct {
 	folder *AnchorFolder
 	anchor *certified
-	book   *draft
+	book   *durable.Draft
 }
 
 // inherit begins to take over an anchor whose signatures are good. From now on the batches after it are kept.
 func (f *AnchorFolder) inherit(anchor *certified) (*inheritance, error) {
 	f.setIncoming(anchor)
-	book, err := f.newDraft(anchor.Height, bookSuffix)
+	book, err := durable.NewDraft(f.path(anchor.Height, bookSuffix), 0o600)
 	if err != nil {
 		f.setIncoming(nil)
 		return nil, err
@@ -38,7 +39,7 @@ func (f *AnchorFolder) setIncoming(anchor *certified) {
 // commit makes it the folder's anchor, once all of its book has been written. The ledger is that of its height.
 func (in *inheritance) commit(state *ledger.State) error {
 	f := in.folder
-	if err := in.book.commit(); err != nil {
+	if err := in.book.Commit(); err != nil {
 		return err
 	}
 	if err := f.writeLedger(in.anchor.Height, state); err != nil {
@@ -50,7 +51,7 @@ func (in *inheritance) commit(state *ledger.State) error {
 }
 
 func (in *inheritance) close() {
-	in.book.close()
+	in.book.Close()
 	in.folder.setIncoming(nil)
 }
 

@@ -179,34 +179,3 @@ func TestAnOfferOfACopyTakesBackNoConsent(t *testing.T) {
 		}
 	})
 }
-
-// A countingDisk notes the most that has ever been unsynced.
-type countingDisk struct{ unsynced, most int }
-
-func (d *countingDisk) Write(p []byte) (int, error) {
-	d.unsynced += len(p)
-	d.most = max(d.most, d.unsynced)
-	return len(p), nil
-}
-
-func (d *countingDisk) Sync() error {
-	d.unsynced = 0
-	return nil
-}
-
-func TestAnAnchorIsSyncedAsItIsWritten(t *testing.T) {
-	d, err := newAnchors(t).newDraft(256, bookSuffix)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer d.close()
-	disk := new(countingDisk)
-	d.to = disk
-	chunks := &chunker{file: d}
-	if _, err := chunks.Write(make([]byte, 3*syncEvery)); err != nil || chunks.finish() != nil {
-		t.Fatal(err)
-	}
-	if disk.most > syncEvery {
-		t.Errorf("a vote's sync could have waited behind %d bytes", disk.most)
-	}
-}

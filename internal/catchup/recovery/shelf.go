@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -139,13 +140,12 @@ func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shel
 
 // writeChunked writes a temporary file in dir, and hashes its chunks. The caller closes the file.
 func writeChunked(dir string, height unit.Height, contents func(io.Writer) error) (*shelved, error) {
-	file, err := os.CreateTemp(dir, "checkpoint")
+	file, err := durable.Scratch(dir)
 	if err != nil {
 		return nil, err
 	}
-	// With no name, the file goes when it is closed, even by a crash.
 	w := &chunker{file: file}
-	err = errors.Join(os.Remove(file.Name()), contents(w), w.finish())
+	err = errors.Join(contents(w), w.finish())
 	if err != nil {
 		file.Close()
 		return nil, err

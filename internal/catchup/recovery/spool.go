@@ -7,12 +7,12 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -25,12 +25,9 @@ type scratch struct {
 }
 
 func newScratch(dir string) (*scratch, error) {
-	file, err := os.CreateTemp(dir, "copy")
+	file, err := durable.Scratch(dir)
 	if err != nil {
 		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
 	}
 	return &scratch{file: file}, nil
 }

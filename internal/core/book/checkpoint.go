@@ -143,7 +143,10 @@ func (c *Checkpoint) version() uint8 {
 
 // WriteTo writes the checkpoint. One goroutine at a time may call it, whatever
 // the book is doing meanwhile.
-func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
+func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) { return c.WriteDelta(w, 0) }
+
+// WriteDelta is WriteTo without what an earlier checkpoint of the same book has, given that one's Arrivals. See base.go.
+func (c *Checkpoint) WriteDelta(w io.Writer, baseArrivals uint64) (int64, error) {
 	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
 	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
 	f := wire.AppendUint(out.begin(headFrame), c.version())
@@ -153,7 +156,7 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	out.end(f)
 	slices.SortFunc(c.accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
 	for i := 0; i < len(c.accounts) && out.err == nil; i++ {
-		c.writeAccount(out, &c.accounts[i])
+		c.writeAccount(out, &c.accounts[i], baseArrivals)
 	}
 	for _, marks := range c.head.marks {
 		out.notes(markFrame, marks.bySubject.Scan)
@@ -178,9 +181,9 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	return out.written - int64(out.w.Buffered()), err
 }
 
-func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
+func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals uint64) {
 	previous, named := unit.ID(0), false
-	for e := range c.readingAhead(&a.ids) {
+	for e := range c.readingAhead(&a.ids, baseArrivals) {
 		if e.order == 0 && e.id < c.head.horizon {
 			continue // another validator may have forgotten it already
 		}
@@ -188,9 +191,12 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 			out.end(append(out.begin(accountFrame), a.address[:]...))
 			named = true
 		}
-		if e.order == 0 {
+		switch {
+		case e.order == 0:
 			out.end(wire.AppendUint(out.begin(usedFrame), e.id-previous))
-		} else {
+		case baseArrivals > 0 && c.orders.at(e.order).arrival <= baseArrivals:
+			out.end(c.appendKept(wire.AppendUint(out.begin(keptFrame), e.id-previous), e.order))
+		default:
 			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), &out.evidence, a, e.order))
 		}
 		previous = e.id
@@ -198,14 +204,14 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 }
 
 // readingAhead yields a list's entries. It first fetches the orders of each run, so that their cache misses overlap.
-func (c *Checkpoint) readingAhead(l *idList) iter.Seq[entry] {
+func (c *Checkpoint) readingAhead(l *idList, baseArrivals uint64) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		for i := 0; i <= len(l.older); i++ {
 			run := l.tail
 			if i < len(l.older) {
 				run = l.older[i].entries
 			}
-			c.prefetch(run)
+			c.prefetch(run, baseArrivals)
 			for _, e := range run {
 				if !yield(e) {
 					return
@@ -215,14 +221,14 @@ func (c *Checkpoint) readingAhead(l *idList) iter.Seq[entry] {
 	}
 }
 
-func (c *Checkpoint) prefetch(run []entry) {
+func (c *Checkpoint) prefetch(run []entry, baseArrivals uint64) {
 	for _, e := range run {
 		if e.order != 0 {
 			prefetch.Of(c.orders.at(e.order))
 		}
 	}
 	for _, e := range run {
-		if e.order == 0 {
+		if e.order == 0 || c.orders.at(e.order).arrival <= baseArrivals {
 			continue
 		}
 		evidence := &c.orders.at(e.order).evidence

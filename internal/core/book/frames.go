@@ -3,6 +3,7 @@ package book
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -14,21 +15,21 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Frames pass from the decoder to the restorer in groups, of which groupsInUse go round. A group is
+// Frames pass from the decoder through the checker to the restorer in groups, of which groupsInUse go round. A group is
 // passed on when it has groupFrames frames or groupBytes of evidence, and so is still in the cache.
 const (
 	groupFrames = 512
 	groupBytes  = 256 << 10
-	groupsInUse = 8
+	groupsInUse = 16
 )
 
-// A frame is one of a checkpoint's, decoded and checked. Its kind says which fields are set.
+// A frame is one of a checkpoint's, decoded. Its kind says which fields are set.
 type frame struct {
 	kind    byte
 	order   OpenOrder // of a used ID, only the ID
 	arrival uint64
-	ends    Ends
-	note    note // of an account, only the address
+	ends    Ends // once the order has been checked
+	note    note // of an account or an order, only the address
 }
 
 type frameGroup struct {
@@ -44,19 +45,18 @@ type frameDecoder struct {
 	err     error
 
 	in       *bufio.Reader
-	check    func(unit.Address, OpenOrder) (Ends, error)
+	base     *baseReader   // nil unless the checkpoint is a delta
 	group    *frameGroup   // being filled
 	account  *unit.Address // being read
 	lastID   unit.ID       // of that account
 	evidence splicer
 }
 
-func newFrameDecoder(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) *frameDecoder {
+func newFrameDecoder(r io.Reader) *frameDecoder {
 	d := &frameDecoder{
 		decoded: make(chan *frameGroup, groupsInUse),
 		spare:   make(chan *frameGroup, groupsInUse),
 		in:      bufio.NewReaderSize(r, 1<<16),
-		check:   check,
 		head:    head{dueTimes: DueTimes{}},
 		group:   new(frameGroup),
 	}
@@ -68,6 +68,9 @@ func newFrameDecoder(r io.Reader, check func(unit.Address, OpenOrder) (Ends, err
 
 func (d *frameDecoder) run() {
 	d.err = d.readFrames()
+	if d.base != nil {
+		d.err = cmp.Or(d.base.finish(), d.err)
+	}
 	close(d.decoded)
 }
 
@@ -139,6 +142,9 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 	case orderFrame:
 		f.order.ID = d.readID(r)
 		d.readOrder(f, r)
+	case keptFrame:
+		f.order.ID = d.readID(r)
+		d.readKept(f, r)
 	case markFrame, deferredFrame:
 		f.note = readNote(r)
 	case deadlineFrame:
@@ -244,20 +250,35 @@ func (d *frameDecoder) readOrder(f *frame, r *wire.Reader) {
 	if labels&hasBracket != 0 {
 		o.Bracket = wire.UpTo(r, unit.MaxID)
 	}
+	d.keepEvidence(f, d.evidence.read(r), r)
+}
+
+// keepEvidence completes an order's frame.
+func (d *frameDecoder) keepEvidence(f *frame, evidence []byte, r *wire.Reader) {
+	o := &f.order
 	start := len(d.group.evidence)
-	d.group.evidence = append(d.group.evidence, d.evidence.read(r)...)
+	d.group.evidence = append(d.group.evidence, evidence...)
 	o.Evidence = d.group.evidence[start:]
 	if o.Price < 0 || o.Left <= 0 || o.Left > o.Size {
 		r.Fail("order %d is out of range", o.ID)
 	}
-	if r.Err() != nil {
-		return
+	if r.Err() == nil {
+		f.note.account = *d.account
 	}
-	var err error
-	f.ends, err = d.check(*d.account, *o)
-	if err != nil {
-		r.Fail("order %d: %v", o.ID, err)
+}
+
+// checkOrders asks check about each order of the group.
+func (g *frameGroup) checkOrders(check OrderCheck) (err error) {
+	for i := range g.frames {
+		f := &g.frames[i]
+		if f.kind != orderFrame {
+			continue
+		}
+		if f.ends, err = check(f.note.account, f.order); err != nil {
+			return fmt.Errorf("%w: order %d: %v", wire.ErrMalformed, f.order.ID, err)
+		}
 	}
+	return nil
 }
 
 func readNote(r *wire.Reader) (n note) {

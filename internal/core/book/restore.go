@@ -23,24 +23,46 @@ type OpenOrder struct {
 	Evidence []byte
 }
 
-// Restore reads a checkpoint to its end. It is safe on hostile bytes, but only
-// their source can vouch that they are true. It asks check about every order,
-// which also says what Keep would have been told of its evidence.
+// An OrderCheck judges an order of a checkpoint, and says what Keep would have been told of its evidence.
+type OrderCheck func(unit.Address, OpenOrder) (Ends, error)
+
+// Restore reads a checkpoint to its end, and asks check about every order. It is safe on hostile bytes, but only
+// their source can vouch that they are true.
+func Restore(r io.Reader, check OrderCheck) (*Book, error) { return RestoreDelta(nil, r, check) }
+
+// RestoreDelta is Restore for what WriteDelta wrote. It reads the base to its end too, unless that is nil.
 //
-// A validator waits for all of this, and then has to replay the blocks that have passed meanwhile. So
-// another goroutine reads r and calls check, while this one stores the orders. It has ended when Restore returns.
-func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*Book, error) {
-	s := restorer{book: New()}
-	decoder := newFrameDecoder(r, check)
+// A validator waits for all of this, and then has to replay the blocks that have passed meanwhile. So one goroutine
+// reads r and another calls check, while this one stores the orders. They have ended when it returns.
+func RestoreDelta(base, r io.Reader, check OrderCheck) (*Book, error) {
+	decoder := newFrameDecoder(r)
+	if base != nil {
+		decoder.base = newBaseReader(base)
+	}
 	go decoder.run()
-	for group := range decoder.decoded {
+	checked := make(chan *frameGroup, groupsInUse)
+	var checkErr error
+	go func() {
+		defer close(checked)
+		for group := range decoder.decoded {
+			if checkErr == nil {
+				checkErr = group.checkOrders(check)
+			}
+			if checkErr != nil {
+				group.frames = group.frames[:0]
+			}
+			checked <- group
+		}
+	}()
+	s := restorer{book: New()}
+	for group := range checked {
 		for i := range group.frames {
 			s.apply(&group.frames[i])
 		}
 		decoder.spare <- group
 	}
-	if decoder.err != nil {
-		return nil, fmt.Errorf("book checkpoint: %w", decoder.err)
+	if err := cmp.Or(checkErr, decoder.err); err != nil {
+		return nil, fmt.Errorf("book checkpoint: %w", err)
 	}
 	b := s.book
 	if b.digest != decoder.head.digest {

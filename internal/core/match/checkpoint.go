@@ -26,13 +26,13 @@ func (m *Matcher) Checkpoint() *Checkpoint {
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.
 func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
-	return RestoreListing(g, r, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+	return RestoreListing(g, nil, r, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
 }
 
-// RestoreListing is Restore, and also tells list of each open order as it is read.
-func RestoreListing(g *genesis.Genesis, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market)) (*Matcher, error) {
+// RestoreListing is Restore, and also tells list of each open order as it is read. base is nil unless r is a delta.
+func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market)) (*Matcher, error) {
 	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
-	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
+	b, err := book.RestoreDelta(base, r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
 		switch err := readEvidence(evidence, x); {
 		case err != nil:

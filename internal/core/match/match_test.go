@@ -76,6 +76,9 @@ func TestAgreesWithModel(t *testing.T) {
 }
 
 type comparison struct {
+	base         []byte // an earlier checkpoint
+	baseArrivals uint64
+
 	*testing.T
 	traffic *traffic
 	model   *model
@@ -281,6 +284,23 @@ func (c *comparison) compareBooks() {
 	c.equal("open orders", c.matcher.OpenOrders(account), c.model.openOrders(account))
 }
 
+// checkDelta requires that a delta from an earlier checkpoint gives the book that has been saved whole.
+func (c *comparison) checkDelta(saved []byte) {
+	checkpoint := c.matcher.Checkpoint()
+	defer checkpoint.Release()
+	if c.base != nil {
+		var delta bytes.Buffer
+		_, err := checkpoint.WriteDelta(&delta, c.baseArrivals)
+		c.equal("writing a delta", err, nil)
+		restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(c.base), &delta, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+		c.equal("restoring a delta", err, nil)
+		c.equal("the delta gives the book", bytes.Equal(encode(c, restored), saved), true)
+	}
+	if c.seen["restore"]%3 == 0 {
+		c.base, c.baseArrivals = saved, checkpoint.Arrivals()
+	}
+}
+
 func (c *comparison) restore() {
 	saved := encode(c, c.matcher)
 	if !bytes.Equal(saved, encode(c, c.steady)) {
@@ -295,7 +315,8 @@ func (c *comparison) restore() {
 		listed[account][id] = envelope.Order{ClientID: name, Market: market}
 		count++
 	}
-	restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(saved), list)
+	c.checkDelta(saved)
+	restored, err := RestoreListing(c.traffic.genesis, nil, bytes.NewReader(saved), list)
 	c.equal("restoring", err, nil)
 	c.equal("orders listed", count, restored.Summary().Orders)
 	for account, names := range listed {

@@ -8,10 +8,13 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"weak"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -27,22 +30,34 @@ type capture struct {
 type captured struct {
 	*match.Checkpoint
 	state *ledger.State
+	of    weak.Pointer[match.Matcher]
 }
 
 // WriteCheckpoint waits for the book to reach a height that it has not yet
 // passed, and writes the whole book as it is there. Every honest validator
 // writes the same bytes. Matching goes on meanwhile.
 func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.Writer) error {
+	_, err := r.WriteBase(ctx, height, w)
+	return err
+}
+
+// WriteBase is WriteCheckpoint for a caller that keeps the bytes in a file. Once that is synced, the caller passes its
+// path to keptAt, and must never change it. The saved book then leaves out what is there.
+func (r *Replica) WriteBase(ctx context.Context, height unit.Height, w io.Writer) (keptAt func(path string), err error) {
 	checkpoint := r.capture(ctx, height)
 	if checkpoint == nil {
 		if err := ctx.Err(); err != nil {
-			return err
+			return nil, err
 		}
-		return refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
+		return nil, refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
 	}
 	defer checkpoint.Release()
-	_, err := checkpoint.WriteTo(background.Writer(w))
-	return err
+	checksum := savedbook.NewChecksum()
+	if _, err := checkpoint.WriteTo(background.Writer(io.MultiWriter(checksum, w))); err != nil {
+		return nil, err
+	}
+	base, of := savedbook.Base{Arrivals: checkpoint.Arrivals(), Checksum: checksum.Sum32()}, checkpoint.of
+	return func(path string) { r.saving.base.Store(&baseOf{savedbook.BaseFile{Base: base, Path: path}, of}) }, nil
 }
 
 // capture waits for the book to reach a height. It returns nil if the book passes over it, or ctx ends first.
@@ -80,7 +95,7 @@ func (r *Replica) serveCaptures(height unit.Height) {
 		switch {
 		case c.height == height:
 			r.trials = nil // taking a checkpoint undoes them
-			c.taken <- &captured{r.matcher.Checkpoint(), r.state}
+			c.taken <- &captured{r.matcher.Checkpoint(), r.state, weak.Make(r.matcher)}
 		case c.height < height:
 			c.taken <- nil
 		}
@@ -139,7 +154,7 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 	var matcher *match.Matcher
 	var adopted func(unit.Time)
 	err := r.saveAsRead(height, s.after, checkpoint, func(book io.Reader) (err error) {
-		matcher, adopted, err = r.readBook(s.after.Genesis(), book)
+		matcher, adopted, err = r.readBook(s.after.Genesis(), nil, book)
 		if err != nil {
 			return err
 		}
@@ -166,23 +181,22 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load()) }
 
 // readBook makes a matcher from a checkpoint. If that becomes the book, the caller calls adopted, for the sake of admission.
-func (r *Replica) readBook(g *genesis.Genesis, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
+func (r *Replica) readBook(g *genesis.Genesis, base, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
 	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {
-		matcher, err = match.RestoreListing(g, checkpoint, add)
+		matcher, err = match.RestoreListing(g, base, checkpoint, add)
 	})
 	return matcher, adopted, err
 }
 
-// spool copies r to a file, and returns that for reading. The file has no name, so even a crash frees it.
+// spool copies r to a file, and returns that for reading.
 func spool(dir string, r io.Reader) (*os.File, error) {
-	file, err := os.CreateTemp(dir, "checkpoint")
+	file, err := durable.Scratch(dir)
 	if err != nil {
 		return nil, err
 	}
-	removeErr := os.Remove(file.Name())
 	_, copyErr := io.Copy(file, r)
 	_, seekErr := file.Seek(0, io.SeekStart)
-	if err := errors.Join(removeErr, copyErr, seekErr); err != nil {
+	if err := errors.Join(copyErr, seekErr); err != nil {
 		file.Close()
 		return nil, err
 	}

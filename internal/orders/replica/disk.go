@@ -18,6 +18,7 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/book"
@@ -35,11 +36,11 @@ const (
 	// A block takes time to replay however little it holds, and a small book takes little to write. So a period has
 	// one block that is not empty for every itemsPerBlock orders and records, but from periodBlocks to mostPeriodBlocks.
 	periodBlocks     = 64
-	mostPeriodBlocks = 512
+	mostPeriodBlocks = 256
 	itemsPerBlock    = 1000
 	// It has about workPerItem units of work for each order and each record of the ledger, so that checkpoints
-	// cost a fixed share of all work. At the design peak that is over a minute. It has at least leastPeriodWork.
-	workPerItem     = 4
+	// cost a fixed share of all work. At the design peak that is about 37 s. It has at least leastPeriodWork.
+	workPerItem     = 2
 	leastPeriodWork = 4_000_000
 
 	// If a checkpoint takes maxPeriods to write, the book waits for it.
@@ -65,14 +66,23 @@ type Disk struct {
 type saving struct {
 	// awaited is the checkpoint while it is ahead of the ledger, which the engine has yet to replay or fetch.
 	awaited atomic.Pointer[savedbook.Label]
+	// base is the newest whole book on this disk, if any.
+	base atomic.Pointer[baseOf]
 	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
 	progress *watch.Value[float64]
 	failure  *watch.Value[error]
-	// replaysTo is the newest block that was committed when the checkpoint was read. Only the follower uses it.
+	// replaysTo is the newest block that was committed when the checkpoint was read. Only the follower sets it, under Replica.mu.
 	replaysTo unit.Height
 
 	label   *savedbook.Label // of the checkpoint to restore; Replica.mu guards it
+	readAt  time.Time        // when it was read, until the book has reached replaysTo; Replica.mu guards it
 	genesis *genesis.Genesis
+}
+
+// A baseOf is a base, and the book of which it is an earlier state. One that is fetched or reset is another book.
+type baseOf struct {
+	savedbook.BaseFile
+	book weak.Pointer[match.Matcher]
 }
 
 // findSavedBook is the part of New that looks at the disk.
@@ -139,8 +149,8 @@ func (r *Replica) restore(height unit.Height) error {
 	began := time.Now()
 	var matcher *match.Matcher
 	var adopted func(unit.Time)
-	state, err := r.cfg.Disk.Store.Read(r.saving.genesis, label.Ledger, func(book io.Reader) (err error) {
-		matcher, adopted, err = r.readBook(r.saving.genesis, book)
+	state, err := r.cfg.Disk.Store.Read(r.saving.genesis, label.Ledger, func(base, book io.Reader) (err error) {
+		matcher, adopted, err = r.readBook(r.saving.genesis, base, book)
 		return err
 	})
 	if errors.Is(err, book.ErrUnknownVersion) {
@@ -158,14 +168,23 @@ func (r *Replica) restore(height unit.Height) error {
 		r.Position.Store(Position{Height: height})
 		return nil
 	}
-	r.saving.replaysTo = r.backlog.newest.Load()
+	r.saving.replaysTo, r.saving.readAt = r.backlog.newest.Load(), time.Now()
 	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
 		"blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
 	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 	r.matcher = matcher
+	r.saving.base.Store(&baseOf{r.cfg.Disk.Store.FileOf(label.Base), weak.Make(matcher)})
 	adopted(state.Time())
 	r.arrive(height, state)
 	return nil
+}
+
+// noteReplayed logs the end of the replay. Its caller holds the lock.
+func (r *Replica) noteReplayed(height unit.Height) {
+	if !r.saving.readAt.IsZero() && height >= r.saving.replaysTo {
+		r.cfg.Logger.Info("replayed the blocks since the saved book", "height", height, "took", time.Since(r.saving.readAt))
+		r.saving.readAt = time.Time{}
+	}
 }
 
 // saveCut begins to save the batches of a committed block, which follows that cut.
@@ -185,7 +204,7 @@ func (r *Replica) saveEmpty(height unit.Height, state *ledger.State, matcher *ma
 		return true // The chain is being replayed, and the disk has a later book.
 	}
 	r.saving.awaited.Store(nil)
-	err := r.saveCheckpoint(context.Background(), height, &captured{matcher.Checkpoint(), state})
+	err := r.saveCheckpoint(context.Background(), height, &captured{matcher.Checkpoint(), state, weak.Make(matcher)})
 	if err != nil {
 		r.saving.failure.Store(err)
 	}
@@ -227,10 +246,14 @@ func (r *Replica) commitDraft(draft *savedbook.Draft) error {
 // saveCheckpoint writes and releases what has been captured.
 func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *captured) error {
 	defer c.Release()
-	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state)
+	var base savedbook.BaseFile
+	if newest := r.saving.base.Load(); newest != nil && newest.book == c.of {
+		base = newest.BaseFile
+	}
+	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, base)
 	if err == nil {
 		defer draft.Close()
-		_, err = c.WriteTo(draft)
+		_, err = c.WriteDelta(draft, draft.Base().Arrivals)
 	}
 	if err == nil {
 		err = r.commitDraft(draft)

@@ -195,6 +195,38 @@ func TestTheBookIsRebuiltWhereverTheLedgerWasSaved(t *testing.T) {
 	})
 }
 
+// anchor writes the whole book to a file, and offers that as a base.
+func (v *validator) anchor() {
+	file, err := v.disk.Create("/anchor", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	keptAt, err := v.WriteBase(v.t.Context(), v.height(), file)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		v.t.Fatal(err)
+	}
+	keptAt("/anchor")
+}
+
+func TestTheSavedBookKeepsItsBaseThroughRestarts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.trade(10)
+		v.anchor()
+		for range 2 {
+			v.trade(periodBlocks + 2)
+			if label := v.store.Label(); label.Base.Arrivals != 10 || label.Height+periodBlocks < v.height() {
+				t.Fatalf("at height %d the checkpoint is of height %d, with the base %v", v.height(), label.Height, label.Base)
+			}
+			if err := v.disk.RemoveAll("/anchor"); err != nil {
+				t.Fatal(err)
+			}
+			v.restart(v.height())
+			v.requireBook()
+		}
+	})
+}
+
 func TestValidatorsSaveTheirBooksAtDifferentHeightsInEveryPeriod(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHistory()

@@ -143,7 +143,7 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	}
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	span, err := r.cfg.Lanes.Read(attempt, from, s.cut, s.proposer)
+	span, err := r.read(attempt, s, from)
 	switch {
 	case err == nil:
 		return r.followWith(s, from, InputOf(height, s.header.Time, s.cut, span))
@@ -248,6 +248,7 @@ func (r *Replica) arrive(height unit.Height, state *ledger.State) {
 	r.backlog.pass(height)
 	r.serveCaptures(height)
 	r.cfg.Lanes.Followed(height, state.Cut())
+	r.noteReplayed(height)
 	r.announce(height)
 }
 

@@ -81,6 +81,7 @@ type Replica struct {
 	adopting  *watch.Value[bool]
 	adoptedAt atomic.Uint64 // see AdoptedAt
 	saving    saving
+	ahead     readAhead
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book

@@ -26,16 +26,10 @@ func (f Folder) Put(_ context.Context, name string, content *io.SectionReader) e
 	if err := durable.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
-	if err != nil {
+	return durable.Replace(path, 0o640, func(file io.Writer) error {
+		_, err := io.Copy(file, io.NewSectionReader(content, 0, content.Size()))
 		return err
-	}
-	defer os.Remove(draft.Name())
-	_, err = io.Copy(draft, io.NewSectionReader(content, 0, content.Size()))
-	if err := errors.Join(err, draft.Chmod(0o640), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return durable.Rename(draft.Name(), path)
+	})
 }
 
 // Sync makes a file and its names durable. A Put that was cut short, or an operator's copy, may have left them otherwise.

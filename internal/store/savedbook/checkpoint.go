@@ -14,7 +14,6 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,9 +32,6 @@ const (
 	version = 1
 
 	bufferBytes = 256 << 10
-	// A draft is synced each time that it has grown by syncEvery. One sync of it all would hold up
-	// those of votes and cuts for as long as the disk takes to write hundreds of megabytes.
-	syncEvery = 8 << 20
 )
 
 // ErrDamaged says that a checkpoint's bytes are not those that were written.
@@ -44,12 +40,17 @@ var ErrDamaged = errors.New("the saved book is damaged")
 // ErrOtherVersion says that a checkpoint is as it was written, by a release that lays it out differently.
 var ErrOtherVersion = errors.New("other_format")
 
-func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
+// NewChecksum begins the checksum of a checkpoint or of a base.
+func NewChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
 
 func (l *Label) encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(nil, uint8(version)), l.Height)
 	b = wire.AppendInt(append(b, l.Ledger[:]...), l.Time)
-	return wire.AppendList(b, l.Cut)
+	b = wire.AppendList(b, l.Cut)
+	if l.Base == (Base{}) {
+		return b
+	}
+	return wire.AppendUint(wire.AppendUint(b, l.Base.Arrivals), l.Base.Checksum)
 }
 
 func decodeLabel(encoded []byte) (*Label, error) {
@@ -61,6 +62,9 @@ func decodeLabel(encoded []byte) (*Label, error) {
 	r.Fill(l.Ledger[:])
 	l.Time = wire.Int[unit.Time](r)
 	l.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
+	if len(r.Rest()) > 0 {
+		l.Base = Base{Arrivals: wire.Uint[uint64](r), Checksum: wire.Uint[uint32](r)}
+	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -72,19 +76,18 @@ func decodeLabel(encoded []byte) (*Label, error) {
 type Draft struct {
 	*bufio.Writer // keeps its first error, which Commit returns
 
-	store *Store
-	label *Label
-	name  string
-	out   *draftFile
+	store    *Store
+	label    *Label
+	out      *draftFile
+	baseLink string // empty if it has no base
 }
 
-// A draftFile sums and syncs what goes to the disk.
+// A draftFile sums what goes to the disk.
 type draftFile struct {
 	ctx      context.Context
-	file     vfs.File
+	file     *durable.Draft
 	checksum hash.Hash32
-	unsynced int
-	copied   []byte // A vfs.File may change what it is given.
+	copied   []byte // The file may change what it is given.
 }
 
 func (f *draftFile) Write(b []byte) (int, error) {
@@ -93,37 +96,29 @@ func (f *draftFile) Write(b []byte) (int, error) {
 	}
 	f.checksum.Write(b)
 	f.copied = append(f.copied[:0], b...)
-	n, err := f.file.Write(f.copied)
-	f.unsynced += n
-	if err == nil && f.unsynced >= syncEvery {
-		f.unsynced = 0
-		err = f.file.Sync()
-	}
-	return n, err
+	return f.file.Write(f.copied)
 }
 
 // Begin starts the checkpoint of a height, at which the ledger is state. Writes to it fail once ctx has ended.
 func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State) (*Draft, error) {
-	return s.begin(ctx, height, state, func(w io.Writer) io.Writer { return w })
+	return s.begin(ctx, height, state, BaseFile{}, func(w io.Writer) io.Writer { return w })
 }
 
 // BeginInBackground is Begin for a checkpoint that nobody waits for. Its writing gives way to all other work.
-func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State) (*Draft, error) {
-	return s.begin(ctx, height, state, background.Writer)
+// The draft has that base if it can.
+func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile) (*Draft, error) {
+	return s.begin(ctx, height, state, base, background.Writer)
 }
 
-func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, paced func(io.Writer) io.Writer) (*Draft, error) {
-	s.mu.Lock()
-	s.lastDraft++
-	name := s.path(draftPrefix + strconv.Itoa(s.lastDraft))
-	s.mu.Unlock()
-	file, err := s.disk.Create(name, vfs.WriteCategoryUnspecified)
+func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile, paced func(io.Writer) io.Writer) (*Draft, error) {
+	file, err := durable.NewDraftOn(s.disk, s.path(checkpointName))
 	if err != nil {
 		return nil, err
 	}
-	out := &draftFile{ctx: ctx, file: file, checksum: newChecksum()}
+	out := &draftFile{ctx: ctx, file: file, checksum: NewChecksum()}
 	label := &Label{Height: height, Ledger: state.Root(), Time: state.Time(), Cut: state.Cut()}
-	d := &Draft{Writer: bufio.NewWriterSize(paced(out), bufferBytes), store: s, label: label, name: name, out: out}
+	d := &Draft{Writer: bufio.NewWriterSize(paced(out), bufferBytes), store: s, label: label, out: out}
+	d.link(base)
 
 	labelHash := unit.Sum(label.encode())
 	d.frame(label.encode())
@@ -149,29 +144,29 @@ func (d *Draft) Commit() error {
 	if _, err := d.out.file.Write(d.out.checksum.Sum(nil)); err != nil {
 		return err
 	}
-	if err := d.out.file.Sync(); err != nil {
-		return err
-	}
 	s := d.store
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	if current := s.Label(); current != nil && current.Height > d.label.Height {
 		return nil
 	}
-	if err := s.disk.Rename(d.name, s.path(checkpointName)); err != nil {
+	if err := d.commitBase(); err != nil {
 		return err
 	}
-	if err := durable.SyncDirOn(s.disk, s.dir); err != nil {
+	if err := d.out.file.Commit(); err != nil {
 		return err
 	}
 	s.setCurrent(d.label)
+	s.removeBasesBut(d.label.Base)
 	return nil
 }
 
 // Close deletes the draft, unless it has become the checkpoint. If that fails, the next Open does it.
 func (d *Draft) Close() {
-	_ = d.out.file.Close()
-	_ = d.store.disk.Remove(d.name)
+	d.out.file.Close()
+	if d.baseLink != "" {
+		_ = d.store.disk.Remove(d.baseLink)
+	}
 }
 
 // A reader goes through the checkpoint's file, up to its checksum.
@@ -192,7 +187,7 @@ func (s *Store) openCheckpoint() (*reader, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	r := &reader{file: file, size: max(info.Size()-crc32.Size, 0), checksum: newChecksum()}
+	r := &reader{file: file, size: max(info.Size()-crc32.Size, 0), checksum: NewChecksum()}
 	r.Reader = bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, r.size), r.checksum), bufferBytes)
 	return r, nil
 }
@@ -254,21 +249,22 @@ func (s *Store) readLabel() (*Label, error) {
 	return r.label()
 }
 
-// Read returns the ledger of the checkpoint, which must have that root. It gives the book's bytes to restore, which
-// must read them all. Nothing that restore makes of them may be used unless Read returns no error.
-func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(book io.Reader) error) (*ledger.State, error) {
+// Read returns the ledger of the checkpoint, which must have that root. It gives restore the book's bytes, which it
+// must read whole, and those of its base or nil. Nothing that restore makes of them may be used unless Read returns no error.
+func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(base, book io.Reader) error) (*ledger.State, error) {
 	r, err := s.openCheckpoint()
 	if err != nil {
 		return nil, err
 	}
 	defer r.file.Close()
-	if _, err := r.label(); err != nil {
+	label, err := r.label()
+	if err != nil {
 		return nil, err
 	}
 	// With a million accounts the ledger takes seconds to build, so that runs beside the reading of the book.
 	var records [][2][]byte
 	for key, value := range r.records {
-		records = append(records, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		records = append(records, [2][]byte{key, value})
 	}
 	if r.err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, r.err)
@@ -279,7 +275,7 @@ func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(book io.Re
 		state, err = loadLedger(g, root, records)
 		return err
 	})
-	restoreErr := restore(r)
+	restoreErr := s.readBase(label.Base, func(base io.Reader) error { return restore(base, r) })
 	if err := loading.Wait(); err != nil {
 		return nil, err
 	}

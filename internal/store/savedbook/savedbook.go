@@ -2,7 +2,7 @@
 //
 // The saved book is one checkpoint and the batches of every cut since, which package cutlog keeps.
 // The checkpoint holds the book and the ledger of one height. Matching those cuts again gives the
-// book of any later height, and the outcomes of every block on the way.
+// book of any later height, and the outcomes of every block on the way. The book is mostly a delta; see base.go.
 //
 // A checkpoint is written under another name, and takes the place of the last only once it is whole and
 // synced. So a crash at any moment leaves one or the other. Nothing here is taken on trust: a checkpoint has a
@@ -27,7 +27,6 @@ import (
 // The names in a saved book's folder.
 const (
 	checkpointName = "checkpoint"
-	draftPrefix    = "draft-" // and a number
 	cutsName       = "cuts"
 )
 
@@ -37,6 +36,7 @@ type Label struct {
 	Ledger unit.Hash // the ledger's root
 	Time   unit.Time // of the last cut
 	Cut    block.Cut
+	Base   Base // of its book, if that is a delta
 }
 
 // A Store is the folder of a saved book. It is safe for concurrent use.
@@ -48,9 +48,8 @@ type Store struct {
 
 	replacing sync.Mutex // held while the checkpoint is replaced
 
-	mu        sync.Mutex
-	current   *Label // nil if there is no checkpoint of any use
-	lastDraft int
+	mu      sync.Mutex
+	current *Label // nil if there is no checkpoint of any use
 }
 
 // Open opens or creates a saved book. It passes over a checkpoint whose label is damaged.
@@ -75,9 +74,13 @@ func (s *Store) path(name string) string { return s.disk.PathJoin(s.dir, name) }
 
 // removeDrafts deletes the checkpoints that a crash left unfinished.
 func (s *Store) removeDrafts() error {
+	return s.remove(func(name string) bool { return strings.Contains(name, durable.DraftMark) })
+}
+
+func (s *Store) remove(isUnneeded func(name string) bool) error {
 	names, err := s.disk.List(s.dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, draftPrefix) {
+		if isUnneeded(name) {
 			err = errors.Join(err, s.disk.Remove(s.path(name)))
 		}
 	}

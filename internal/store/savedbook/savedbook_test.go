@@ -51,7 +51,7 @@ func read(t *testing.T, s *Store) (unit.Height, error) {
 		return 0, ErrDamaged
 	}
 	var book []byte
-	loaded, err := s.Read(state.Genesis(), label.Ledger, func(r io.Reader) (err error) {
+	loaded, err := s.Read(state.Genesis(), label.Ledger, func(_, r io.Reader) (err error) {
 		book, err = io.ReadAll(r)
 		return err
 	})

@@ -1,0 +1,103 @@
+package book
+
+// This file lets a checkpoint leave out the orders that an earlier one has, which is its base.
+//
+// Most resting orders are minutes old, and nearly all of their bytes are signatures and hashes. An order changes only
+// in its sizes and its visibility: any other change makes it arrive anew. So of an order that had arrived by the time
+// of the base, a delta has just the ID and those. A delta is for a node's own disk. Peers compare whole checkpoints.
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// keptFrame stands in a delta for the orderFrame of its base. Its number is clear of those of a whole checkpoint.
+const keptFrame = 127
+
+// Arrivals is how many orders had ever arrived in the checkpoint's book.
+func (c *Checkpoint) Arrivals() uint64 { return c.head.arrivals }
+
+func (c *Checkpoint) appendKept(f []byte, r ref) []byte {
+	was := c.sizesOf(r)
+	return wire.AppendUint(wire.AppendInt(wire.AppendInt(f, was.size), was.size-was.left), was.visibility)
+}
+
+// readKept makes an orderFrame of f, which has the order's ID.
+func (d *frameDecoder) readKept(f *frame, r *wire.Reader) {
+	if r.Err() != nil {
+		return
+	}
+	var old *frame
+	if d.base != nil {
+		old = d.base.find(*d.account, f.order.ID)
+	}
+	if old == nil {
+		r.Fail("order %d is not in the base", f.order.ID)
+		return
+	}
+	f.kind, f.order, f.arrival = orderFrame, old.order, old.arrival
+	f.order.Size = wire.Int[unit.Lots](r)
+	f.order.Left = f.order.Size - wire.Int[unit.Lots](r)
+	f.order.Visibility = wire.UpTo(r, Hidden)
+	if f.arrival > d.head.arrivals {
+		r.Fail("the base is the later checkpoint")
+	}
+	d.keepEvidence(f, old.order.Evidence, r)
+}
+
+// A baseReader goes once through the orders of a base, which another goroutine decodes.
+type baseReader struct {
+	decoder *frameDecoder
+	group   *frameGroup // being read, or nil
+	next    int         // of its frames
+	account unit.Address
+}
+
+func newBaseReader(r io.Reader) *baseReader {
+	b := &baseReader{decoder: newFrameDecoder(r)}
+	go b.decoder.run()
+	return b
+}
+
+// find passes over all that comes before an order. It returns nil if the base lacks it. The frame lasts until the next call.
+func (b *baseReader) find(account unit.Address, id unit.ID) *frame {
+	for f := b.nextFrame(); f != nil; f = b.nextFrame() {
+		switch f.kind {
+		case accountFrame:
+			b.account = f.note.account
+		case orderFrame:
+			switch cmp.Or(bytes.Compare(b.account[:], account[:]), cmp.Compare(f.order.ID, id)) {
+			case 0:
+				return f
+			case 1:
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (b *baseReader) nextFrame() *frame {
+	for b.group == nil || b.next == len(b.group.frames) {
+		if b.group != nil {
+			b.decoder.spare <- b.group
+		}
+		if b.group, b.next = <-b.decoder.decoded, 0; b.group == nil {
+			return nil
+		}
+	}
+	b.next++
+	return &b.group.frames[b.next-1]
+}
+
+// finish reads the base to its end, and so ends the other goroutine.
+func (b *baseReader) finish() error {
+	for f := b.nextFrame(); f != nil; {
+		f = b.nextFrame()
+	}
+	return b.decoder.err
+}
