@@ -105,29 +105,6 @@ func (t *Trader) Revokes(x *envelope.Excerpt) bool {
 // no longer works, or 0 if it has no live key.
 func (t *Trader) NextKeyExpiry() unit.Time { return t.account.nextKeyExpiry(t.draft.time) }
 
-// peek returns an account as it stands, or nil. It spares making the Trader, and may use room.
-func (d *Draft) peek(address unit.Address, room *Account) *Account {
-	if t, ok := d.traders[shard.Of(address)][address]; ok {
-		return t.account
-	}
-	return d.parent.directory.peek(address, room)
-}
-
-// MayTrade is that of an account's Trader, or false if there is no such account.
-func (d *Draft) MayTrade(address, signer unit.Address) bool {
-	a := d.peek(address, new(Account))
-	return a != nil && a.mayTrade(address, signer, d.time)
-}
-
-// NextKeyExpiry is that of an account's Trader, or zero if there is no such account.
-func (d *Draft) NextKeyExpiry(address unit.Address) unit.Time {
-	a := d.peek(address, new(Account))
-	if a == nil {
-		return 0
-	}
-	return a.nextKeyExpiry(d.time)
-}
-
 func (a *Account) nextKeyExpiry(now unit.Time) (next unit.Time) {
 	for _, k := range a.keys {
 		if k.Until > now && (next == 0 || k.Until < next) {

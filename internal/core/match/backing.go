@@ -211,7 +211,7 @@ func (r *reviewer) watchCarriedKeys(d *desk) {
 			continue
 		}
 		a := r.book.Account(u.account)
-		if a.OpenCount() == 0 || r.draft.NextKeyExpiry(u.account) != r.book.Deadline(a, book.KeyExpiry) {
+		if a.OpenCount() == 0 || r.draft.ReadKeys(u.account, &d.keys).NextExpiry() != r.book.Deadline(a, book.KeyExpiry) {
 			r.watchKeys(r.trader(u.account))
 		}
 	}

@@ -104,31 +104,35 @@ func (r *switchKeeper) listLapsedOrders(d *desk) {
 	if !r.hasLapsedDeadlines {
 		return
 	}
-	var withLaterKeys []unit.Address
+	type laterKey struct {
+		account *book.Account
+		expiry  unit.Time
+	}
+	var laterKeys []laterKey
 	for _, scope := range deadlineScopes {
 		for account, deadline := range r.book.Deadlines(d.shard, scope, r.lastTime, r.time) {
-			if isOfKey(scope) && r.draft.NextKeyExpiry(account) != 0 {
-				withLaterKeys = append(withLaterKeys, account)
+			a := r.book.Account(account)
+			if isOfKey(scope) && r.draft.ReadKeys(account, &d.keys).NextExpiry() != 0 {
+				laterKeys = append(laterKeys, laterKey{a, d.keys.NextExpiry()})
 			}
-			for h, o := range r.book.Account(account).Before(unit.MaxID + 1) {
+			for h, o := range a.Before(unit.MaxID + 1) {
 				if r.isEndedBy(scope, deadline, h, o.ID, d) {
 					d.dying = grow.Append(d.dying, h)
 				}
 			}
 		}
 	}
-	for _, account := range withLaterKeys {
-		r.book.SetDeadline(r.book.Account(account), book.LaterKey, r.draft.NextKeyExpiry(account))
+	for _, k := range laterKeys {
+		r.book.SetDeadline(k.account, book.LaterKey, k.expiry)
 	}
 }
 
-// isEndedBy reports whether a deadline of an order's account ends that order. It does not take the account up.
+// isEndedBy reports whether a deadline of an order's account ends that order. If that is a key's, the desk must have read the account's keys.
 func (r *switchKeeper) isEndedBy(scope book.Scope, deadline unit.Time, h book.Handle, id unit.ID, d *desk) bool {
 	switch scope {
 	case book.KeyExpiry, book.LaterKey:
-		_, owner := r.book.Order(h)
 		d.evidence = r.book.AppendEvidence(d.evidence[:0], h)
-		return !r.draft.MayTrade(owner.Address(), d.signers.Of(d.evidence))
+		return !d.keys.MayTrade(d.signers.Of(d.evidence))
 	case book.QuoteSwitch:
 		o, _ := r.book.Order(h)
 		return id < unit.ID(deadline) && tagged(o.Tag).isQuote()

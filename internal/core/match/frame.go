@@ -105,6 +105,7 @@ type desk struct {
 	switches       []block.Switch   // for recordSwitches
 	deferredWork   int              // the notes of reviews that earlier blocks have left
 	signers        envelope.Signers // for isEndedBy
+	keys           ledger.Keyring   // of the account at hand
 	lostKeys       []*trader        // those that have lost a key in this block, and whose review must wait
 	dying          []book.Handle    // for markDead
 	examined       int              // orders that have been tested for being dead
