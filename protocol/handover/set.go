@@ -91,7 +91,8 @@ func ParseHeader(chainID string, encoded []byte) (cmt.Header, error) {
 	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
 		encoded = encoded[:length]
 	}
-	if len(encoded) > maxSignedHeaderBytes(0) {
+	const maxRotaBytes = 6 * genesis.MaxValidators // The app's hash carries a few for each validator.
+	if len(encoded) > maxSignedHeaderBytes(0)+maxRotaBytes {
 		return cmt.Header{}, errors.New("it is too large for a header")
 	}
 	var message cmtproto.SignedHeader

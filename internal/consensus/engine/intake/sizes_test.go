@@ -8,9 +8,11 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/version"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 )
 
 func TestAHeaderHasRoomForTheLargestRota(t *testing.T) {
@@ -31,6 +33,11 @@ func TestAHeaderHasRoomForTheLargestRota(t *testing.T) {
 		rules := Rules{Validators: &types.ValidatorSet{Validators: make([]*types.Validator, n)}, MaxBlockBytes: 1 << 20}
 		if err := rules.checkSizes(encoded); err != nil {
 			t.Errorf("with %d validators: %v", n, err)
+		}
+		header.Version.Block = version.BlockProtocol
+		alone, _ := (&cmtproto.SignedHeader{Header: &header}).Marshal()
+		if _, err := handover.ParseHeader(header.ChainID, alone); err != nil {
+			t.Errorf("with %d validators, a client refuses the header: %v", n, err)
 		}
 		// Clients, those of the first release too, refuse a signed header beyond this.
 		signed := int64(header.Size()+n*longestSignedVote) + types.MaxCommitOverheadBytes
