@@ -11,6 +11,7 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -54,7 +55,7 @@ func (v *Verifier) IsOutlived(height unit.Height) bool {
 // It is forged, or else it follows a handover that is not known yet.
 type otherValidatorsError struct {
 	error
-	known *handover.Set
+	height unit.Height
 }
 
 func (e otherValidatorsError) Unwrap() error { return e.error }
@@ -64,7 +65,7 @@ func (v *Verifier) checkValidators(header *cmt.Header, hash []byte) error {
 	height := unit.Height(header.Height)
 	set := v.history.At(height)
 	if !bytes.Equal(header.ValidatorsHash, set.Hash) {
-		return otherValidatorsError{badProof("block %d: its validators are not those of this genesis and its handovers", height), set}
+		return otherValidatorsError{badProof("block %d: its validators are not those of this genesis and its handovers", height), height}
 	}
 	if height == set.Last && !bytes.Equal(hash, v.history.LastHash(height)) {
 		return badProof("block %d is not the one in which its validators handed over", height)
@@ -83,20 +84,20 @@ func (v *Verifier) learnFrom(messages []*halyardv1.Handover) error {
 	return v.Learn(handovers...)
 }
 
-// FetchHandovers fetches and checks the handovers from a height on, for the Conn's Verifier.
+// Fetch asks a node for any handovers that v lacks for a height, and for all later ones, and has v Learn them.
 // A Conn does so by itself when it meets a block of other validators.
-func (c *Conn) FetchHandovers(ctx context.Context, from unit.Height) error {
-	for {
-		response, err := c.API().ListHandovers(ctx, connect.NewRequest(&halyardv1.ListHandoversRequest{FromHeight: uint64(from)}))
+func (v *Verifier) Fetch(ctx context.Context, node halyardv1connect.ExchangeClient, height unit.Height) error {
+	for from := v.Validators(height).First; ; {
+		response, err := node.ListHandovers(ctx, connect.NewRequest(&halyardv1.ListHandoversRequest{FromHeight: uint64(from)}))
 		if err != nil {
 			return refusalIn(err)
 		}
-		if err := c.verifier.learnFrom(response.Msg.Handovers); err != nil || response.Msg.NextHeight == 0 {
+		if err := v.learnFrom(response.Msg.Handovers); err != nil || response.Msg.NextHeight == 0 {
 			return err
 		}
 		// Only a proved handover moves the list on, so a liar cannot make it endless.
 		next := unit.Height(response.Msg.NextHeight)
-		if next <= from || c.verifier.Validators(next).First != next {
+		if next <= from || v.Validators(next).First != next {
 			return badProof("the list of handovers does not move on from height %d", from)
 		}
 		from = next

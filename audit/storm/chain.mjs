@@ -25,7 +25,7 @@ export class Chain extends EventEmitter {
 
   constructor(nodes, record) {
     super();
-    Object.assign(this, { nodes, record, trusted: trust(record.genesis), keepBlocks: Number(record.flags["keep-blocks"]) });
+    Object.assign(this, { nodes, record, trusted: trust(record), keepBlocks: Number(record.flags["keep-blocks"]) });
     this.honest = nodes.filter((node) => !node.liar);
   }
 
@@ -154,6 +154,8 @@ export class Chain extends EventEmitter {
         for (const end = Date.now() + 45_000; at.next <= last && Date.now() < end; await sleep(300))
           at = await this.read(node, "fills", Math.max(at.next, oldestOwed()), last);
         this.record.rereads.push({ node: node.index, reached: at.next - 1, why: at.why });
+        const listed = await node.call("ListHandovers", {}, 5000).catch(() => null);
+        this.record.handoverCounts.push({ node: node.index, count: listed?.handovers?.length ?? 0 });
       }),
     );
   }

@@ -595,6 +595,7 @@ export class Crowd {
       () => ["GetStatus", {}],
       () => ["GetMarkets", {}],
       () => ["GetCharters", {}],
+      () => ["ListHandovers", {}],
       () => ["GetBlock", { headerOnly: true }],
       () => ["GetDay", {}],
       () => ["GetAccount", { account: at(trader) }],

@@ -5,15 +5,16 @@ import { DISKS } from "./schedules/disks.mjs";
 import { LIES } from "./schedules/lies.mjs";
 import { LINKS } from "./schedules/links.mjs";
 import { PROCESSES } from "./schedules/processes.mjs";
+import { SEATS } from "./schedules/seats.mjs";
 
-export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES };
+export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES, ...SEATS };
 
 // needs says what the network must have for a run's schedules.
 export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
     volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio"),
-    decrees: hasAny("decrees"),
+    decrees: hasAny("decrees", "seats"),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),
   };

@@ -60,6 +60,7 @@ function newRecord(flags, genesis, nodes, accounts) {
     withdrawals: new Map(),
     sightings: [],
     rereads: [],
+    handoverCounts: [],
     kept: new Set(),
     outcomesReadAt: new Map(),
     // The crowd.

@@ -1,6 +1,7 @@
 // The storm's verdict, as a pure function of its record. The numbers are those of the list of promises.
 import { answers } from "./answers.mjs";
 import { floor, lotValue, share } from "./checks/arithmetic.mjs";
+import { handovers } from "./checks/handovers.mjs";
 import { charters, marketsAt } from "./checks/charters.mjs";
 import { contents } from "./checks/contents.mjs";
 import { effects } from "./checks/effects.mjs";
@@ -47,7 +48,8 @@ export function verdict(record) {
     },
   };
   for (const { promise, rule, detail } of record.notes) fail(promise, rule, detail);
-  for (const step of [spells, chain, replay, contents, effects, receipts, funds, charters, lies, progress, answers]) step(j);
+  for (const step of [spells, chain, replay, contents, effects, receipts, funds, charters, handovers, lies, progress, answers])
+    step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 

@@ -200,15 +200,27 @@ export function fixed64(number, value) {
   return b;
 }
 
-export function trust(genesis) {
-  const validators = new Map(
-    genesis.validators.map((v) => {
-      const key = Buffer.from(v.key, "hex");
-      const verifier = crypto.createPublicKey({ key: cat(PUBLIC_PREFIX, key), format: "der", type: "spki" });
-      return [addressOf(key).toString("hex"), { verifier, power: v.power }];
-    }),
-  );
-  return { chainID: genesis.chain_id, validators, power: genesis.validators.reduce((sum, v) => sum + v.power, 0) };
+// trust gives what a proof is checked against: a record's genesis, and the changes of seats that its operators order.
+export const trust = ({ genesis, decrees = [] }) => ({
+  chainID: genesis.chain_id,
+  founders: genesis.validators,
+  decrees,
+  known: [],
+});
+
+// seatsAt lists the seats by number, each with its power at a height.
+export function seatsAt({ founders, decrees, known }, height) {
+  const changes = decrees.filter((d) => d.seat && d.height <= height);
+  return (known[changes.length] ??= [...founders, ...changes.map((d) => d.seat)].map((v) => {
+    const key = Buffer.from(v.key, "hex");
+    const verifier = crypto.createPublicKey({ key: cat(PUBLIC_PREFIX, key), format: "der", type: "spki" });
+    return {
+      key,
+      address: addressOf(key).toString("hex"),
+      verifier,
+      power: changes.some((d) => d.leaver === v.key) ? 0 : v.power,
+    };
+  }));
 }
 
 // headerHash is the hash of a CometBFT header, given its fields.
@@ -223,9 +235,9 @@ export function headerHash(head) {
   return root(items);
 }
 
-// provenBlock checks a BlockProof against the genesis, and throws unless over two thirds signed it.
-export function provenBlock(trusted, proof) {
-  const signed = fields(base64(proof.signedHeader));
+// provenHeader checks a signed header, and throws unless over two thirds of its height's validators signed it.
+export function provenHeader(trusted, signedHeader) {
+  const signed = fields(base64(signedHeader));
   const head = fields(signed[1][0]),
     commit = fields(signed[2][0]);
   const height = commit[1][0],
@@ -236,13 +248,15 @@ export function provenBlock(trusted, proof) {
   const hash = fields(blockID)[1][0];
   need(headerHash(head).equals(hash), "the commit is for another header");
 
+  const seats = seatsAt(trusted, height);
+  const total = seats.reduce((sum, seat) => sum + seat.power, 0);
   const voters = new Set();
   let power = 0;
   for (const entry of commit[4]) {
     const vote = fields(entry);
     if (vote[1]?.[0] !== 2n) continue;
     const address = vote[2][0].toString("hex"),
-      validator = trusted.validators.get(address);
+      validator = seats.find((seat) => seat.address === address);
     const message = bytes(
       cat(
         Buffer.of(8, 2),
@@ -257,7 +271,7 @@ export function provenBlock(trusted, proof) {
     voters.add(address);
     power += validator.power;
   }
-  need(3 * power > 2 * trusted.power, `only ${power} of ${trusted.power} signed`);
+  need(3 * power > 2 * total, `only ${power} of ${total} signed`);
 
   const block = {
     height: Number(height),
@@ -267,6 +281,12 @@ export function provenBlock(trusted, proof) {
     previous: fields(head[5]?.[0] ?? NONE)[1]?.[0].toString("hex") ?? "",
     header: null,
   };
+  return { block, head };
+}
+
+// provenBlock checks a BlockProof.
+export function provenBlock(trusted, proof) {
+  const { block, head } = provenHeader(trusted, proof.signedHeader);
   const raw = base64(proof.header),
     dataHash = head[7][0];
   if (raw.length === 0) {

@@ -21,11 +21,11 @@ import (
 
 const guideDir = "../../docs/operating/"
 
-// operatingPages lists the operator's pages, but for the one on markets, whose steps have a test of their own.
+// operatingPages lists the operator's pages, but for those on markets and validators, whose steps have tests of their own.
 func operatingPages(t *testing.T) []string {
 	pages, err := filepath.Glob(guideDir + "*.md")
 	must(t, err)
-	return slices.DeleteFunc(pages, func(page string) bool { return page == marketsGuidePath })
+	return slices.DeleteFunc(pages, func(page string) bool { return page == marketsGuidePath || page == seatsGuidePath })
 }
 
 // A guide is the steps of docs/operating that are marked to be run.

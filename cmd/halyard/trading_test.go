@@ -225,10 +225,13 @@ func (l *trading) audit(endpoint string, want []client.Fill, height unit.Height)
 	exchange := halyardv1connect.NewExchangeClient(http.DefaultClient, endpoint)
 	l.await(endpoint+" to see all up, with one book and no liar", func() bool {
 		network, err := exchange.GetNetwork(l.ctx, connect.NewRequest(&halyardv1.GetNetworkRequest{}))
-		return err == nil && len(network.Msg.Validators) == len(l.endpoints) &&
-			!slices.ContainsFunc(network.Msg.Validators, func(v *halyardv1.NetworkValidator) bool {
-				return v.State != "up" || v.Book != "agrees" || v.CaughtLying || v.Api != l.endpoints[v.Index]
-			})
+		if err != nil {
+			return false
+		}
+		sitting := slices.DeleteFunc(network.Msg.Validators, func(v *halyardv1.NetworkValidator) bool { return v.Power == 0 })
+		return slices.EqualFunc(sitting, l.endpoints, func(v *halyardv1.NetworkValidator, api string) bool {
+			return v.State == "up" && v.Book == "agrees" && !v.CaughtLying && v.Api == api
+		})
 	})
 }
 

@@ -51,6 +51,7 @@ type plan struct {
 	turn, dispute                     time.Duration
 	blockClock                        time.Duration // how far each EVM block moves the chain's clock
 	ledgerBlock                       unit.Time     // 0 for the default interval
+	notice                            unit.Height   // of a decree; 0 for the default
 	cuttable                          bool          // whether machines talk through links
 }
 
@@ -62,6 +63,7 @@ type rig struct {
 	pool       ports.Pool
 	genesis    *genesis.Genesis
 	endpoints  []string
+	prices     string // the URL of their source
 	ledger     *bridge.Ledger
 	validators []*machine
 	programs   []*machine
@@ -134,12 +136,14 @@ func (r *rig) startValidators() {
 	g := &genesis.Genesis{ChainID: "crossing", Time: time.Now().UTC().Truncate(time.Second), Rules: genesis.DefaultRules(), Markets: config.DefaultMarkets()[:1]}
 	g.EIP712, g.Custodians.Threshold = genesis.StockDomains(g.ChainID), r.threshold
 	g.Rules.BlockInterval = cmp.Or(r.ledgerBlock, g.Rules.BlockInterval)
+	g.Rules.DecreeNotice = r.notice
 	for i := range r.custodians {
 		g.Custodians.Keys = append(g.Custodians.Keys, signature.KeyOf(testkit.CustodianKey(i)))
 	}
 	prices := feed.NewServer(g)
 	server := httptest.NewServer(prices)
 	r.Cleanup(server.Close)
+	r.prices = "ws://" + server.Listener.Addr().String() + "/prices"
 	r.every(blockTime, func() { prices.Set(steadyPrices(g)) })
 
 	configs := make([]config.Config, r.plan.validators)
@@ -148,7 +152,7 @@ func (r *rig) startValidators() {
 		for _, address := range []*string{&c.Listen.API, &c.Listen.Admin, &c.Listen.Consensus, &c.Listen.Control, &c.Listen.Orders} {
 			*address = r.port().String()
 		}
-		c.Prices.Settings = feed.Trusting("ws://" + server.Listener.Addr().String() + "/prices")
+		c.Prices.Settings = feed.Trusting(r.prices)
 		home := config.HomeOf(r.dir, i)
 		configs[i], r.endpoints = c, append(r.endpoints, "http://"+c.Listen.API)
 		r.validators = append(r.validators, r.machine(home, "node", "--home", home))

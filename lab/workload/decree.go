@@ -22,6 +22,8 @@ type Decree struct {
 	PayOut bool
 	// Settle ends a market, at half a percent above its index.
 	Settle int
+	// Replace retires the founders of these nodes, and seats an heir for each.
+	Replace []int
 }
 
 // ListedName is that of the market which is listed like another.
@@ -37,7 +39,7 @@ func (w *Workload) Listings() (likes []int) {
 	return likes
 }
 
-func (w *Workload) readDecree(t *table) Decree {
+func (w *Workload) readDecrees(t *table) []Decree {
 	defer t.done()
 	market := func(key string) int { return t.integer(key, 0, between(1, float64(w.Markets.Count))) }
 	d := Decree{
@@ -45,8 +47,11 @@ func (w *Workload) readDecree(t *table) Decree {
 		RaiseMarginsOf: market("raise_margins_of"), MarginFactor: t.number("margin_factor", 2, between(1, 100)),
 		PayOut: get(t, "pay_out", false, "true or false"), FeeTiers: get(t, "fee_tiers", false, "true or false"),
 	}
-	if d == (Decree{At: d.At, MarginFactor: d.MarginFactor}) {
+	if t.has("replace_of_n") {
+		return w.readReplacements(t, d)
+	}
+	if d.ListLike+d.ChangeFeesOf+d.Settle+d.RaiseMarginsOf == 0 && !d.PayOut && !d.FeeTiers {
 		t.fail("at_s", "this decree changes nothing")
 	}
-	return d
+	return []Decree{d}
 }

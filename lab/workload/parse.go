@@ -60,6 +60,7 @@ func Parse(text []byte, o Overrides) (*Workload, error) {
 	w.Text = text
 	w.Index = w.drawIndex()
 	w.Population = w.drawPopulation()
+	w.nameReplaced()
 	return w, nil
 }
 
@@ -94,7 +95,7 @@ func readFile(t *table, o Overrides) *Workload {
 	}
 	w.DecreeNotice = t.integer("decree_notice_blocks", 0, between(16, 1<<20))
 	for _, decree := range t.subs("decree") {
-		w.Decrees = append(w.Decrees, w.readDecree(decree))
+		w.Decrees = append(w.Decrees, w.readDecrees(decree)...)
 	}
 	for _, fault := range t.subs("fault") {
 		w.Faults = append(w.Faults, w.readFault(fault))

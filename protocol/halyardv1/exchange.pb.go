@@ -568,7 +568,7 @@ type Block struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The cut's time. For an empty block, which has no cut, CometBFT's.
 	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	// Index in genesis.
+	// Its seat: a founder's index in genesis, or the number that a decree gave it.
 	Proposer uint32 `protobuf:"varint,3,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	// The block raised the height and did nothing else. The fields below, but
 	// for the proof, are then zero.
@@ -713,7 +713,7 @@ func (x *Block) GetCancelOnly() bool {
 
 // BlockProof ties a Halyard header to the validators' signatures.
 //
-// Check signed_header's commit against the validators in genesis. If `header`
+// Check signed_header's commit against the validators of its height. If `header`
 // is absent, its DataHash must be SHA-256 of nothing. Otherwise it must be the
 // RFC 6962 root of three leaves: SHA-256(header), the body's hash as the header
 // gives it, and certificate_hash.
@@ -2506,7 +2506,7 @@ func (x *ListLiesResponse) GetLies() []*Lie {
 
 type Lie struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The liar's index in genesis.
+	// The liar's seat.
 	Validator uint32 `protobuf:"varint,1,opt,name=validator,proto3" json:"validator,omitempty"`
 	// invalid_proposal, double_vote, forked_lane or void_batch.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -2723,7 +2723,7 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 type GetStatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	// Index in genesis, or 65535 for an observer.
+	// Its seat, or 65535 for an observer.
 	Validator uint32 `protobuf:"varint,2,opt,name=validator,proto3" json:"validator,omitempty"`
 	// It follows the chain without a vote. Its peers are then its upstreams.
 	Observer bool `protobuf:"varint,40,opt,name=observer,proto3" json:"observer,omitempty"`
@@ -3160,11 +3160,11 @@ func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
 // GetNetworkResponse is one validator's opinion. None of it is proven.
 type GetNetworkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The answering validator's index in genesis, its ledger's height and its clock.
+	// The answering validator's seat, its ledger's height and its clock.
 	Validator uint32 `protobuf:"varint,1,opt,name=validator,proto3" json:"validator,omitempty"`
 	Height    uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Clock     int64  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	// In the order of genesis.
+	// By seat. One that is retired, or still to come, has no power.
 	Validators []*NetworkValidator `protobuf:"bytes,4,rep,name=validators,proto3" json:"validators,omitempty"`
 	// Of the newest block.
 	Proposer uint32 `protobuf:"varint,5,opt,name=proposer,proto3" json:"proposer,omitempty"`
@@ -3291,7 +3291,7 @@ func (x *GetNetworkResponse) GetVotingPower() int64 {
 
 type NetworkValidator struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These four are from genesis.
+	// These four are from genesis or a decree.
 	Index  uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`

@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { draft, fund, rows, showTable, test } from "./devnet";
+import { draft, fact, fund, newest, place, rows, showTable, test } from "./devnet";
 
 test.use({ bots: false });
 
@@ -21,4 +21,27 @@ test("an open page trades a market that is listed, and sees it settled", async (
   await page.getByRole("link", { name: "Network" }).click();
   await expect(rows(page, "decrees")).toContainText(["KITE is settled at $2.01.", "KITE is listed, with margins of 5% initial"]);
   expect(complaints.filter((complaint) => complaint.startsWith("uncaught"))).toEqual([]);
+});
+
+test("a page follows a change of validators while it is open, and again from the genesis alone", async ({ page, devnet }) => {
+  await fund(page, devnet.url());
+  await devnet.decree("--retire validator-3");
+  await expect(() => expect(devnet.halyard("decree list")).not.toContain("pending")).toPass();
+  devnet.halyard("keys new bob");
+  devnet.halyard("faucet 10000 bob");
+  await devnet.pinIndex("BTC", "64000");
+  await expect(() => expect(devnet.halyard("markets BTC")).toContain("64000")).toPass();
+  devnet.halyard("order sell 0.01 BTC --price 64000 --key bob");
+  await place(page, "Buy", "0.01", "64000");
+  await expect(newest(page)).toContainText("Filled ✓");
+
+  const saved = () => page.evaluate(() => Object.keys(localStorage).filter((key) => key.startsWith("halyard.handovers")));
+  expect(await saved()).toHaveLength(1);
+  await page.evaluate(([key]) => localStorage.removeItem(key!), await saved());
+  await page.getByRole("link", { name: "Network" }).click();
+  await page.reload();
+  await expect(rows(page, "seats")).toContainText([/validator-3.*Retired/]);
+  await expect(rows(page, "decrees")).toContainText(["Validator validator-3 retires."]);
+  await expect(fact(page, "Validators up")).toHaveText("3 of 3");
+  expect(await saved()).toHaveLength(1);
 });

@@ -17,7 +17,7 @@ export function marketsAt({ genesis, decrees = [] }, height) {
 
 export function charters(j) {
   const { record, blocks, check } = j;
-  const trusted = trust(record.genesis);
+  const trusted = trust(record);
   for (const { method, answer, node, sentAt } of record.questions.filter((q) => q.answer)) {
     const who = () => `${j.about(node, sentAt)}, at height ${answer.height}`;
     // An empty block leaves the ledger as it was, even if a charter begins with it.

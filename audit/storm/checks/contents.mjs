@@ -27,7 +27,7 @@ function statuses(j) {
 
 // A session's header is the chain's. It may come without a commit, and any commit that it has must be good.
 function sessionProofs({ record, blocks, check }) {
-  const trusted = trust(record.genesis);
+  const trusted = trust(record);
   const hashOf = (proof) => {
     const [signedHeader, header, certificateHash] = [1, 2, 3].map((number) => fields(proof)[number]?.[0]);
     const { 1: head, 2: commit } = fields(signedHeader);

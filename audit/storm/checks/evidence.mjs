@@ -1,6 +1,6 @@
 // Checks the evidence of a lie against the genesis, as docs/api/native.md describes it. Only CometBFT's two formats are published.
 import crypto from "node:crypto";
-import { field, fields, fixed64, headerHash, root, uint } from "../wire.mjs";
+import { field, fields, fixed64, headerHash, root, uint, seatsAt } from "../wire.mjs";
 
 const PART_BYTES = 64 << 10;
 const NONE = Buffer.alloc(0);
@@ -49,7 +49,7 @@ export const isPublished = (kind) => kind in PROVERS;
 // flawIn says what is wrong with a proof, or nothing if it convicts that validator.
 export function flawIn(trusted, { kind, validator, proof }) {
   try {
-    const { verifier } = [...trusted.validators.values()][validator];
+    const { verifier } = seatsAt(trusted, Infinity)[validator];
     return PROVERS[kind](verifier, Buffer.from(trusted.chainID), proof);
   } catch (error) {
     return `it is malformed: ${error.message}`;

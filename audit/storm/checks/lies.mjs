@@ -5,12 +5,17 @@ import { flawIn, isPublished } from "./evidence.mjs";
 
 export function lies(j) {
   const { record, check } = j;
-  const trusted = trust(record.genesis);
+  const trusted = trust(record);
   for (let i = 0; i < record.listsOfLies; i++) check(5, true);
   for (const accusation of record.accusations) {
     const { node, validator, kind, detail, at, proof } = accusation;
     const told = `${j.about(node, at)} accused ${validator} of ${kind}: ${detail}`;
-    check(5, record.nodes[validator].liar, "an honest validator was caught", () => told);
+    check(
+      5,
+      validator < record.genesis.validators.length && record.nodes[validator].liar,
+      "an honest validator was caught",
+      () => told,
+    );
     j.figure(`accusations of ${kind}`);
     if (!proof || !isPublished(kind)) continue;
     const flaw = flawIn(trusted, accusation);

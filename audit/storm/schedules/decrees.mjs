@@ -8,9 +8,9 @@ import { ANY, strike } from "./strike.mjs";
 
 export const NOTICE_BLOCKS = 16;
 
-// enact has every operator sign the changes, and returns the first height of their charter.
-async function enact(n, changes) {
-  const { binary, home } = n.validators[0];
+// enact has every operator sign the changes, and returns the first height of their charter. The record keeps `facts` with it.
+export async function enact(n, changes, facts = {}) {
+  const { binary, home } = n.validators.find((v) => !v.liar);
   const folder = path.dirname(home);
   const [file, network] = ["decree.json", "operators.json"].map((name) => path.join(folder, name));
   const endpoints = n.validators.filter((v) => !v.liar).map((v) => `http://127.0.0.1:${v.port}`);
@@ -20,8 +20,10 @@ async function enact(n, changes) {
   await decree("draft", file, ...changes.split(" "));
   const keys = path.join(folder, "operator-keys");
   for (const key of fs.readdirSync(keys)) await decree("sign", file, "--key", path.join(keys, key));
+  // A node hears a moment late that another is voting again.
+  for (let tries = 0; tries < 20 && JSON.parse((await decree("show", file)).stdout).risk; tries++) await sleep(250);
   const { hash, beginsAt, sender } = JSON.parse((await decree("send", file)).stdout);
-  n.record.decrees.push({ hash, changes, height: Number(beginsAt) });
+  n.record.decrees.push({ hash, changes, height: Number(beginsAt), ...facts });
   n.record.typists.push(sender.slice(2)); // The command signs for it.
   n.say(`decree: ${changes}, from height ${beginsAt}`);
   return Number(beginsAt);

@@ -33,6 +33,7 @@ type decreeView struct {
 	Sender    unit.Address `json:"sender,omitzero"`           // if this command has sent it
 	Readiness *readiness   `json:"readiness,omitempty"`
 	Obstacle  string       `json:"obstacle,omitempty"` // the text of refusal
+	Risk      string       `json:"risk,omitempty"`     // the text of risk
 
 	reviewed         bool   // against the network
 	refusal          error  // why it cannot be sent now
@@ -93,6 +94,8 @@ func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeV
 	}
 	if v.refusal != nil {
 		v.Obstacle = v.refusal.Error()
+	} else if v.risk != nil {
+		v.Risk = v.risk.Error()
 	}
 	return v, nil
 }

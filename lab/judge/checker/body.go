@@ -14,8 +14,8 @@ import (
 )
 
 // verify checks every signature in a block. It needs no other block.
-func (b *contents) verify(g *genesis.Genesis) {
-	err := b.Certificate.VerifyIfAny(g, &b.Header)
+func (b *contents) verify(g *genesis.Genesis, by *seating) {
+	err := b.Certificate.VerifyIfAny(by.terms, &b.Header)
 	b.expect(Committed, err == nil, b.height, "%v", err)
 
 	var batch signature.Batch

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -47,7 +48,7 @@ func (t *cancelOnlyTime) followReopening(header *block.Header, haltGap unit.Time
 
 // checkLongGap requires a block after a long gap to be cancel-only, unless it is one of a series
 // and shows that cancels have flowed. It must come before checkCancelOnly.
-func (r *replay) checkLongGap(b *block.Block) {
+func (r *replay) checkLongGap(b *block.Block, validators genesis.Validators) {
 	t := &r.cancelOnly
 	t.isSlow = false
 	haltGap := r.Genesis.Rules.HaltGap
@@ -57,12 +58,12 @@ func (r *replay) checkLongGap(b *block.Block) {
 	var settled int64
 	for _, report := range b.Body.Reports {
 		isFresh := b.Header.Time-report.Time <= min(freshReportAge, haltGap/2)
-		if isFresh && !report.Load.Unsettled && int(report.Validator) < len(r.Genesis.Validators) {
-			settled += r.Genesis.Validators[report.Validator].Power
+		if isFresh && !report.Load.Unsettled {
+			settled += validators.PowerOf(report.Validator)
 		}
 	}
 	isInSeries := t.lastGap != 0 && t.lastCut-t.lastGap <= longestRespite
-	t.isSlow = isInSeries && b.Header.Time-t.lastCut <= longestSlowGap && settled >= r.Genesis.Validators.Quorum()
+	t.isSlow = isInSeries && b.Header.Time-t.lastCut <= longestSlowGap && settled >= validators.Quorum()
 	t.lastGap = b.Header.Time
 	r.expect(CancelsFirst, t.isSlow || b.Header.CancelOnly || b.Header.Reset, b.Header.Height,
 		"it follows a halt of %v, and is not cancel-only", (b.Header.Time - t.lastCut).Duration())

@@ -63,7 +63,7 @@ func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
 			for v := range unit.Validator(x.reporting) {
 				b.Body.Reports = append(b.Body.Reports, block.Report{Validator: v, Time: b.Header.Time - x.reportAge, Load: x.load})
 			}
-			r.checkLongGap(b)
+			r.checkLongGap(b, r.Genesis.Validators)
 			r.checkCancelOnly(&b.Header)
 		}
 		for _, promise := range []Promise{CancelsFirst, Trading} {

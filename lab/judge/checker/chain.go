@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/decrees"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -23,11 +25,11 @@ import (
 // A chain is every block for which the record holds a good commit.
 type chain struct {
 	*Verdict
-	genesis *genesis.Genesis
-	liar    []bool
-	set     *cmt.ValidatorSet
-	members []unit.Validator // by place in the set
-	height  unit.Height      // the greatest in blocks
+	genesis  *genesis.Genesis
+	liar     []bool
+	workload *workload.Workload
+	seatings map[string]*seating // by hash
+	height   unit.Height         // the greatest in blocks
 
 	// blocks has each height's, in the order found. The first is the one replayed.
 	blocks map[unit.Height][]*committed
@@ -36,14 +38,15 @@ type chain struct {
 
 // A committed block is one that over two thirds signed.
 type committed struct {
-	height       unit.Height
-	hash, parent unit.Hash     // CometBFT's
-	data         unit.Hash     // the root of its transactions
-	header       *block.Header // nil if it is empty
-	source       string        // who first showed it
-	seen         unit.Time     // when a client first held its proof, or 0
-	offers       [listCount][]offer
-	agreeing     int // how many honest validators served its true outcomes
+	height        unit.Height
+	hash, parent  unit.Hash     // CometBFT's
+	data          unit.Hash     // the root of its transactions
+	seating, next *seating      // that its header names, for itself and the next block; nil if the run has no such set
+	header        *block.Header // nil if it is empty
+	source        string        // who first showed it
+	seen          unit.Time     // when a client first held its proof, or 0
+	offers        [listCount][]offer
+	agreeing      int // how many honest validators served its true outcomes
 }
 
 // A step is one validator's one precommit.
@@ -60,15 +63,14 @@ type vote struct {
 	signature string
 }
 
-func newChain(g *genesis.Genesis, liar []bool, v *Verdict) *chain {
-	var members []*cmt.Validator
-	for _, member := range g.Validators {
-		members = append(members, cmt.NewValidator(cmted25519.PubKey(member.Key[:]), member.Power))
+func newChain(run *record.Run, liar []bool, v *Verdict) *chain {
+	c := &chain{
+		Verdict: v, genesis: run.Genesis, workload: run.Workload, liar: liar,
+		seatings: map[string]*seating{}, blocks: map[unit.Height][]*committed{}, votes: map[step][]vote{},
 	}
-	c := &chain{Verdict: v, genesis: g, liar: liar, set: cmt.NewValidatorSet(members), blocks: map[unit.Height][]*committed{}, votes: map[step][]vote{}}
-	for _, member := range c.set.Validators {
-		validator, _ := g.Validators.Find(unit.Key(member.PubKey.Bytes()))
-		c.members = append(c.members, validator)
+	for _, terms := range decrees.Seatings(run.Workload, run.Genesis) {
+		s := newSeating(terms)
+		c.seatings[s.hash] = s
 	}
 	return c
 }
@@ -92,6 +94,8 @@ type claim struct {
 	malformed, wrongHeader error
 }
 
+var errStrangers = errors.New("its validators are no set that the workload seats")
+
 // parse may be called from any goroutine.
 func (c *chain) parse(h unit.Height, proof *halyardv1.BlockProof) claim {
 	var message cmtproto.SignedHeader
@@ -108,7 +112,10 @@ func (c *chain) parse(h unit.Height, proof *halyardv1.BlockProof) claim {
 	if err != nil {
 		return claim{height: h, malformed: err}
 	}
-	b := &committed{height: h}
+	b := &committed{height: h, seating: c.seatings[string(signed.ValidatorsHash)], next: c.seatings[string(signed.NextValidatorsHash)]}
+	if b.seating == nil {
+		return claim{height: h, malformed: errStrangers}
+	}
 	copy(b.hash[:], signed.Commit.BlockID.Hash)
 	copy(b.parent[:], signed.LastBlockID.Hash)
 	copy(b.data[:], signed.DataHash)
@@ -121,7 +128,7 @@ func (c *chain) add(proof claim, source string) (*committed, error) {
 	if proof.malformed != nil {
 		return nil, proof.malformed
 	}
-	if power, total := c.count(proof.commit), c.genesis.Validators.Power(); 3*power <= 2*total {
+	if power, total := c.count(proof.block.seating, proof.commit), proof.block.seating.terms.Validators.Power(); 3*power <= 2*total {
 		return nil, fmt.Errorf("it has good signatures of power %d, out of %d", power, total)
 	}
 	if proof.wrongHeader != nil {
@@ -164,6 +171,9 @@ func (c *chain) addParent(child *committed, proof *halyardv1.BlockProof, source 
 		return nil, fmt.Errorf("it is not the parent of block %d", child.height)
 	}
 	b := &committed{height: child.height - 1, hash: child.parent}
+	if b.seating, b.next = c.seatings[string(header.ValidatorsHash)], c.seatings[string(header.NextValidatorsHash)]; b.seating == nil {
+		return nil, errStrangers
+	}
 	copy(b.parent[:], header.LastBlockID.Hash)
 	copy(b.data[:], header.DataHash)
 	b.header, err = provedHeader(proof, b)
@@ -203,14 +213,14 @@ func provedHeader(proof *halyardv1.BlockProof, b *committed) (header *block.Head
 }
 
 // count is the power of the good signatures for a commit's block.
-func (c *chain) count(commit *cmt.Commit) (power int64) {
-	if len(commit.Signatures) != c.set.Size() {
+func (c *chain) count(by *seating, commit *cmt.Commit) (power int64) {
+	if len(commit.Signatures) != by.set.Size() {
 		return 0
 	}
 	block := map[cmt.BlockIDFlag]string{cmt.BlockIDFlagCommit: commit.BlockID.Key(), cmt.BlockIDFlagNil: cmt.BlockID{}.Key()}
 	for i, s := range commit.Signatures {
-		if s.BlockIDFlag != cmt.BlockIDFlagAbsent && c.hear(commit, i, block[s.BlockIDFlag]) && s.BlockIDFlag == cmt.BlockIDFlagCommit {
-			power += c.set.Validators[i].VotingPower
+		if s.BlockIDFlag != cmt.BlockIDFlagAbsent && c.hear(by, commit, i, block[s.BlockIDFlag]) && s.BlockIDFlag == cmt.BlockIDFlagCommit {
+			power += by.set.Validators[i].VotingPower
 		}
 	}
 	return power
@@ -218,8 +228,8 @@ func (c *chain) count(commit *cmt.Commit) (power int64) {
 
 // hear reports whether a commit's i-th signature is good, and holds it against that
 // validator's other votes. Most signatures are in many commits, and are verified once.
-func (c *chain) hear(commit *cmt.Commit, i int, block string) bool {
-	key, s, validator := c.set.Validators[i].PubKey, commit.Signatures[i], c.members[i]
+func (c *chain) hear(by *seating, commit *cmt.Commit, i int, block string) bool {
+	key, s, validator := by.set.Validators[i].PubKey, commit.Signatures[i], by.members[i]
 	at, v := step{commit.Height, commit.Round, validator}, vote{block, s.Timestamp.UTC(), string(s.Signature)}
 	earlier := c.votes[at]
 	if slices.Contains(earlier, v) {
@@ -228,7 +238,7 @@ func (c *chain) hear(commit *cmt.Commit, i int, block string) bool {
 	if !key.VerifySignature(commit.VoteSignBytes(c.genesis.ChainID, int32(i)), s.Signature) {
 		return false
 	}
-	if !c.liar[validator] {
+	if !c.isLiar(int(validator)) {
 		c.expect(NoDoubleSign, len(earlier) == 0 || earlier[0].block == v.block, unit.Height(at.height),
 			"validator %d signed two different precommits in round %d", validator, at.round)
 	}

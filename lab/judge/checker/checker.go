@@ -102,6 +102,6 @@ func open(dir string) (*checker, error) {
 			c.liar[v] = c.liar[v] || f.Kind == workload.Lie
 		}
 	}
-	c.chain = newChain(run.Genesis, c.liar, c.Verdict)
+	c.chain = newChain(run, c.liar, c.Verdict)
 	return c, nil
 }

@@ -25,7 +25,7 @@ func (l *accounts) takeDecree(b *contents) {
 	if b.Body.Decree == nil {
 		return
 	}
-	d, g := b.Body.Decree.Action.Account.Decree, l.Genesis
+	d, g := b.Body.Decree.Action.Account.Decree, l.charters.TermsAt(b.height)
 	var power int64
 	for _, s := range d.Signatures {
 		operator := signature.KeyOf(keyring.Operator(l.Workload.Seed, int(s.Seat)))
@@ -132,6 +132,7 @@ func (l *accounts) checkDecreesTookEffect(last unit.Height) {
 	if len(l.Workload.Decrees) == 0 {
 		return
 	}
+	l.checkSeats(last)
 	begun := int(l.charters.At(last) - charter.OfUpgrade)
 	l.expect(Trading, begun == len(l.Workload.Decrees), last, "only %d of the %d decrees have taken effect", begun, len(l.Workload.Decrees))
 	for i := range l.markets {

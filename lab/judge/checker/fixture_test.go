@@ -280,7 +280,7 @@ func (r *telling) serve(height int, b *match.Result, round int32, signers int) r
 }
 
 func (r *telling) sign(height int, txs [][]byte, round int32, signers int) []byte {
-	set := newChain(r.genesis, nil, nil).set
+	set := newSeating(r.genesis).set
 	header := &cmt.Header{
 		Version: cmtversion.Consensus{Block: version.BlockProtocol}, ChainID: r.genesis.ChainID, Height: int64(height),
 		DataHash: cmt.ToTxs(txs).Hash(), ValidatorsHash: set.Hash(), ProposerAddress: set.Validators[0].Address,

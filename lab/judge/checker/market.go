@@ -174,7 +174,7 @@ func newPrices(c *checker) prices {
 	p := prices{
 		charters: charter.Founding(c.Genesis), rules: &c.Genesis.Rules, listed: len(c.Genesis.Markets),
 		checker: c, time: unit.TimeOf(g.Time),
-		markets: make([]market, len(g.Markets)), reports: make([]block.Report, len(g.Validators)),
+		markets: make([]market, len(g.Markets)), reports: make([]block.Report, c.Workload.Seats()),
 	}
 	for i := range p.markets {
 		p.markets[i] = market{Market: &g.Markets[i], stale: true, ranges: map[unit.Time]priceRange{}}
@@ -236,8 +236,8 @@ func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool, leap u
 }
 
 func (p *prices) takeReport(h unit.Height, r *block.Report) {
-	g := p.Genesis
-	hasItsPrices := len(g.Markets) <= len(r.Prices) && len(r.Prices) <= len(p.charters.Newest().Markets)
+	g := p.charters.Newest()
+	hasItsPrices := len(p.Genesis.Markets) <= len(r.Prices) && len(r.Prices) <= len(p.charters.Newest().Markets)
 	good := int(r.Validator) < len(g.Validators) && hasItsPrices && r.Time > p.reports[r.Validator].Time &&
 		p.time-g.Rules.ReportLife <= r.Time && r.Time <= p.time+g.Rules.NonceAhead &&
 		signature.Verify(g.Validators[r.Validator].Node(), r.Message(g.ChainID), r.Signature)
@@ -248,7 +248,7 @@ func (p *prices) takeReport(h unit.Height, r *block.Report) {
 
 // setIndex takes the median of the reports that count, and checks it against the honest ones.
 func (p *prices) setIndex(h unit.Height, number unit.Market) {
-	m, validators := &p.markets[number], p.Genesis.Validators
+	m, validators := &p.markets[number], p.charters.TermsAt(h).Validators
 	if m.IsSettled() {
 		m.stale = false
 		m.moveTo(m.Settlement)
@@ -258,9 +258,12 @@ func (p *prices) setIndex(h unit.Height, number unit.Market) {
 	var honest []unit.Ticks
 	var power, below int64
 	for v := range p.reports {
+		if validators.PowerOf(unit.Validator(v)) == 0 {
+			continue
+		}
 		if r := &p.reports[v]; int(number) < len(r.Prices) && p.time-r.Time <= p.Genesis.Rules.ReportLife && r.Prices[number] > 0 {
 			counted, power = append(counted, r), power+validators[v].Power
-			if !p.liar[v] {
+			if !p.chain.isLiar(v) {
 				honest = append(honest, r.Prices[number])
 			}
 		}

@@ -30,7 +30,7 @@ func judgeTimeline(seconds string, faults ...record.Fault) *Verdict {
 	run.Genesis.Rules.HaltGap = 5 * unit.Second
 	run.Zero = timelineZero
 	c := &checker{Run: run, Verdict: new(Verdict), network: &record.Network{Faults: faults}, liar: make([]bool, validators)}
-	c.chain = newChain(run.Genesis, c.liar, c.Verdict)
+	c.chain = newChain(run, c.liar, c.Verdict)
 	r := &replay{checker: c}
 	for i, kind := range seconds {
 		if kind != 'q' {

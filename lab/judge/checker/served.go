@@ -95,7 +95,7 @@ func (c *checker) readAnswers(v int) (a answers, err error) {
 // see the prevotes, failed rounds and lanes that the record lacks.
 func (c *checker) checkCharges(s *record.Served) {
 	for _, lie := range s.Lies {
-		c.expect(NoDoubleSign, int(lie.Validator) < len(c.liar) && c.liar[lie.Validator], s.Final,
+		c.expect(NoDoubleSign, c.chain.isLiar(int(lie.Validator)), s.Final,
 			"validator %d holds evidence of %s against honest validator %d: %s", s.Validator, lie.Kind, lie.Validator, lie.Detail)
 	}
 }
@@ -207,7 +207,7 @@ func (c *checker) load(proved *committed) (*contents, error) {
 		b.statementPrints[i] = fingerprint(item.Bytes)
 	}
 	if slices.Sort(b.statementPrints); b.Block != nil {
-		b.verify(c.allMarkets)
+		b.verify(c.allMarkets, c.chain.at(h).seating)
 	}
 	return b, nil
 }

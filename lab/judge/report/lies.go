@@ -80,12 +80,12 @@ func (r *Report) AddLies(dir string, faults []record.Fault, fooled int) error {
 		return err
 	}
 	t := &trial{committed: map[proposal]bool{}, refused: map[proposal]string{}, commitAt: r.commitAt, lies: map[string]*Lie{}}
-	attempts, rejections, err := record.ReadLies(dir, r.Validators)
+	attempts, rejections, err := record.ReadLies(dir, run.Workload.Seats())
 	if err = errors.Join(err, t.readBlocks(run)); err != nil {
 		return err
 	}
 	for _, no := range rejections {
-		if !slices.Contains(liars, no.Voter) {
+		if !slices.Contains(liars, run.Workload.NodeOf(no.Voter)) {
 			t.refused[proposal{height: no.Height, proposer: no.Proposer}] = particulars.ReplaceAllString(no.Why, "")
 		}
 	}

@@ -17,6 +17,8 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // consensus stands between the liar's engine and its peers. The engine itself stays
@@ -24,7 +26,6 @@ import (
 type consensus struct {
 	p2p.Reactor
 	*liar
-	set   *types.ValidatorSet
 	index map[p2p.ID]int
 
 	mu      sync.Mutex
@@ -46,12 +47,9 @@ type step struct {
 
 func newConsensus(l *liar) *consensus {
 	c := &consensus{liar: l, index: map[p2p.ID]int{}, peers: map[int]p2p.Peer{}, backed: map[round][]string{}}
-	var members []*types.Validator
-	for v, member := range l.genesis.Validators {
-		key := cmted25519.PubKey(member.Key[:])
-		members, c.index[p2p.PubKeyToID(key)] = append(members, types.NewValidator(key, member.Power)), v
+	for v, member := range l.allSeats {
+		c.index[p2p.PubKeyToID(cmted25519.PubKey(member.Key[:]))] = v
 	}
-	c.set = types.NewValidatorSet(members)
 	return c
 }
 
@@ -147,8 +145,12 @@ func (c *consensus) back(p *cmtproto.Proposal, voters ...int) (votes []p2p.Envel
 	maps.DeleteFunc(c.backed, func(r round, _ []string) bool { return r.height < p.Height-keptHeights })
 	at := round{p.Height, p.Round}
 	c.backed[at] = append(c.backed[at], string(p.BlockID.Hash))
+	set := handover.New(c.genesis.ChainID, handover.Sitting(c.seatsAt(unit.Height(p.Height)))).Newest().Validators
 	for _, v := range voters {
-		index, _ := c.set.GetByAddress(c.address(v))
+		index, _ := set.GetByAddress(c.address(v))
+		if index < 0 {
+			continue // it has no seat at that height
+		}
 		for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
 			vote := &cmtproto.Vote{
 				Type: kind, Height: p.Height, Round: p.Round, BlockID: p.BlockID, Timestamp: time.Now().UTC(),
@@ -162,7 +164,7 @@ func (c *consensus) back(p *cmtproto.Proposal, voters ...int) (votes []p2p.Envel
 }
 
 func (c *consensus) address(v int) []byte {
-	return cmted25519.PubKey(c.genesis.Validators[v].Key[:]).Address()
+	return cmted25519.PubKey(c.allSeats[v].Key[:]).Address()
 }
 
 func (c *consensus) everyone() []int { return slices.Collect(maps.Keys(c.peers)) }

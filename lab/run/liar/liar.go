@@ -35,16 +35,17 @@ import (
 const tallyInterval = 500 * time.Millisecond
 
 type liar struct {
-	home    *config.Home
-	genesis *genesis.Genesis
-	self    int
-	log     io.Writer
-	logger  *slog.Logger
-	plot    atomic.Pointer[Plot]
-	head    atomic.Pointer[watch.Value[voter.Head]] // nil until the engine starts
-	turn    atomic.Pointer[func() engine.Turn]      // nil until the engine starts
-	control atomic.Pointer[mesh.Network]            // nil until the validator is assembled
-	told    sync.Map                                // has a key for each behaviour that some liar has told in a turn
+	home     *config.Home
+	genesis  *genesis.Genesis
+	self     int
+	allSeats genesis.Validators // those to come included
+	log      io.Writer
+	logger   *slog.Logger
+	plot     atomic.Pointer[Plot]
+	head     atomic.Pointer[watch.Value[voter.Head]] // nil until the engine starts
+	turn     atomic.Pointer[func() engine.Turn]      // nil until the engine starts
+	control  atomic.Pointer[mesh.Network]            // nil until the validator is assembled
+	told     sync.Map                                // has a key for each behaviour that some liar has told in a turn
 
 	origin    *origin
 	lanes     *lanes
@@ -60,6 +61,9 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 	l := &liar{
 		home: home, genesis: home.Genesis, self: int(home.Self), log: log, counts: map[workload.Behaviour]int{}, chunks: map[int]int{},
 		logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: home.Config.LogLevel})),
+	}
+	if err := l.loadSeats(); err != nil {
+		return err
 	}
 	l.origin, l.lanes, l.consensus = newOrigin(l), newLanes(l), newConsensus(l)
 	if err := l.loadPlot(); err != nil {
@@ -109,13 +113,17 @@ func (l *liar) tries(b workload.Behaviour) bool {
 	return does
 }
 
-func (l *liar) coalition() []int { return l.plot.Load().coalition(time.Now()) }
+// coalition is those who lie now and have a seat, in rising order.
+func (l *liar) coalition() []int {
+	seats := l.seats()
+	return slices.DeleteFunc(l.plot.Load().coalition(time.Now()), func(v int) bool { return seats.PowerOf(unit.Validator(v)) == 0 })
+}
 
 // honest is everyone outside the coalition, in rising order.
 func (l *liar) honest() (honest []int) {
 	coalition := l.coalition()
-	for v := range l.genesis.Validators {
-		if !slices.Contains(coalition, v) {
+	for v, seat := range l.seats() {
+		if seat.Power > 0 && !slices.Contains(coalition, v) {
 			honest = append(honest, v)
 		}
 	}
@@ -132,9 +140,9 @@ func (l *liar) farSide() []int {
 func (l *liar) strong() bool {
 	var power int64
 	for _, v := range l.coalition() {
-		power += l.genesis.Validators[v].Power
+		power += l.seats().PowerOf(unit.Validator(v))
 	}
-	return power >= l.genesis.Validators.OneHonest()
+	return power >= l.seats().OneHonest()
 }
 
 func (l *liar) count(b workload.Behaviour, n int) {

@@ -158,7 +158,7 @@ type ordersTap struct {
 func (t ordersTap) Broadcast(kind mesh.Kind, msg []byte) {
 	sibling := t.takeSibling(msg)
 	far := t.farSide()
-	for to := range t.genesis.Validators {
+	for to := range t.seats() {
 		if sibling != nil && slices.Contains(far, to) {
 			t.Send(to, kind, sibling)
 		} else {

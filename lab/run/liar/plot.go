@@ -71,6 +71,12 @@ const (
 	plotFile = "plot.json" // in the home, and outside the data that a wipe removes
 )
 
+// SavePlot gives the plot to a liar that has not started yet.
+func SavePlot(home string, p *Plot) error {
+	text, err := json.Marshal(p)
+	return errors.Join(err, durable.WriteFile(filepath.Join(home, plotFile), text, 0o600))
+}
+
 // Brief tells the plot to the liar whose admin port is at that URL.
 func Brief(ctx context.Context, client *http.Client, url string, p *Plot) error {
 	text, err := json.Marshal(p)

@@ -40,6 +40,8 @@ type Fault struct {
 	// Cut loses everything in silence, both ways: neither end sees bytes or a
 	// close. When it is lifted, the connections that it broke are closed.
 	Cut bool
+	// Detour, if set, takes the new connections in place of the route's Target.
+	Detour netip.AddrPort
 }
 
 // How Linux's TCP repairs a loss.

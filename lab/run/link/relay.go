@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
@@ -137,7 +138,7 @@ func (r *relay) join(fd int, route *route) error {
 	out.reverse = back
 	r.pipes[fd] = out
 	if !cut {
-		target, err := dial(route.Target)
+		target, err := dial(cmp.Or(route.fault.Detour, route.Target))
 		if err != nil {
 			return err
 		}

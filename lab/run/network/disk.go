@@ -28,8 +28,10 @@ func (v *validator) backUp() error {
 	if v.process == nil { // another machine runs it, or it is down already
 		return nil
 	}
-	v.process.signal(syscall.SIGSTOP)
-	defer v.process.signal(syscall.SIGCONT)
+	if !v.paused {
+		v.process.signal(syscall.SIGSTOP)
+		defer v.process.signal(syscall.SIGCONT)
+	}
 	return os.CopyFS(v.backupDir(), os.DirFS(v.home.DataDir()))
 }
 

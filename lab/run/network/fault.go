@@ -108,6 +108,7 @@ func inForce(w *workload.Workload, f workload.Fault, t time.Duration) bool {
 
 // on is the condition's effect on one relay.
 func (c condition) on(h hop) (fault link.Fault) {
+	h.port %= ofHeir
 	if h.port == ordersPort {
 		fault = c.validators[h.to].gossip
 	}
@@ -210,25 +211,49 @@ func struckBy(w *workload.Workload, f workload.Fault) string {
 // backUp saves the disks that a fault will later restore.
 func (n *Network) backUp() error {
 	return n.each(func(v *validator) error {
-		for _, f := range n.log.Faults {
-			if f.Kind == workload.OldDisk && slices.Contains(f.Validators, v.index) {
-				return v.backUp()
-			}
+		if n.willAge(v) {
+			return v.backUp()
 		}
 		return nil
 	})
 }
 
+func (n *Network) willAge(v *validator) bool {
+	for i := range n.log.Faults {
+		if f := &n.log.Faults[i]; f.Kind == workload.OldDisk && slices.Contains(f.Validators, v.index) {
+			return true
+		}
+	}
+	return false
+}
+
 // impose brings every link and process into condition c.
 func (n *Network) impose(c condition) error {
-	faults := make([]link.Fault, len(n.wiring.hops))
-	for i, h := range n.wiring.hops {
-		faults[i] = c.on(h)
-	}
-	if err := n.relays.SetFaults(faults); err != nil {
+	n.imposing.Lock()
+	defer n.imposing.Unlock()
+	n.imposed = c
+	if err := n.setLinks(); err != nil {
 		return err
 	}
-	return n.each(func(v *validator) error { return v.suffer(c.validators[v.index]) })
+	return n.each(func(v *validator) error {
+		a := c.validators[v.index]
+		if v.heir == nil {
+			return v.suffer(a)
+		}
+		return errors.Join(v.suffer(a), v.heir.suffer(ailments{down: a.down, paused: a.paused}))
+	})
+}
+
+// setLinks needs n.imposing.
+func (n *Network) setLinks() error {
+	faults := make([]link.Fault, len(n.wiring.hops))
+	for i, h := range n.wiring.hops {
+		faults[i] = n.imposed.on(h)
+		if h.port == apiPort && n.wiring.heirs[h.to] != nil && n.validators[h.to].isHeir() {
+			faults[i].Detour = n.wiring.own(h.to, apiPort+ofHeir)
+		}
+	}
+	return n.relays.SetFaults(faults)
 }
 
 // proposers lists validators of equal power in the order that they are due to

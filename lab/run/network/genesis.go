@@ -112,6 +112,6 @@ const (
 	observerPrefix  = "observer-"
 )
 
-func validatorName(i int) string { return numbered(validatorPrefix, i) }
+func validatorName(i int) string { return decrees.SeatName(i) }
 
 func numbered(prefix string, i int) string { return fmt.Sprintf("%s%03d", prefix, i) }

@@ -2,6 +2,7 @@ package network
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/lab/run/liar"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -40,8 +42,14 @@ func (n *Network) writeHome(v *validator, founding *upgrade.File) error {
 	if c.IsObserver() {
 		return config.WriteObserver(v.home.Dir, c, n.Genesis, founding, keyring.Observer(n.Workload.Seed, v.index))
 	}
-	if err := config.Write(v.home.Dir, c, n.Genesis, founding, keyring.Validator(n.Workload.Seed, v.index)); err != nil {
+	if err := config.Write(v.home.Dir, c, n.Genesis, founding, keyring.Validator(n.Workload.Seed, v.seat)); err != nil {
 		return err
+	}
+	if err := liar.Foretell(v.home.Dir, n.seats); err != nil {
+		return err
+	}
+	if v.heir != nil {
+		return n.writeHome(v.heir, founding)
 	}
 	if n.Part != nil && slices.Contains(n.Part.Outside, workload.PowerLoss) {
 		syscall.Sync() // an operator's files have long been on disk when the power fails
@@ -71,20 +79,31 @@ func (n *Network) configOf(v *validator) (config.Config, error) {
 }
 
 func (n *Network) validatorConfig(v *validator) config.Config {
-	own, c := n.wiring.listen[v.index], config.Default()
+	c := config.Default()
+	var own [portCount]netip.AddrPort
+	for p := range portCount {
+		own[p] = n.wiring.own(v.index, v.port(p))
+	}
 	c.Listen = config.Listen{
 		API: own[apiPort].String(), Admin: own[adminPort].String(),
 		Consensus: own[consensusPort].String(), Control: own[controlPort].String(), Orders: own[ordersPort].String(),
 	}
+	peer := func(to int, whose port) config.Peer {
+		return config.Peer{
+			Consensus: n.wiring.peer(v.index, to, consensusPort+whose),
+			Control:   n.wiring.peer(v.index, to, controlPort+whose),
+			Orders:    n.wiring.peer(v.index, to, ordersPort+whose),
+		}
+	}
 	for to := range n.Genesis.Validators {
-		c.Peers = append(c.Peers, config.Peer{
-			Consensus: n.wiring.peer(v.index, to, consensusPort),
-			Control:   n.wiring.peer(v.index, to, controlPort),
-			Orders:    n.wiring.peer(v.index, to, ordersPort),
-		})
+		c.Peers = append(c.Peers, peer(to, 0))
+	}
+	c.Newcomer, c.Addresses = v.isHeir(), map[string]config.Peer{}
+	for i, to := range n.Workload.Replaced() {
+		c.Addresses[validatorName(len(c.Peers)+i)] = peer(to, ofHeir)
 	}
 	c.Prices.Settings = feed.Trusting(n.index.URL)
-	n.admitObservers(&c, v.index)
+	n.admitObservers(&c, v)
 	return c
 }
 

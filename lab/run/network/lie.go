@@ -57,6 +57,17 @@ func (n *Network) exited(err error) {
 	}
 }
 
+// seatsOf lists the seats of some nodes' founders, and then those of their heirs.
+func seatsOf(w *workload.Workload, nodes []int) []int {
+	seats := slices.Clone(nodes)
+	for i, node := range w.Replaced() {
+		if slices.Contains(nodes, node) {
+			seats = append(seats, w.Network.Validators+i)
+		}
+	}
+	return seats
+}
+
 // brief tells each liar when it is to lie, how, and with whom.
 func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error {
 	w := n.Workload
@@ -68,9 +79,12 @@ func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error 
 		if f.Kind == workload.Lie {
 			plot.Spells = append(plot.Spells, liar.Spell{
 				From: zero.Add(f.At), Until: zero.Add(min(f.End(), w.Duration())),
-				Liars: f.Slice(order), Behaviours: f.Behaviours, Delay: f.Delay,
+				Liars: seatsOf(w, f.Slice(order)), Behaviours: f.Behaviours, Delay: f.Delay,
 			})
 		}
+	}
+	if err := n.startHeirs(plot); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -30,6 +30,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/run/liar"
 	"github.com/halyard-exchange/halyard/lab/run/link"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/decrees"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -77,7 +78,11 @@ type Network struct {
 	index      *Index
 	leash      *leash
 	client     *http.Client
-	validators []*validator // those on this machine, observers included
+	validators []*validator       // those on this machine, observers included
+	seats      genesis.Validators // the founders and their heirs
+
+	imposing sync.Mutex
+	imposed  condition // the last
 
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
@@ -96,7 +101,7 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	n := &Network{Config: cfg, client: newClient()}
+	n := &Network{Config: cfg, client: newClient(), imposed: condition{validators: make([]ailments, cfg.Workload.Network.Nodes())}}
 	if cfg.Part == nil {
 		n.log.Origin = cfg.Describe("local")
 	}
@@ -151,8 +156,13 @@ func (n *Network) build() (err error) {
 	}
 	for i := range n.Workload.Network.Nodes() {
 		if n.Part == nil || slices.Contains(n.Part.Local, i) {
-			n.validators = append(n.validators, n.newValidator(i))
+			n.validators = append(n.validators, n.newValidator(i, i))
 		}
+	}
+	seatings := decrees.Seatings(n.Workload, n.Genesis)
+	n.seats = seatings[len(seatings)-1].Validators
+	for i, node := range n.Workload.Replaced() {
+		n.validators[node].heir = n.newValidator(node, len(n.Genesis.Validators)+i)
 	}
 	if n.resumes() {
 		return n.each(n.writeConfig) // the index has a new port
@@ -174,13 +184,15 @@ func ClearRecord(dir string) error {
 	return errors.Join(record.ClearNetwork(dir), removeOurs(logs), os.MkdirAll(logs, 0o755))
 }
 
-func (n *Network) newValidator(i int) *validator {
-	url := func(p port) string { return "http://" + n.wiring.local(i, p).String() }
-	home, log := filepath.Join(n.disk(), homesDir, n.nameOf(i)), filepath.Join(n.Dir, LogsDir, n.nameOf(i)+".log")
-	return &validator{
-		index: i, home: config.Home{Dir: home},
-		api:   halyardv1connect.NewExchangeClient(n.client, url(apiPort)),
-		admin: halyardv1connect.NewAdminClient(n.client, url(adminPort)),
+// newValidator makes node i as the holder of a seat. For a founder or an observer, that is i too.
+func (n *Network) newValidator(i, seat int) *validator {
+	name := n.nameOf(i)
+	if seat != i {
+		name = validatorName(seat)
+	}
+	home, log := filepath.Join(n.disk(), homesDir, name), filepath.Join(n.Dir, LogsDir, name+".log")
+	v := &validator{
+		index: i, seat: seat, home: config.Home{Dir: home},
 		launch: func() (*process, error) {
 			command := []string{n.Node, "node"}
 			isPardoning := n.pardonsLiars() && !n.Workload.Network.IsObserver(i)
@@ -193,9 +205,17 @@ func (n *Network) newValidator(i int) *validator {
 				command = n.Liar
 			}
 			cmd := n.Cores.Command(i, len(n.validators), slices.Concat(command, []string{"--home", home}))
-			return n.leash.start(cmd, log, func(err error) { n.exited(fmt.Errorf("validator %d %w", i, err)) })
+			return n.leash.start(cmd, log, func(err error) { n.exited(fmt.Errorf("validator %d %w", seat, err)) })
 		},
 	}
+	url := func(client *redirected, p port) (*redirected, string) {
+		host := n.wiring.local(i, v.port(p)).String()
+		client.client = n.client
+		client.host.Store(&host)
+		return client, "http://" + host
+	}
+	v.api, v.admin = halyardv1connect.NewExchangeClient(url(&v.hosts[0], apiPort)), halyardv1connect.NewAdminClient(url(&v.hosts[1], adminPort))
+	return v
 }
 
 func (n *Network) watch(ctx context.Context) {
@@ -238,6 +258,11 @@ func (n *Network) Run(ctx context.Context, zero time.Time, height unit.Height) e
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.index.Play(ctx, zero) })
 	group.Go(func() error { return n.injectFaults(ctx, zero, FaultOrder(n.Workload, n.Genesis, height)) })
+	group.Go(func() error {
+		ctx, cancel := context.WithDeadline(ctx, zero.Add(n.Workload.Duration()+n.Patience))
+		defer cancel()
+		return n.watchHeirs(ctx)
+	})
 	group.Go(func() error { return n.sampleAccounts(ctx, zero) })
 	group.Go(func() error { return n.profile(ctx, zero) })
 	return group.Wait()

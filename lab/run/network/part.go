@@ -97,6 +97,9 @@ func mayLag(w *workload.Workload, v int) bool {
 }
 
 func (c *Config) check() error {
+	if c.Part != nil && len(c.Workload.Replaced()) > 0 {
+		return errors.New("the lab replaces founders only on one machine")
+	}
 	if c.Part != nil {
 		return c.Part.Check(c.Workload)
 	}

@@ -27,8 +27,11 @@ const (
 
 // A validator is one member of the network, through all its restarts. It may be an observer.
 type validator struct {
-	index  int
-	home   config.Home // only its Dir is set
+	index  int           // of the node
+	seat   int           // the same, until an heir takes over
+	heir   *validator    // nil if it has none, or that has taken over; guarded by Network.imposing
+	hosts  [2]redirected // of api and admin
+	home   config.Home   // only its Dir is set
 	launch func() (*process, error)
 	api    halyardv1connect.ExchangeClient // direct: the lab's own questions meet no delay or fault
 	admin  halyardv1connect.AdminClient
@@ -46,6 +49,16 @@ type validator struct {
 	pastServed   uint64
 	latest       record.Sample
 	samples      []record.Sample
+}
+
+func (v *validator) isHeir() bool { return v.seat != v.index }
+
+// port is v's own of that kind.
+func (v *validator) port(p port) port {
+	if v.isHeir() {
+		return p + ofHeir
+	}
+	return p
 }
 
 // suffer starts, kills, wipes, freezes or thaws the validator to match a.
@@ -95,7 +108,9 @@ func (v *validator) stop(politely bool) (err error) {
 	if politely && v.process != nil && !v.paused {
 		err = v.process.terminate(stopGrace)
 	}
-	v.kill()
+	if v.kill(); v.heir != nil {
+		return errors.Join(err, v.heir.stop(politely))
+	}
 	return err
 }
 

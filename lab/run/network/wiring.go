@@ -22,6 +22,9 @@ const (
 	portCount
 )
 
+// ofHeir, added to a port, gives that of the node's heir.
+const ofHeir = portCount
+
 var peerPorts = []port{consensusPort, controlPort, ordersPort}
 
 // A hop names a relay: who dials it, and where it leads.
@@ -36,9 +39,10 @@ type hop struct {
 // A relay for each pair of validators would need 67,000 ports for 150 of them. So
 // diallers that no delay or fault can tell apart form a class, and share relays.
 type wiring struct {
-	listen  [][portCount]netip.AddrPort // by validator
-	public  [][portCount]netip.AddrPort // by validator, across machines: where the others dial it
-	class   []int                       // by validator: the first of its class
+	listen  [][portCount]netip.AddrPort        // by validator
+	public  [][portCount]netip.AddrPort        // by validator, across machines: where the others dial it
+	heirs   map[int]*[portCount]netip.AddrPort // where each node's heir listens
+	class   []int                              // by validator: the first of its class
 	hops    []hop
 	routes  []link.Route // one for each hop
 	routeOf map[hop]int
@@ -74,7 +78,35 @@ func wire(w *workload.Workload, pool *ports.Pool) (*wiring, error) {
 			x.add(hop{region, first, apiPort}, path(w.Network, region, region))
 		}
 	}
+	x.addHeirs(w.Replaced())
 	return x, x.assign(pool)
+}
+
+// addHeirs gives the heirs of those nodes relays like their founders', and makes room for their own connections.
+// Clients keep their relays, which are turned to an heir when it takes over.
+func (x *wiring) addHeirs(nodes []int) {
+	x.heirs = map[int]*[portCount]netip.AddrPort{}
+	for _, node := range nodes {
+		x.heirs[node] = new([portCount]netip.AddrPort)
+	}
+	for i, h := range x.hops {
+		if len(nodes) == 0 || h.port == apiPort {
+			continue
+		}
+		if x.routes[i].Connections *= 2; x.heirs[h.to] != nil {
+			h.port += ofHeir
+			x.routeOf[h] = len(x.routes)
+			x.hops, x.routes = append(x.hops, h), append(x.routes, x.routes[i])
+		}
+	}
+}
+
+// own is where a node, or its heir, listens.
+func (x *wiring) own(node int, p port) netip.AddrPort {
+	if p >= ofHeir {
+		return x.heirs[node][p-ofHeir]
+	}
+	return x.listen[node][p]
 }
 
 // add makes room for one more connection over h.
@@ -89,13 +121,16 @@ func (x *wiring) add(h hop, path link.Path) {
 func (x *wiring) assign(pool *ports.Pool) (err error) {
 	for v := range x.listen {
 		for p := range portCount {
-			if x.listen[v][p], err = pool.Take(); err != nil {
+			if x.listen[v][p], err = pool.Take(); err == nil && x.heirs[v] != nil {
+				x.heirs[v][p], err = pool.Take()
+			}
+			if err != nil {
 				return err
 			}
 		}
 	}
 	for i, h := range x.hops {
-		x.routes[i].Target = x.listen[h.to][h.port]
+		x.routes[i].Target = x.own(h.to, h.port)
 		if x.routes[i].Listen, err = pool.Take(); err != nil {
 			return err
 		}
@@ -105,10 +140,10 @@ func (x *wiring) assign(pool *ports.Pool) (err error) {
 
 // local is the address at which a validator's own machine reaches its port.
 func (x *wiring) local(v int, p port) netip.AddrPort {
-	if own := x.listen[v][p]; own.Addr().IsUnspecified() {
+	if own := x.own(v, p); own.Addr().IsUnspecified() {
 		return netip.AddrPortFrom(loopback, own.Port())
 	}
-	return x.listen[v][p]
+	return x.own(v, p)
 }
 
 // peer is the address at which one validator reaches another's port.
@@ -117,17 +152,17 @@ func (x *wiring) peer(from, to int, p port) string {
 		return x.public[to][p].String()
 	}
 	if from == to {
-		return x.listen[to][p].String()
+		return x.own(to, p).String()
 	}
 	return x.routes[x.routeOf[hop{x.class[from], to, p}]].Listen.String()
 }
 
 // upstream is the address at which an observer reaches a validator's follow port.
-func (x *wiring) upstream(observer, to int) string {
+func (x *wiring) upstream(observer, to int, p port) string {
 	if x.public != nil {
 		return x.public[to][followPort].String()
 	}
-	return x.routes[x.routeOf[hop{observer, to, followPort}]].Listen.String()
+	return x.routes[x.routeOf[hop{observer, to, p}]].Listen.String()
 }
 
 // api is the address at which a region's clients reach a validator.

@@ -59,7 +59,23 @@ func (p *Player) runClerk(ctx context.Context, zero time.Time) error {
 	return nil
 }
 
+// awaitHeirs returns an error until every heir so far votes, since an operator would not change more seats before that.
+func awaitHeirs(ctx context.Context, c *client.Client, founders int) error {
+	network, err := c.Network(ctx)
+	for seat, v := range network.GetValidators() {
+		if seat >= founders && !v.Voting {
+			return fmt.Errorf("%s does not vote yet", v.Name)
+		}
+	}
+	return err
+}
+
 func sendDecree(ctx context.Context, c *client.Client, w *workload.Workload, plan workload.Decree, charters charter.History) error {
+	if len(plan.Replace) > 0 {
+		if err := awaitHeirs(ctx, c, len(charters.Terms(charter.OfGenesis).Validators)); err != nil {
+			return err
+		}
+	}
 	present, err := c.Markets(ctx)
 	if err != nil {
 		return err

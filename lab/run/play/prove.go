@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -38,11 +39,19 @@ func (p *prover) head() (unit.Height, unit.Time) {
 	return p.height, p.cut
 }
 
-func (p *prover) prove(from unit.Validator, height unit.Height, proof *halyardv1.BlockProof) (client.Block, error) {
+func (p *prover) prove(from *line, height unit.Height, proof *halyardv1.BlockProof) (client.Block, error) {
 	b, err := p.verifier.Block(proof)
+	if errors.Is(err, client.ErrBadProof) { // perhaps the validators have changed
+		if failure := p.verifier.Fetch(from.ctx, from.api, height); failure != nil && connect.CodeOf(failure) != connect.CodeUnimplemented {
+			return b, failure
+		}
+		b, err = p.verifier.Block(proof)
+	}
 	if errors.Is(err, client.ErrFork) {
 		// Both branches belong in the record, as the evidence.
-		b, err = client.NewVerifier(p.genesis).Block(proof)
+		fresh := client.NewVerifier(p.genesis)
+		_ = fresh.Fetch(from.ctx, from.api, height) // if it needs any that it lacks, Block says so
+		b, err = fresh.Block(proof)
 	}
 	if err != nil {
 		return b, err
@@ -50,7 +59,7 @@ func (p *prover) prove(from unit.Validator, height unit.Height, proof *halyardv1
 	if b.Height != height {
 		return b, fmt.Errorf("the proof is of height %d", b.Height)
 	}
-	p.note(from, b, proof)
+	p.note(from.validator, b, proof)
 	return b, nil
 }
 

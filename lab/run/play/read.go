@@ -99,7 +99,9 @@ func readPages[T any, P interface {
 	page
 }](r *reader, pages *connect.ServerStreamForClient[T]) error {
 	for pages.Receive() {
-		if err := r.take(P(pages.Msg())); err != nil {
+		if err := r.take(P(pages.Msg())); errors.As(err, new(*connect.Error)) {
+			return err // a call for handovers has failed, which is no lie
+		} else if err != nil {
 			return fmt.Errorf("%w: %w", errUnproved, err)
 		}
 	}
@@ -116,7 +118,7 @@ func (r *reader) take(p page) error {
 	if r.leaves = append(r.leaves, p.GetLeaves()...); p.GetNext().GetHeight() == p.GetHeight() {
 		return nil
 	}
-	b, err := r.prover.prove(r.line.validator, r.height, r.block.GetProof())
+	b, err := r.prover.prove(r.line, r.height, r.block.GetProof())
 	if err != nil {
 		return err
 	}

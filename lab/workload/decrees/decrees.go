@@ -39,7 +39,7 @@ func listingLike(g *genesis.Genesis, like int) genesis.Market {
 // Draft makes one of the workload's decrees, given the markets and funds of the moment. All the operators sign it.
 func Draft(w *workload.Workload, plan workload.Decree, charters charter.History, now unit.Time, present *halyardv1.GetMarketsResponse) (*charter.Decree, error) {
 	terms := charters.Newest()
-	var a charter.Amendment
+	a := charter.Amendment{Seats: replacements(w, plan, len(terms.Validators))}
 	if plan.ListLike != 0 {
 		a.Listings = charter.Listings{charter.Listing(listingLike(terms.Founding(), plan.ListLike))}
 	}
@@ -74,8 +74,10 @@ func Draft(w *workload.Workload, plan workload.Decree, charters charter.History,
 		a.Settlements = charter.Settlements{{Name: m.Name, Price: unit.Micros(index+index/200) * m.Tick}}
 	}
 	d := &charter.Decree{Genesis: terms.Hash(), Amends: charters.Last(), Expires: now + life, Changes: a.Changes()}
-	for seat := range terms.Validators {
-		d.Sign(terms.ChainID, unit.Validator(seat), keyring.Operator(w.Seed, seat))
+	for seat, v := range terms.Validators {
+		if v.Power > 0 {
+			d.Sign(terms.ChainID, unit.Validator(seat), keyring.Operator(w.Seed, seat))
+		}
 	}
 	return d, nil
 }

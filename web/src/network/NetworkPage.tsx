@@ -33,8 +33,8 @@ export function NetworkPage() {
       <section className="card prose">
         <h2>What this browser trusts</h2>
         <p>
-          It checks every fill and outcome that it calls final against the signatures of the validators in this genesis, and will
-          stop if it is ever served another:
+          It checks every fill and outcome that it calls final against the signatures of the validators in this genesis, or of
+          those that they have handed over to. It will stop if it is ever served another:
         </p>
         <code>{genesis.hash}</code>
         <p>

@@ -282,7 +282,7 @@ export type Block = Message<"halyard.v1.Block"> & {
   time: bigint;
 
   /**
-   * Index in genesis.
+   * Its seat: a founder's index in genesis, or the number that a decree gave it.
    *
    * @generated from field: uint32 proposer = 3;
    */
@@ -360,7 +360,7 @@ export const BlockSchema: GenMessage<Block> = /*@__PURE__*/
 /**
  * BlockProof ties a Halyard header to the validators' signatures.
  *
- * Check signed_header's commit against the validators in genesis. If `header`
+ * Check signed_header's commit against the validators of its height. If `header`
  * is absent, its DataHash must be SHA-256 of nothing. Otherwise it must be the
  * RFC 6962 root of three leaves: SHA-256(header), the body's hash as the header
  * gives it, and certificate_hash.
@@ -1298,7 +1298,7 @@ export const ListLiesResponseSchema: GenMessage<ListLiesResponse> = /*@__PURE__*
  */
 export type Lie = Message<"halyard.v1.Lie"> & {
   /**
-   * The liar's index in genesis.
+   * The liar's seat.
    *
    * @generated from field: uint32 validator = 1;
    */
@@ -1405,7 +1405,7 @@ export type GetStatusResponse = Message<"halyard.v1.GetStatusResponse"> & {
   chainId: string;
 
   /**
-   * Index in genesis, or 65535 for an observer.
+   * Its seat, or 65535 for an observer.
    *
    * @generated from field: uint32 validator = 2;
    */
@@ -1659,7 +1659,7 @@ export const GetNetworkRequestSchema: GenMessage<GetNetworkRequest> = /*@__PURE_
  */
 export type GetNetworkResponse = Message<"halyard.v1.GetNetworkResponse"> & {
   /**
-   * The answering validator's index in genesis, its ledger's height and its clock.
+   * The answering validator's seat, its ledger's height and its clock.
    *
    * @generated from field: uint32 validator = 1;
    */
@@ -1676,7 +1676,7 @@ export type GetNetworkResponse = Message<"halyard.v1.GetNetworkResponse"> & {
   clock: bigint;
 
   /**
-   * In the order of genesis.
+   * By seat. One that is retired, or still to come, has no power.
    *
    * @generated from field: repeated halyard.v1.NetworkValidator validators = 4;
    */
@@ -1740,7 +1740,7 @@ export const GetNetworkResponseSchema: GenMessage<GetNetworkResponse> = /*@__PUR
  */
 export type NetworkValidator = Message<"halyard.v1.NetworkValidator"> & {
   /**
-   * These four are from genesis.
+   * These four are from genesis or a decree.
    *
    * @generated from field: uint32 index = 1;
    */

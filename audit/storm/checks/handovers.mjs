@@ -1,0 +1,30 @@
+// The handovers that nodes serve prove just the changes of validators that the operators ordered, and none is left out.
+import { base64, field, H, provenHeader, root, seatsAt, trust, uint } from "../wire.mjs";
+
+// hashOfSet is CometBFT's hash of some validators.
+function hashOfSet(members) {
+  const inOrder = members.toSorted((a, b) => b.power - a.power || Buffer.compare(H(a.key), H(b.key)));
+  return root(inOrder.map(({ key, power }) => Buffer.concat([field(1, field(1, key)), Buffer.of(16), uint(power)])));
+}
+
+export function handovers(j) {
+  const { record, check } = j;
+  const trusted = trust(record);
+  const changes = trusted.decrees.filter((d) => d.seat);
+  const proves = ({ signedHeader, next }, { height }) => {
+    const { block, head } = provenHeader(trusted, signedHeader);
+    const served = hashOfSet(next.map((m) => ({ key: base64(m.key), power: Number(m.power) })));
+    return (
+      block.height === height - 1 &&
+      served.equals(head[9][0]) &&
+      served.equals(hashOfSet(seatsAt(trusted, height).filter((s) => s.power)))
+    );
+  };
+  for (const { answer, node, sentAt } of record.questions.filter((q) => q.answer && q.method === "ListHandovers")) {
+    const listed = answer.handovers ?? [];
+    for (const [i, handover] of listed.entries())
+      check(230, changes[i] && proves(handover, changes[i]), "a false handover", () => `${j.about(node, sentAt)}: number ${i}`);
+  }
+  for (const { node, count } of record.handoverCounts ?? [])
+    check(231, count === changes.length, "a node lacks handovers", () => `node ${node} has ${count} of ${changes.length}`);
+}

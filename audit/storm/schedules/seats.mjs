@@ -1,0 +1,70 @@
+// A schedule in which an operator replaces its validator's keys, on the same machine, and a fault comes as the new seat begins.
+import { execFileSync } from "node:child_process";
+import fs from "node:fs";
+import path from "node:path";
+import { sleep } from "../network.mjs";
+import { enact } from "./decrees.mjs";
+
+// What a home has that belongs to its keys.
+const IDENTITY = ["validator.key", "node.key", "last-signature.json"];
+
+// enrol makes new keys for a validator, and gives their folder and the seat for a decree.
+function enrol(n, v, name) {
+  const home = `${v.home}-${name}`;
+  const flags = { home, "chain-id": n.record.genesis.chain_id, name, host: "127.0.0.1", port: v.port };
+  const words = Object.entries({ ...flags, prices: `http://127.0.0.1:${v.port}/`, "min-sources": 1 });
+  const env = { ...process.env, HALYARD_RUNTIME_DIR: v.memory };
+  execFileSync(v.binary, ["enrol", ...words.flatMap(([flag, value]) => [`--${flag}`, `${value}`])], { env });
+  const { key, node_key, operator_key, peer } = JSON.parse(fs.readFileSync(path.join(home, "card.json")));
+  return { home, seat: { name, power: 1, key, node_key, operator_key, contact: peer } };
+}
+
+// route has every running validator reach a new seat through its relay to that machine.
+function route(n, v, name) {
+  for (const { home } of n.validators) {
+    const file = path.join(home, "config.toml");
+    const entry = fs.readFileSync(file, "utf8").split(/^\[\[peers\]\].*$/m)[1 + v.index];
+    fs.appendFileSync(
+      file,
+      `\n[addresses.${name}]\n${entry
+        .match(/^\s*(consensus|control|orders) = .*$/gm)
+        .slice(0, 3)
+        .join("\n")}\n`,
+    );
+  }
+}
+
+export const SEATS = {
+  async seats(n, r) {
+    const honest = n.validators.filter((v) => !v.liar);
+    const count = n.record.decrees.filter((d) => d.seat).length;
+    const v = honest[count % honest.length];
+    const leaver = v.seat ?? n.record.genesis.validators[v.index];
+    const { home, seat } = enrol(n, v, `heir-${count}`);
+    const changes = path.join(home, "changes.json");
+    fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: [seat], retire: [leaver.name] } }));
+    route(n, v, seat.name);
+    const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver.key, node: v.index });
+    const operators = path.join(path.dirname(v.home), "operator-keys");
+    fs.renameSync(path.join(home, "operator.key"), path.join(operators, `${path.basename(v.home)}.key`));
+
+    while (n.chain.newest < height - 1) await sleep(10);
+    await n.kill([v], "wipe");
+    for (const name of IDENTITY) fs.renameSync(path.join(home, name), path.join(v.home, name));
+    const config = path.join(v.home, "config.toml");
+    fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
+    const others = n.nodes.filter((other) => other !== v);
+    if (r.chance(0.5)) await n.kill(others);
+    n.heal();
+    await n.ready(90_000);
+    await r.rest(2, 4);
+
+    // A founder's disk comes back from before every change.
+    const founders = honest.filter((other) => other !== v && !other.seat);
+    v.seat = seat;
+    fs.rmSync(`${v.home}-old`, { recursive: true, force: true }); // That copy was another validator's.
+    if (founders.length) await n.kill([founders.at(-1)], "old");
+    n.heal();
+    await n.ready(90_000);
+  },
+};
