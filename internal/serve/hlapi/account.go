@@ -81,7 +81,7 @@ func leverageOf(m *genesis.Market, v *ledger.PositionView) leverage {
 }
 
 // clearinghouse shows an account that does not exist as an empty one, as the clients expect.
-func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
+func (s *presenter) clearinghouse(p present, user unit.Address) *clearinghouse {
 	view, _ := p.state.View(user)
 	c := &clearinghouse{
 		Margin: summaryOf(view.Equity), CrossMargin: summaryOf(view.CrossEquity),
@@ -110,7 +110,7 @@ func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 	return c
 }
 
-func (s *Server) describePosition(v *ledger.PositionView) position {
+func (s *describer) describePosition(v *ledger.PositionView) position {
 	m := s.spec(v.Market)
 	p := position{
 		Coin: s.coin(v.Market), Szi: sz(m, v.Size), Leverage: leverageOf(m, v), MaxLeverage: m.MaxLeverage(),
@@ -133,7 +133,7 @@ func (s *Server) describePosition(v *ledger.PositionView) position {
 // activeAssetData gives an account's leverage in a market, with or without a
 // position, and what it could buy and sell there at the index. availableToTrade is
 // the value of that over the leverage, so that a client which multiplies gets the same size.
-func (s *Server) activeAssetData(p present, user unit.Address, market unit.Market) object {
+func (s *presenter) activeAssetData(p present, user unit.Address, market unit.Market) object {
 	view, _ := p.state.View(user)
 	m, index, v := s.spec(market), p.state.Price(market), ledger.PositionView{}
 	for _, held := range view.Positions {

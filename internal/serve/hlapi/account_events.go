@@ -19,28 +19,28 @@ func snapshot(field string, t topic, items any) object {
 	return object{"user": t.user, "isSnapshot": true, field: items}
 }
 
-func (s *Server) fundingEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) fundingEvents(h *happenings, t topic) ([]any, error) {
 	return inMessages(h.block.FundingPayments(t.user), s.describeFunding, under[object]("fundings", t)), nil
 }
 
-func (s *Server) fundingBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) fundingBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	payments, err := backlogOf(ctx, s.History.FundingPayments, t.user, upTo)
 	return snapshot("fundings", t, each(payments, s.describeFunding)), err
 }
 
 const ledgerUpdatesField = "nonFundingLedgerUpdates"
 
-func (s *Server) transferEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) transferEvents(h *happenings, t topic) ([]any, error) {
 	return inMessages(h.transfers[t.user], describeTransfer, under[object](ledgerUpdatesField, t)), nil
 }
 
-func (s *Server) transferBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) transferBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	transfers, err := backlogOf(ctx, s.History.Transfers, t.user, upTo)
 	return snapshot(ledgerUpdatesField, t, each(transfers, describeTransfer)), err
 }
 
 // orderHistoryEvents is orderEvents in the long form of historicalOrders.
-func (s *Server) orderHistoryEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) orderHistoryEvents(h *happenings, t topic) ([]any, error) {
 	if h.updates.Reset {
 		return nil, errFeedBroken
 	}
@@ -48,7 +48,7 @@ func (s *Server) orderHistoryEvents(h *happenings, t topic) ([]any, error) {
 }
 
 // orderHistoryBacklog gives the last orders to end, and then the newest of those that are open.
-func (s *Server) orderHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) orderHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	open, err := s.openAfter(ctx, t.user, upTo)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ const maxNotices = 16
 
 // notices tells a person what a block did to an account unasked: a liquidation, a
 // deleveraging, or the end of an open order by a rule.
-func (s *Server) notices(h *happenings, t topic) ([]any, error) {
+func (s *presenter) notices(h *happenings, t topic) ([]any, error) {
 	var notices []any
 	count := 0
 	notify := func(text func() string) {
@@ -98,7 +98,7 @@ func (s *Server) notices(h *happenings, t topic) ([]any, error) {
 	return notices, nil
 }
 
-func (s *Server) forcedFillNotice(f *history.Fill) string {
+func (s *describer) forcedFillNotice(f *history.Fill) string {
 	m := s.spec(f.Market)
 	what, verb := "Liquidated", "bought"
 	if !f.Taker {

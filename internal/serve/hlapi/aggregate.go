@@ -34,7 +34,7 @@ func groupFills(fills []history.Fill, aggregate bool) (groups []fillGroup) {
 }
 
 // fillGroups is the source of an account's past fills, as they are shown.
-func (s *Server) fillGroups(aggregate bool) source[unit.Address, fillGroup] {
+func (s *presenter) fillGroups(aggregate bool) source[unit.Address, fillGroup] {
 	return entriesOf(s.History.Fills, func(groups []fillGroup, f history.Fill) []fillGroup { return addFill(groups, f, aggregate) })
 }
 
@@ -43,7 +43,7 @@ func ofOneOrder(f, g *history.Fill) bool {
 }
 
 // describeGroup gives the sums and the average price, under the earliest fill's sequence and starting position.
-func (s *Server) describeGroup(group *fillGroup) fill {
+func (s *describer) describeGroup(group *fillGroup) fill {
 	fills := *group
 	if len(fills) == 1 {
 		return s.describeFill(&fills[0])

@@ -23,7 +23,7 @@ type depth struct {
 	time       unit.Time
 }
 
-func (s *Server) depth(p present, market unit.Market, levels int) (*depth, error) {
+func (s *presenter) depth(p present, market unit.Market, levels int) (*depth, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func describeLevels(m *genesis.Market, levels []block.Level) []level {
 	return described
 }
 
-func (s *Server) l2Book(p present, t topic) (json.RawMessage, error) {
+func (s *presenter) l2Book(p present, t topic) (json.RawMessage, error) {
 	prices := shownLevels
 	if t.rounding != (rounding{}) {
 		prices = roundedLevels
@@ -98,7 +98,7 @@ func (s *Server) l2Book(p present, t topic) (json.RawMessage, error) {
 
 // shownDepth reads so many prices a side, and merges them as the topic asks. A merged level that
 // may go on beyond those prices is left out, and the view is then not whole.
-func (s *Server) shownDepth(p present, t topic, prices int) (*depth, bool, error) {
+func (s *presenter) shownDepth(p present, t topic, prices int) (*depth, bool, error) {
 	d, err := s.depth(p, t.market, prices)
 	if err != nil || t.rounding == (rounding{}) {
 		return d, true, err

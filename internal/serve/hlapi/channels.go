@@ -18,13 +18,13 @@ type channel struct {
 
 	// A state is sent on subscribing, then once in each span of pace, and
 	// whenever the topic's user has a fill.
-	state func(*Server, present, topic) (any, error)
+	state func(*presenter, present, topic) (any, error)
 	pace  unit.Time
 
 	// events gives a message for each thing that a block did. An error ends the
 	// subscribers' sockets. backlog, if any, gives those before the subscription.
-	events  func(*Server, *happenings, topic) ([]any, error)
-	backlog func(*Server, context.Context, topic, unit.Height) (any, error)
+	events  func(*presenter, *happenings, topic) ([]any, error)
+	backlog func(*presenter, context.Context, topic, unit.Height) (any, error)
 
 	// tellsOfEnds says that a client may keep a list of open orders from these events.
 	tellsOfEnds bool
@@ -33,68 +33,68 @@ type channel struct {
 const halfSecond = unit.Second / 2
 
 var channels = map[string]channel{
-	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, state: func(s *Server, p present, t topic) (any, error) {
+	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
 		return s.l2Book(p, t)
 	}},
-	"bbo": {name: "bbo", takes: aCoin, state: (*Server).bbo},
-	"allMids": {name: "allMids", pace: halfSecond, state: func(s *Server, p present, t topic) (any, error) {
+	"bbo": {name: "bbo", takes: aCoin, state: (*presenter).bbo},
+	"allMids": {name: "allMids", pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
 		mids, err := s.allMids(p, t)
 		return object{"mids": mids}, err
 	}},
-	"activeAssetCtx": {name: "activeAssetCtx", takes: aCoin, pace: unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+	"activeAssetCtx": {name: "activeAssetCtx", takes: aCoin, pace: unit.Second, state: func(s *presenter, p present, t topic) (any, error) {
 		c, err := s.assetContext(p, t.market)
 		return object{"coin": s.coin(t.market), "ctx": c}, err
 	}},
-	"activeAssetData": {name: "activeAssetData", takes: aCoin | aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+	"activeAssetData": {name: "activeAssetData", takes: aCoin | aUser, pace: 2 * unit.Second, state: func(s *presenter, p present, t topic) (any, error) {
 		return s.activeAssetData(p, t.user, t.market), nil
 	}},
-	"clearinghouseState": {name: "clearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+	"clearinghouseState": {name: "clearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *presenter, p present, t topic) (any, error) {
 		return object{"user": t.user, "dex": "", "clearinghouseState": s.clearinghouse(p, t.user)}, nil
 	}},
-	"allDexsClearinghouseState": {name: "allDexsClearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+	"allDexsClearinghouseState": {name: "allDexsClearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *presenter, p present, t topic) (any, error) {
 		return object{"user": t.user, "clearinghouseStates": inTheOnlyDex(s.clearinghouse(p, t.user))}, nil
 	}},
-	"assetCtxs": {name: "assetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
+	"assetCtxs": {name: "assetCtxs", pace: 2 * unit.Second, state: func(s *presenter, p present, _ topic) (any, error) {
 		contexts, err := s.assetContexts(p)
 		return object{"dex": "", "ctxs": contexts}, err
 	}},
-	"fastAssetCtxs": {name: "fastAssetCtxs", pace: halfSecond, state: func(s *Server, p present, t topic) (any, error) {
+	"fastAssetCtxs": {name: "fastAssetCtxs", pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
 		return s.fastAssetContexts(p, t)
 	}},
-	"allDexsAssetCtxs": {name: "allDexsAssetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
+	"allDexsAssetCtxs": {name: "allDexsAssetCtxs", pace: 2 * unit.Second, state: func(s *presenter, p present, _ topic) (any, error) {
 		contexts, err := s.assetContexts(p)
 		return object{"ctxs": inTheOnlyDex(contexts)}, err
 	}},
-	"openOrders": {name: "openOrders", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, _ present, t topic) (any, error) {
+	"openOrders": {name: "openOrders", takes: aUser, pace: 2 * unit.Second, state: func(s *presenter, _ present, t topic) (any, error) {
 		open, err := s.open(t.user)
 		return object{"user": t.user, "dex": "", "orders": each(open, s.describeOpen)}, err
 	}},
-	"webData2": {name: "webData2", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData2},
-	"webData3": {name: "webData3", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData3},
+	"webData2": {name: "webData2", takes: aUser, pace: 2 * unit.Second, state: (*presenter).webData2},
+	"webData3": {name: "webData3", takes: aUser, pace: 2 * unit.Second, state: (*presenter).webData3},
 
 	l4Book: {name: l4Book, takes: aCoin}, // its messages come from an orderRelay
 
-	"trades":       {name: "trades", takes: aCoin, events: (*Server).tradeEvents, backlog: (*Server).tradeBacklog},
-	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*Server).candleEvents},
-	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents, tellsOfEnds: true},
-	"userFills":    {name: "userFills", takes: aUser | anAggregation, events: (*Server).fillEvents, backlog: (*Server).fillBacklog},
-	"userEvents":   {name: "user", takes: aUser, events: (*Server).userEvents},
+	"trades":       {name: "trades", takes: aCoin, events: (*presenter).tradeEvents, backlog: (*presenter).tradeBacklog},
+	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*presenter).candleEvents},
+	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*presenter).orderEvents, tellsOfEnds: true},
+	"userFills":    {name: "userFills", takes: aUser | anAggregation, events: (*presenter).fillEvents, backlog: (*presenter).fillBacklog},
+	"userEvents":   {name: "user", takes: aUser, events: (*presenter).userEvents},
 
-	"twapStates": {name: "twapStates", takes: aUser, pace: 2 * unit.Second, state: (*Server).showTWAPStates},
+	"twapStates": {name: "twapStates", takes: aUser, pace: 2 * unit.Second, state: (*presenter).showTWAPStates},
 	"userTwapHistory": {
-		name: "userTwapHistory", takes: aUser, events: (*Server).twapHistoryEvents, backlog: (*Server).twapHistoryBacklog, tellsOfEnds: true,
+		name: "userTwapHistory", takes: aUser, events: (*presenter).twapHistoryEvents, backlog: (*presenter).twapHistoryBacklog, tellsOfEnds: true,
 	},
 	"userTwapSliceFills": {
-		name: "userTwapSliceFills", takes: aUser, events: (*Server).sliceFillEvents, backlog: (*Server).sliceFillBacklog,
+		name: "userTwapSliceFills", takes: aUser, events: (*presenter).sliceFillEvents, backlog: (*presenter).sliceFillBacklog,
 	},
 
-	"notification": {name: "notification", takes: aUser, events: (*Server).notices},
-	"userFundings": {name: "userFundings", takes: aUser, events: (*Server).fundingEvents, backlog: (*Server).fundingBacklog},
+	"notification": {name: "notification", takes: aUser, events: (*presenter).notices},
+	"userFundings": {name: "userFundings", takes: aUser, events: (*presenter).fundingEvents, backlog: (*presenter).fundingBacklog},
 	"userHistoricalOrders": {
-		name: "userHistoricalOrders", takes: aUser, events: (*Server).orderHistoryEvents, backlog: (*Server).orderHistoryBacklog, tellsOfEnds: true,
+		name: "userHistoricalOrders", takes: aUser, events: (*presenter).orderHistoryEvents, backlog: (*presenter).orderHistoryBacklog, tellsOfEnds: true,
 	},
 	"userNonFundingLedgerUpdates": {
-		name: "userNonFundingLedgerUpdates", takes: aUser, events: (*Server).transferEvents, backlog: (*Server).transferBacklog,
+		name: "userNonFundingLedgerUpdates", takes: aUser, events: (*presenter).transferEvents, backlog: (*presenter).transferBacklog,
 	},
 }
 
@@ -104,7 +104,7 @@ func inTheOnlyDex(value any) [][2]any { return [][2]any{{"", value}} }
 // withoutBraces keeps a client's words from hiding the subscription that an error quotes.
 var withoutBraces = strings.NewReplacer("{", "(", "}", ")")
 
-func (s *Server) parseTopic(subscription json.RawMessage) (topic, error) {
+func (s *describer) parseTopic(subscription json.RawMessage) (topic, error) {
 	var q query
 	if err := decode(subscription, &q); err != nil {
 		return topic{}, err
@@ -125,7 +125,7 @@ type bbo struct {
 	Best [2]*level `json:"bbo"`
 }
 
-func (s *Server) bbo(p present, t topic) (any, error) {
+func (s *presenter) bbo(p present, t topic) (any, error) {
 	d, err := s.depth(p, t.market, shownLevels)
 	if err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ type happenings struct {
 	spentOnTWAPs time.Duration // see newTWAPEvents
 }
 
-func (s *Server) happeningsOf(ctx context.Context, height unit.Height) (h *happenings, err error) {
+func (s *presenter) happeningsOf(ctx context.Context, height unit.Height) (h *happenings, err error) {
 	h = &happenings{ctx: ctx, trades: map[unit.Market][]history.Trade{}, transfers: map[unit.Address][]history.Transfer{}}
 	if h.block, err = s.History.Block(ctx, height); err != nil {
 		return nil, err
@@ -177,15 +177,15 @@ func inMessages[T, D any](items []T, describe func(*T) D, wrap func([]D) any) (m
 
 func bare[D any](items []D) any { return items }
 
-func (s *Server) tradeEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) tradeEvents(h *happenings, t topic) ([]any, error) {
 	return inMessages(h.trades[t.market], s.describeTrade, bare), nil
 }
 
-func (s *Server) fillEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) fillEvents(h *happenings, t topic) ([]any, error) {
 	return inMessages(groupFills(h.block.Fills(t.user), t.aggregate), s.describeGroup, under[fill]("fills", t)), nil
 }
 
-func (s *Server) userEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) userEvents(h *happenings, t topic) ([]any, error) {
 	messages := inMessages(h.block.Fills(t.user), s.describeFill, func(fills []fill) any { return object{"fills": fills} })
 	for _, p := range h.block.FundingPayments(t.user) {
 		messages = append(messages, object{"funding": s.describeFunding(&p)})
@@ -194,7 +194,7 @@ func (s *Server) userEvents(h *happenings, t topic) ([]any, error) {
 }
 
 // orderEvents fails at a reset of the book, which ends every order without a word.
-func (s *Server) orderEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) orderEvents(h *happenings, t topic) ([]any, error) {
 	if h.updates.Reset {
 		return nil, errFeedBroken
 	}
@@ -203,7 +203,7 @@ func (s *Server) orderEvents(h *happenings, t topic) ([]any, error) {
 
 // candleEvents sends the candle that the block's trades fell in. Each replaces
 // the last, so while the history trails, or has a gap in the candle, it sends none.
-func (s *Server) candleEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) candleEvents(h *happenings, t topic) ([]any, error) {
 	if indexed, _ := s.History.Height(); len(h.trades[t.market]) == 0 || indexed+s.genesis.Rules.Blocks(maxTrailingBlocks) < h.block.Height {
 		return nil, nil
 	}
@@ -222,7 +222,7 @@ const (
 	backlogItems      = 100
 )
 
-func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	trades, err := backlogOf(ctx, s.History.Trades, t.market, upTo)
 	if len(trades) == 0 {
 		return nil, err
@@ -230,7 +230,7 @@ func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (a
 	return each(trades, s.describeTrade), err
 }
 
-func (s *Server) fillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) fillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	fills, err := backlogOf(ctx, s.fillGroups(t.aggregate), t.user, upTo)
 	return snapshot("fills", t, each(fills, s.describeGroup)), err
 }

@@ -32,7 +32,7 @@ func (s *Server) confirm(ctx context.Context, q *query, takes arguments) (unit.H
 
 // awaitEnd waits for a block at or after the end of a span, and returns its height. A client does not ask again
 // for a time that has passed, so no later block may fall in it. An end that is still to come means the present.
-func (s *Server) awaitEnd(ctx context.Context, end unit.Time) (unit.Height, error) {
+func (s *presenter) awaitEnd(ctx context.Context, end unit.Time) (unit.Height, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.times.trail+clockSlack)
 	defer cancel()
 	isToCome := time.Until(end.Clock()) > clockSlack
@@ -48,7 +48,7 @@ func (s *Server) awaitEnd(ctx context.Context, end unit.Time) (unit.Height, erro
 }
 
 // awaitTotals waits until the accounts' valuations take in a height.
-func (s *Server) awaitTotals(ctx context.Context, height unit.Height) error {
+func (s *presenter) awaitTotals(ctx context.Context, height unit.Height) error {
 	patience, cancel := context.WithTimeout(ctx, s.times.trail)
 	defer cancel()
 	if s.History.AwaitValuations(patience, height) != nil {

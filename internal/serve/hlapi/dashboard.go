@@ -10,7 +10,7 @@ import (
 // webData2 and webData3 are what Hyperliquid's own screen reads. Bots use them as one stream of an account.
 
 // userState has the fields that both give.
-func (s *Server) userState(p present, user unit.Address) (object, error) {
+func (s *presenter) userState(p present, user unit.Address) (object, error) {
 	now, err := s.History.Valuation(user)
 	state := object{
 		"user": user, "serverTime": millis(p.time), "isVault": false,
@@ -27,7 +27,7 @@ func (s *Server) userState(p present, user unit.Address) (object, error) {
 	return state, err
 }
 
-func (s *Server) webData2(p present, t topic) (any, error) {
+func (s *presenter) webData2(p present, t topic) (any, error) {
 	contexts, err := s.assetContexts(p)
 	if err != nil {
 		return nil, err
@@ -53,11 +53,11 @@ func (s *Server) webData2(p present, t topic) (any, error) {
 	return data, err
 }
 
-func (s *Server) askWebData2(_ context.Context, r request) (any, error) {
+func (s *presenter) askWebData2(_ context.Context, r request) (any, error) {
 	return s.webData2(r.present, r.topic)
 }
 
-func (s *Server) webData3(p present, t topic) (any, error) {
+func (s *presenter) webData3(p present, t topic) (any, error) {
 	state, err := s.userState(p, t.user)
 	dex := object{"totalVaultEquity": "0.0", "perpsAtOpenInterestCap": s.atOpenInterestCap(p)}
 	return object{"userState": state, "perpDexStates": []object{dex}}, err

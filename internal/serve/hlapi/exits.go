@@ -70,20 +70,20 @@ func attachChildren(open []openOrder) {
 	}
 }
 
-func (s *Server) describeOpen(o *openOrder) order {
+func (s *describer) describeOpen(o *openOrder) order {
 	described := s.describeOrder(&o.Order)
 	described.Children = each(o.children, s.describeOrder)
 	return described
 }
 
-func (s *Server) describeOpenUpdate(o *openOrder) update {
+func (s *describer) describeOpenUpdate(o *openOrder) update {
 	u := s.describeUpdate(&o.Order)
 	u.Order = s.describeOpen(o)
 	return u
 }
 
 // withChildren looks up the exits of an order, if it is an entry that is still open.
-func (s *Server) withChildren(user unit.Address, o history.Order) (*openOrder, error) {
+func (s *presenter) withChildren(user unit.Address, o history.Order) (*openOrder, error) {
 	found := &openOrder{Order: o}
 	if o.Link != envelope.Entry || !o.Status.IsOpen() {
 		return found, nil

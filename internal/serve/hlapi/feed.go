@@ -155,7 +155,7 @@ func (f *feed) prepare(ctx context.Context, t topic) (state any, _ *shownState, 
 		return nil, nil, gate.ErrCatchingUp
 	}
 	err = f.Port.Query(ctx, func() (err error) {
-		state, err = c.state(f.Server, p, t)
+		state, err = c.state(f.presenter, p, t)
 		return err
 	})
 	return state, &shownState{t, height, confirmed.Time}, err
@@ -169,7 +169,7 @@ func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (snapshot
 		return nil, errNoHistory
 	}
 	err = f.Port.Query(ctx, func() (err error) {
-		snapshot, err = channels[t.kind].backlog(f.Server, ctx, t, upTo)
+		snapshot, err = channels[t.kind].backlog(f.presenter, ctx, t, upTo)
 		return err
 	})
 	return snapshot, err
@@ -313,7 +313,7 @@ func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any,
 	if err != nil {
 		return nil, err
 	}
-	return channels[a.topic.kind].events(f.Server, h, a.topic)
+	return channels[a.topic.kind].events(f.presenter, h, a.topic)
 }
 
 // takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
@@ -344,7 +344,7 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 	if err != nil || f.wasLeftLongAgo(record.Height) {
 		return nil
 	}
-	state, err := c.state(f.Server, p, a.topic)
+	state, err := c.state(f.presenter, p, a.topic)
 	if err != nil {
 		return nil
 	}

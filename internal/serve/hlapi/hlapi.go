@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,7 +30,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -59,21 +57,19 @@ type Config struct {
 // maxRequestBytes bounds a request, posted or on a socket: twice the largest batch.
 const maxRequestBytes = 64 << 10
 
-// Server is safe for concurrent use.
+// Server takes requests and sockets, sends actions on and waits for their outcomes. All that it shows of
+// the exchange comes from its presenter. It is safe for concurrent use.
 type Server struct {
-	Config
-	genesis *genesis.Genesis // as founded; see terms
-	times   timeouts
+	*presenter
+	Port   *api.Port
+	Logger *slog.Logger
 
-	listing atomic.Pointer[listing]
-	memo    atomic.Pointer[memo]
 	answers *answers
 	feed    *feed
 	lookups *rate.Limiter // of orders whose request may be a replay
 
 	sockets *semaphore.Weighted
 	queued  *api.Bound // bytes
-	stopped context.Context
 	stop    context.CancelFunc
 }
 
@@ -97,7 +93,11 @@ var defaultTimeouts = timeouts{
 func New(cfg Config) *Server {
 	state, _ := cfg.Node.Ledger()
 	s := &Server{
-		Config: cfg, genesis: state.Genesis(), times: defaultTimeouts,
+		presenter: &presenter{
+			describer: &describer{genesis: state.Genesis(), ledger: cfg.Node.Ledger},
+			Node:      cfg.Node, Archive: cfg.Archive, History: cfg.History, rateLeft: cfg.Port.RateLeft, times: defaultTimeouts,
+		},
+		Port: cfg.Port, Logger: cfg.Logger,
 		answers: newAnswers(cfg.Archive, state.Genesis()), lookups: rate.NewLimiter(lookupRate, lookupRate),
 		sockets: semaphore.NewWeighted(api.UpgradeLimit()), queued: api.NewBound(maxQueuedBytes),
 	}

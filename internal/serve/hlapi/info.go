@@ -59,64 +59,64 @@ type reply struct {
 	takes arguments
 	// costly ones wait their turn among the port's queries. The others are cached or constant.
 	costly bool
-	answer func(*Server, context.Context, request) (any, error)
+	answer func(*presenter, context.Context, request) (any, error)
 }
 
-func cheap(takes arguments, answer func(*Server, request) any) reply {
-	return reply{takes: takes, answer: func(s *Server, _ context.Context, r request) (any, error) { return answer(s, r), nil }}
+func cheap(takes arguments, answer func(*presenter, request) any) reply {
+	return reply{takes: takes, answer: func(s *presenter, _ context.Context, r request) (any, error) { return answer(s, r), nil }}
 }
 
 // shared answers with what the channel of the same name shows.
-func shared(takes arguments, show func(*Server, present, topic) (json.RawMessage, error)) reply {
-	return reply{takes: takes, answer: func(s *Server, _ context.Context, r request) (any, error) { return show(s, r.present, r.topic) }}
+func shared(takes arguments, show func(*presenter, present, topic) (json.RawMessage, error)) reply {
+	return reply{takes: takes, answer: func(s *presenter, _ context.Context, r request) (any, error) { return show(s, r.present, r.topic) }}
 }
 
-func ofAccount(takes arguments, answer func(*Server, request) any) reply {
+func ofAccount(takes arguments, answer func(*presenter, request) any) reply {
 	r := cheap(aUser|takes, answer)
 	r.costly = true
 	return r
 }
 
 var replies = map[string]reply{
-	"meta":             cheap(0, func(s *Server, _ request) any { return s.encodedMeta() }),
-	"allPerpMetas":     cheap(0, func(s *Server, _ request) any { return []any{s.encodedMeta()} }),
-	"userFees":         ofAccount(0, func(_ *Server, r request) any { return userFees(r.present, r.user) }),
-	"exchangeStatus":   cheap(0, func(_ *Server, r request) any { return object{"time": millis(r.time), "specialStatuses": nil} }),
-	"metaAndAssetCtxs": shared(theBook, (*Server).metaAndAssetContexts),
-	"allMids":          shared(theBook, (*Server).allMids),
-	"l2Book":           shared(aCoin|aRounding|theBook, (*Server).l2Book),
+	"meta":             cheap(0, func(s *presenter, _ request) any { return s.encodedMeta() }),
+	"allPerpMetas":     cheap(0, func(s *presenter, _ request) any { return []any{s.encodedMeta()} }),
+	"userFees":         ofAccount(0, func(_ *presenter, r request) any { return userFees(r.present, r.user) }),
+	"exchangeStatus":   cheap(0, func(_ *presenter, r request) any { return object{"time": millis(r.time), "specialStatuses": nil} }),
+	"metaAndAssetCtxs": shared(theBook, (*presenter).metaAndAssetContexts),
+	"allMids":          shared(theBook, (*presenter).allMids),
+	"l2Book":           shared(aCoin|aRounding|theBook, (*presenter).l2Book),
 
-	"marginTable":            {0, false, (*Server).marginTable},
-	"predictedFundings":      shared(0, (*Server).predictedFundings),
-	"perpsAtOpenInterestCap": cheap(0, func(s *Server, r request) any { return s.atOpenInterestCap(r.present) }),
+	"marginTable":            {0, false, (*presenter).marginTable},
+	"predictedFundings":      shared(0, (*presenter).predictedFundings),
+	"perpsAtOpenInterestCap": cheap(0, func(s *presenter, r request) any { return s.atOpenInterestCap(r.present) }),
 
-	"webData2":         {aUser | theBook | theTotals, true, (*Server).askWebData2},
-	"userRateLimit":    {aUser | theTotals, true, (*Server).userRateLimit},
-	"referral":         {aUser | theTotals, true, (*Server).referral},
-	"preTransferCheck": ofAccount(0, (*Server).preTransferCheck),
+	"webData2":         {aUser | theBook | theTotals, true, (*presenter).askWebData2},
+	"userRateLimit":    {aUser | theTotals, true, (*presenter).userRateLimit},
+	"referral":         {aUser | theTotals, true, (*presenter).referral},
+	"preTransferCheck": ofAccount(0, (*presenter).preTransferCheck),
 
-	"clearinghouseState": ofAccount(0, func(s *Server, r request) any { return s.clearinghouse(r.present, r.user) }),
-	"activeAssetData":    ofAccount(aCoin, func(s *Server, r request) any { return s.activeAssetData(r.present, r.user, r.market) }),
-	"extraAgents":        ofAccount(0, func(_ *Server, r request) any { return extraAgents(r.present, r.user) }),
-	"subAccounts":        ofAccount(0, (*Server).subAccounts),
-	"subAccounts2":       ofAccount(0, (*Server).subAccounts2),
-	"userRole":           ofAccount(0, func(_ *Server, r request) any { return userRole(r.present, r.user) }),
+	"clearinghouseState": ofAccount(0, func(s *presenter, r request) any { return s.clearinghouse(r.present, r.user) }),
+	"activeAssetData":    ofAccount(aCoin, func(s *presenter, r request) any { return s.activeAssetData(r.present, r.user, r.market) }),
+	"extraAgents":        ofAccount(0, func(_ *presenter, r request) any { return extraAgents(r.present, r.user) }),
+	"subAccounts":        ofAccount(0, (*presenter).subAccounts),
+	"subAccounts2":       ofAccount(0, (*presenter).subAccounts2),
+	"userRole":           ofAccount(0, func(_ *presenter, r request) any { return userRole(r.present, r.user) }),
 
-	"openOrders":                  {aUser | theBook, true, (*Server).openOrders},
-	"frontendOpenOrders":          {aUser | theBook, true, (*Server).frontendOpenOrders},
-	"orderStatus":                 {aUser | theBook, true, (*Server).orderStatus},
-	"historicalOrders":            {aUser | theBook, true, (*Server).historicalOrders},
-	"userFills":                   {aUser | anAggregation, true, (*Server).userFills},
-	"userFillsByTime":             {aUser | anAggregation | aSpan, true, (*Server).userFillsByTime},
-	"twapHistory":                 {aUser | theBook, true, (*Server).twapHistory},
-	"userTwapSliceFills":          {aUser, true, (*Server).userTwapSliceFills},
-	"userTwapSliceFillsByTime":    {aUser | aSpan, true, (*Server).userTwapSliceFillsByTime},
-	"recentTrades":                {aCoin, true, (*Server).recentTrades},
-	"candleSnapshot":              {aCoin | anInterval | aSpan, true, (*Server).candles},
-	"fundingHistory":              {aCoin | aSpan, true, (*Server).fundingHistory},
-	"portfolio":                   {aUser | theTotals, true, (*Server).portfolio},
-	"userFunding":                 {aUser | aSpan, true, (*Server).userFunding},
-	"userNonFundingLedgerUpdates": {aUser | aSpan, true, (*Server).ledgerUpdates},
+	"openOrders":                  {aUser | theBook, true, (*presenter).openOrders},
+	"frontendOpenOrders":          {aUser | theBook, true, (*presenter).frontendOpenOrders},
+	"orderStatus":                 {aUser | theBook, true, (*presenter).orderStatus},
+	"historicalOrders":            {aUser | theBook, true, (*presenter).historicalOrders},
+	"userFills":                   {aUser | anAggregation, true, (*presenter).userFills},
+	"userFillsByTime":             {aUser | anAggregation | aSpan, true, (*presenter).userFillsByTime},
+	"twapHistory":                 {aUser | theBook, true, (*presenter).twapHistory},
+	"userTwapSliceFills":          {aUser, true, (*presenter).userTwapSliceFills},
+	"userTwapSliceFillsByTime":    {aUser | aSpan, true, (*presenter).userTwapSliceFillsByTime},
+	"recentTrades":                {aCoin, true, (*presenter).recentTrades},
+	"candleSnapshot":              {aCoin | anInterval | aSpan, true, (*presenter).candles},
+	"fundingHistory":              {aCoin | aSpan, true, (*presenter).fundingHistory},
+	"portfolio":                   {aUser | theTotals, true, (*presenter).portfolio},
+	"userFunding":                 {aUser | aSpan, true, (*presenter).userFunding},
+	"userNonFundingLedgerUpdates": {aUser | aSpan, true, (*presenter).ledgerUpdates},
 }
 
 func (s *Server) info(ctx context.Context, body []byte) (json.RawMessage, error) {
@@ -151,7 +151,7 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 		if r.present, err = s.now(); err != nil {
 			return err
 		}
-		data, err := how.answer(s, ctx, r)
+		data, err := how.answer(s.presenter, ctx, r)
 		if err == nil {
 			text = encode(data)
 		}

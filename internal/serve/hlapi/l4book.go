@@ -53,12 +53,12 @@ type l4Diff struct {
 	Diff any          `json:"raw_book_diff"`
 }
 
-func (s *Server) describeQueued(market unit.Market, q *book.Queued) l4Order {
+func (s *describer) describeQueued(market unit.Market, q *book.Queued) l4Order {
 	o := history.Order{Outcome: block.Outcome{ID: q.ID, ClientID: q.ClientID}, Terms: match.TermsInQueue(market, q)}
 	return l4Order{User: q.Account, order: s.describeOrder(&o)}
 }
 
-func (s *Server) describeBookUpdate(market unit.Market, u *mirror.Update, at unit.Time) l4Updates {
+func (s *describer) describeBookUpdate(market unit.Market, u *mirror.Update, at unit.Time) l4Updates {
 	m, clock := s.spec(market), at.Clock().UTC().Format("2006-01-02T15:04:05.000000000")
 	described := l4Updates{Time: millis(at), Height: u.Height, Coin: m.Name, Statuses: []l4Status{}, Diffs: []l4Diff{}}
 	for i := range u.Changes {

@@ -52,7 +52,7 @@ func replyTo(kind string) (reply, error) {
 		return how, nil
 	}
 	if text, ok := emptyAnswers[kind]; ok {
-		return cheap(0, func(*Server, request) any { return json.RawMessage(text) }), nil
+		return cheap(0, func(*presenter, request) any { return json.RawMessage(text) }), nil
 	}
 	return reply{}, unserved("queries", kind)
 }
@@ -71,7 +71,7 @@ func builderApproval() *success {
 	return reply
 }
 
-func (s *Server) referral(_ context.Context, r request) (any, error) {
+func (s *presenter) referral(_ context.Context, r request) (any, error) {
 	now, err := s.History.Valuation(r.user)
 	reply := object{
 		"referredBy": nil, "referrerState": object{"stage": "needToCreateCode"},
@@ -83,10 +83,10 @@ func (s *Server) referral(_ context.Context, r request) (any, error) {
 
 // userRateLimit describes a budget of requests, which Halyard does not keep: its limit is a rate.
 // So nothing is ever used up, and the cap is what that rate allows in a day.
-func (s *Server) userRateLimit(_ context.Context, r request) (any, error) {
+func (s *presenter) userRateLimit(_ context.Context, r request) (any, error) {
 	now, err := s.History.Valuation(r.user)
 	openOrders, perSecond, _ := r.state.Limits(r.user)
-	left := s.Port.RateLeft(r.state, r.user)
+	left := s.rateLeft(r.state, r.user)
 	reply := object{
 		"nRequestsUsed": 0, "nRequestsSurplus": 0,
 		"nRequestsCap":     int64(perSecond) * int64(oneDay/unit.Second),
@@ -96,7 +96,7 @@ func (s *Server) userRateLimit(_ context.Context, r request) (any, error) {
 }
 
 // preTransferCheck says whether user can be paid any amount. If not, a payment must be large enough to open an account.
-func (s *Server) preTransferCheck(r request) any {
+func (s *presenter) preTransferCheck(r request) any {
 	_, exists := r.state.Account(r.user)
 	answer := object{"fee": "0.0", "isSanctioned": false, "userExists": exists, "userHasSentTx": exists}
 	if !exists {

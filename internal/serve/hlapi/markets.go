@@ -14,23 +14,23 @@ import (
 )
 
 // terms are those in force.
-func (s *Server) terms() *genesis.Genesis {
-	state, _ := s.Node.Ledger()
+func (s *describer) terms() *genesis.Genesis {
+	state, _ := s.ledger()
 	return state.Terms()
 }
 
-func (s *Server) spec(m unit.Market) *genesis.Market {
-	state, _ := s.Node.Ledger()
+func (s *describer) spec(m unit.Market) *genesis.Market {
+	state, _ := s.ledger()
 	return state.Spec(m)
 }
 
-func (s *Server) wasSettled(m unit.Market, height unit.Height) bool {
-	state, _ := s.Node.Ledger()
+func (s *describer) wasSettled(m unit.Market, height unit.Height) bool {
+	state, _ := s.ledger()
 	markets := state.Charters().TermsAt(height).Markets
 	return int(m) < len(markets) && markets[m].IsSettled()
 }
 
-func (s *Server) coin(m unit.Market) string { return s.spec(m).Name }
+func (s *describer) coin(m unit.Market) string { return s.spec(m).Name }
 
 // A listing is what follows from one edition of the terms.
 type listing struct {
@@ -39,7 +39,7 @@ type listing struct {
 	markets map[string]unit.Market // by coin
 }
 
-func (s *Server) listingOf(terms *genesis.Genesis) *listing {
+func (s *describer) listingOf(terms *genesis.Genesis) *listing {
 	if last := s.listing.Load(); last != nil && last.terms == terms {
 		return last
 	}
@@ -51,7 +51,7 @@ func (s *Server) listingOf(terms *genesis.Genesis) *listing {
 	return l
 }
 
-func (s *Server) encodedMeta() json.RawMessage { return s.listingOf(s.terms()).meta }
+func (s *describer) encodedMeta() json.RawMessage { return s.listingOf(s.terms()).meta }
 
 // firstTieredTable is the lowest id of a margin table with tiers. Clients take an id
 // below 50 to mean one tier with that leverage.
@@ -85,7 +85,7 @@ func marginTableID(m *genesis.Market, asset int) int64 {
 	return m.MaxLeverage()
 }
 
-func (s *Server) marginTable(_ context.Context, r request) (any, error) {
+func (s *presenter) marginTable(_ context.Context, r request) (any, error) {
 	markets := s.terms().Markets
 	for i := range markets {
 		if marginTableID(&markets[i], i) == r.ID {
@@ -117,7 +117,7 @@ type assetContext struct {
 	day
 }
 
-func (s *Server) assetContext(p present, market unit.Market) (*assetContext, error) {
+func (s *presenter) assetContext(p present, market unit.Market) (*assetContext, error) {
 	d, err := s.depth(p, market, shownLevels)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (s *Server) assetContext(p present, market unit.Market) (*assetContext, err
 }
 
 // assetContexts lists every market's.
-func (s *Server) assetContexts(p present) (json.RawMessage, error) {
+func (s *presenter) assetContexts(p present) (json.RawMessage, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (s *Server) assetContexts(p present) (json.RawMessage, error) {
 }
 
 // fastAssetContexts gives every coin's mark and mid, as JSON that is compressed with DEFLATE and then written in base64.
-func (s *Server) fastAssetContexts(p present, t topic) (json.RawMessage, error) {
+func (s *presenter) fastAssetContexts(p present, t topic) (json.RawMessage, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -183,7 +183,7 @@ func deflate(text []byte) ([]byte, error) {
 	return compressed.Bytes(), err
 }
 
-func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
+func (s *presenter) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
 	contexts, err := s.assetContexts(p)
 	if err != nil {
 		return nil, err
@@ -194,7 +194,7 @@ func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, erro
 }
 
 // predictedFundings gives each market's next payment, under the name that the clients know for the venue's own.
-func (s *Server) predictedFundings(p present, t topic) (json.RawMessage, error) {
+func (s *presenter) predictedFundings(p present, t topic) (json.RawMessage, error) {
 	return remember(p.memo, t, func() (json.RawMessage, error) {
 		var markets [][2]any
 		for i := range p.state.Terms().Markets {
@@ -209,7 +209,7 @@ func (s *Server) predictedFundings(p present, t topic) (json.RawMessage, error) 
 	})
 }
 
-func (s *Server) atOpenInterestCap(p present) []string {
+func (s *presenter) atOpenInterestCap(p present) []string {
 	coins := []string{}
 	for i := range p.state.Terms().Markets {
 		if p.state.Market(unit.Market(i)).AtCap {
@@ -220,7 +220,7 @@ func (s *Server) atOpenInterestCap(p present) []string {
 }
 
 // allMids gives the index for a market that lacks a bid or an ask.
-func (s *Server) allMids(p present, _ topic) (json.RawMessage, error) {
+func (s *presenter) allMids(p present, _ topic) (json.RawMessage, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}

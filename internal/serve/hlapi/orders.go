@@ -65,7 +65,7 @@ type briefUpdate struct {
 	Order briefOrder `json:"order"`
 }
 
-func (s *Server) describeBriefUpdate(o *history.Order) briefUpdate {
+func (s *describer) describeBriefUpdate(o *history.Order) briefUpdate {
 	u := s.describeUpdate(o)
 	return briefUpdate{u, brief(u.Order)}
 }
@@ -78,7 +78,7 @@ var (
 // describeOrder gives every field even of an order that a cancel ended before it
 // was heard of, since typed clients need them all. Its coin is then empty and its numbers are 0.
 // Its side and type mean nothing, but must be among those that the clients know.
-func (s *Server) describeOrder(o *history.Order) order {
+func (s *describer) describeOrder(o *history.Order) order {
 	if !o.Known {
 		return order{
 			Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0.0", Sz: "0.0", OrigSz: "0.0", TriggerPx: "0.0",
@@ -107,7 +107,7 @@ func (s *Server) describeOrder(o *history.Order) order {
 	}
 }
 
-func (s *Server) describeUpdate(o *history.Order) update {
+func (s *describer) describeUpdate(o *history.Order) update {
 	u := update{Order: s.describeOrder(o), Status: statusName(o), Timestamp: millis(o.Time), Reason: o.Reason.String(), Height: o.Height}
 	if o.Height == 0 { // it is from the book, which keeps no such time
 		u.Timestamp = u.Order.Timestamp
@@ -143,7 +143,7 @@ func withTerms(orders []history.Order) []history.Order {
 }
 
 // open lists an account's open orders, newest first.
-func (s *Server) open(user unit.Address) ([]openOrder, error) {
+func (s *presenter) open(user unit.Address) ([]openOrder, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -163,19 +163,19 @@ func fromBook(o *match.OpenOrder) openOrder {
 	return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order), Cut: o.Cut}, bracket: o.Bracket}
 }
 
-func (s *Server) openOrders(_ context.Context, r request) (any, error) {
+func (s *presenter) openOrders(_ context.Context, r request) (any, error) {
 	open, err := s.open(r.user)
 	return each(open, func(o *openOrder) briefOrder { return brief(s.describeOpen(o)) }), err
 }
 
-func (s *Server) frontendOpenOrders(_ context.Context, r request) (any, error) {
+func (s *presenter) frontendOpenOrders(_ context.Context, r request) (any, error) {
 	open, err := s.open(r.user)
 	return each(open, s.describeOpen), err
 }
 
 // historicalOrders lists the open orders and then the last to end. It reads
 // them in that order, so that one which ends meanwhile is not lost.
-func (s *Server) historicalOrders(ctx context.Context, r request) (any, error) {
+func (s *presenter) historicalOrders(ctx context.Context, r request) (any, error) {
 	open, err := s.open(r.user)
 	if err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func (s *Server) historicalOrders(ctx context.Context, r request) (any, error) {
 	return append(each(open, s.describeOpenUpdate), each(finished, s.describeUpdate)...), err
 }
 
-func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
+func (s *presenter) orderStatus(ctx context.Context, r request) (any, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -212,7 +212,7 @@ func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
 	return object{"status": "order", "order": described}, err
 }
 
-func (s *Server) findOrder(ctx context.Context, user unit.Address, oid string) (history.Order, bool, error) {
+func (s *presenter) findOrder(ctx context.Context, user unit.Address, oid string) (history.Order, bool, error) {
 	if id, err := strconv.ParseUint(oid, 10, 64); err == nil {
 		return s.History.Order(ctx, user, unit.ID(id))
 	}

@@ -57,7 +57,7 @@ type trade struct {
 	Sequence uint32           `json:"sequence"`
 }
 
-func (s *Server) describeDeal(at history.Place, d *history.Deal, of unit.Side) trade {
+func (s *describer) describeDeal(at history.Place, d *history.Deal, of unit.Side) trade {
 	m := s.spec(d.Market)
 	return trade{
 		Coin: s.coin(d.Market), Side: side(of), Px: px(m, d.Price), Sz: sz(m, d.Size), Time: millis(at.Time),
@@ -65,14 +65,14 @@ func (s *Server) describeDeal(at history.Place, d *history.Deal, of unit.Side) t
 	}
 }
 
-func (s *Server) describeTrade(t *history.Trade) trade {
+func (s *describer) describeTrade(t *history.Trade) trade {
 	described := s.describeDeal(t.Place, &t.Deal, t.TakerSide)
 	described.Users = new([2]unit.Address)
 	described.Users[t.TakerSide], described.Users[t.TakerSide.Opposite()] = t.Taker, t.Maker
 	return described
 }
 
-func (s *Server) recentTrades(ctx context.Context, r request) (any, error) {
+func (s *presenter) recentTrades(ctx context.Context, r request) (any, error) {
 	trades, err := latest(ctx, s.History.Trades, r.market, backlogItems, r)
 	return each(trades, s.describeTrade), err
 }
@@ -101,7 +101,7 @@ type liquidation struct {
 	Method string       `json:"method"`
 }
 
-func (s *Server) describeFill(f *history.Fill) fill {
+func (s *describer) describeFill(f *history.Fill) fill {
 	m := s.spec(f.Market)
 	fee, haircut := f.Kind.SplitFee(f.Fee, f.Taker)
 	described := fill{
@@ -155,12 +155,12 @@ func direction(f *history.Fill) string {
 	return from + " > " + towards
 }
 
-func (s *Server) userFills(ctx context.Context, r request) (any, error) {
+func (s *presenter) userFills(ctx context.Context, r request) (any, error) {
 	fills, err := latest(ctx, s.fillGroups(r.aggregate), r.user, maxListed, r)
 	return each(fills, s.describeGroup), err
 }
 
-func (s *Server) userFillsByTime(ctx context.Context, r request) (any, error) {
+func (s *presenter) userFillsByTime(ctx context.Context, r request) (any, error) {
 	fills, err := inSpan(ctx, s.fillGroups(r.aggregate), r.user, r)
 	return each(fills, s.describeGroup), err
 }
@@ -178,7 +178,7 @@ type candle struct {
 	Trades   uint64 `json:"n"`
 }
 
-func (s *Server) describeCandle(t topic, c *history.Candle) candle {
+func (s *describer) describeCandle(t topic, c *history.Candle) candle {
 	m := s.spec(t.market)
 	return candle{
 		millis(c.Start), millis(c.Start+intervals[t.interval]) - 1, s.coin(t.market), t.interval,
@@ -187,7 +187,7 @@ func (s *Server) describeCandle(t topic, c *history.Candle) candle {
 }
 
 // candles lists the latest in the span, oldest first.
-func (s *Server) candles(ctx context.Context, r request) (any, error) {
+func (s *presenter) candles(ctx context.Context, r request) (any, error) {
 	list, err := s.History.Candles(ctx, r.market, intervals[r.interval], r.page(maxCandles, false))
 	slices.Reverse(list.Items)
 	candles := each(list.Items, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) })
@@ -204,7 +204,7 @@ type day struct {
 	Partial bool `json:"partialDay,omitempty"`
 }
 
-func (s *Server) day(p present, market unit.Market) day {
+func (s *presenter) day(p present, market unit.Market) day {
 	days, err := remember(p.memo, topic{kind: "days"}, func() (history.List[history.Candle], error) {
 		ctx, cancel := context.WithTimeout(s.stopped, 10*time.Millisecond) // a day can do without its last block
 		defer cancel()
@@ -222,7 +222,7 @@ func (s *Server) day(p present, market unit.Market) day {
 	}
 }
 
-func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
+func (s *presenter) fundingHistory(ctx context.Context, r request) (any, error) {
 	rates, err := inSpan(ctx, s.History.FundingRates, r.market, r)
 	return each(rates, func(f *history.FundingRate) object {
 		return object{
@@ -232,7 +232,7 @@ func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
 	}), err
 }
 
-func (s *Server) describeFunding(f *history.FundingPayment) object {
+func (s *describer) describeFunding(f *history.FundingPayment) object {
 	return object{
 		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount),
 		"szi":         sz(s.spec(f.Market), f.Position),
@@ -240,12 +240,12 @@ func (s *Server) describeFunding(f *history.FundingPayment) object {
 	}
 }
 
-func (s *Server) userFunding(ctx context.Context, r request) (any, error) {
+func (s *presenter) userFunding(ctx context.Context, r request) (any, error) {
 	payments, err := inSpan(ctx, s.History.FundingPayments, r.user, r)
 	return each(payments, func(f *history.FundingPayment) object { return ledgerEntry(f.Place, s.describeFunding(f)) }), err
 }
 
-func (s *Server) ledgerUpdates(ctx context.Context, r request) (any, error) {
+func (s *presenter) ledgerUpdates(ctx context.Context, r request) (any, error) {
 	transfers, err := inSpan(ctx, s.History.Transfers, r.user, r)
 	return each(transfers, describeTransfer), err
 }

@@ -32,7 +32,7 @@ type performance struct {
 	Missed int64 `json:"missedMs,omitempty"`
 }
 
-func (s *Server) portfolio(ctx context.Context, r request) (any, error) {
+func (s *presenter) portfolio(ctx context.Context, r request) (any, error) {
 	valuations, err := s.valuations(ctx, r)
 	var all, perps [][2]any
 	for _, period := range periods {
@@ -44,7 +44,7 @@ func (s *Server) portfolio(ctx context.Context, r request) (any, error) {
 }
 
 // valuations refuses if the last of them is not of the present.
-func (s *Server) valuations(ctx context.Context, r request) ([]history.Valuation, error) {
+func (s *presenter) valuations(ctx context.Context, r request) ([]history.Valuation, error) {
 	all, err := s.History.Valuations(ctx, r.user)
 	if len(all) > 0 && !s.isRecent(r.present, &all[len(all)-1]) {
 		return nil, errNoHistory
@@ -98,13 +98,13 @@ func missedSince(start unit.Time, valuations []history.Valuation) unit.Time {
 }
 
 // addTotal adds one of an account's totals over all time to a reply, unless this node has missed some of that time or is still counting.
-func (s *Server) addTotal(reply object, p present, field string, total unit.Micros, of *history.Valuation) object {
+func (s *presenter) addTotal(reply object, p present, field string, total unit.Micros, of *history.Valuation) object {
 	if of.Missed == 0 && s.isRecent(p, of) {
 		reply[field] = dollars(total)
 	}
 	return reply
 }
 
-func (s *Server) isRecent(p present, v *history.Valuation) bool {
+func (s *presenter) isRecent(p present, v *history.Valuation) bool {
 	return (p.state.Time() - v.Time).Duration() <= s.times.trail
 }

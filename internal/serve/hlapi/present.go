@@ -33,7 +33,7 @@ type memo struct {
 
 // now refuses if the validator is behind. One that is cut off does not know
 // that it is, so the age of its newest block counts too.
-func (s *Server) now() (present, error) {
+func (s *presenter) now() (present, error) {
 	state, height := s.Node.Ledger()
 	newest, err := s.blockOf(height)
 	if err != nil || s.Node.CatchingUp() {
@@ -52,7 +52,7 @@ func (s *Server) now() (present, error) {
 }
 
 // timeOf dates the state at one of the newest blocks. If the block's own date is false, it takes the newest cut's.
-func (s *Server) timeOf(record *archive.Record) unit.Time {
+func (s *presenter) timeOf(record *archive.Record) unit.Time {
 	if isPostdated(record) {
 		state, _ := s.Node.Ledger()
 		return state.Time()
@@ -67,7 +67,7 @@ func isPostdated(record *archive.Record) bool {
 }
 
 // blockOf is the record of the ledger's height, which the archive gets a moment after the ledger.
-func (s *Server) blockOf(height unit.Height) (*archive.Record, error) {
+func (s *presenter) blockOf(height unit.Height) (*archive.Record, error) {
 	if err := s.Archive.AwaitBlock(s.stopped, height); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (s *Server) blockOf(height unit.Height) (*archive.Record, error) {
 }
 
 // checkBook refuses unless the book keeps pace with the blocks.
-func (s *Server) checkBook() error {
+func (s *presenter) checkBook() error {
 	if s.Node.BookLag() >= s.times.trail {
 		return errNoBook
 	}

@@ -14,7 +14,7 @@ import (
 // An explainer words the refusals that blocks made of one request. To each rule it adds the account's
 // or the market's figure. That is of the newest block, which may be later than the one that refused.
 type explainer struct {
-	*Server
+	*presenter
 	request *envelope.Envelope
 	figures map[figure]string // so that a batch works each out once
 }
@@ -25,8 +25,8 @@ type figure struct {
 	side   unit.Side
 }
 
-func (s *Server) explainerOf(e *envelope.Envelope) *explainer {
-	return &explainer{Server: s, request: e}
+func (s *presenter) explainerOf(e *envelope.Envelope) *explainer {
+	return &explainer{presenter: s, request: e}
 }
 
 // refusal is that of action i by the block of a height.
@@ -114,7 +114,7 @@ func (x *explainer) orderFigure(p present, o *envelope.Order, code refusal.Code)
 }
 
 // whyEnded explains the Reason of an order that a rule ended.
-func (s *Server) whyEnded(o *history.Order) string {
+func (s *describer) whyEnded(o *history.Order) string {
 	placed := envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: o.Market, Side: o.Side, Trigger: o.Trigger}}
 	return explain.Refusal(s.terms(), &placed, o.Reason)
 }

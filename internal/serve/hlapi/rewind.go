@@ -21,7 +21,7 @@ var errCannotRewind = refusal.Errorf(refusal.CatchingUp, "the account's orders c
 
 // openAfter lists the orders and TWAPs that an account had open after a recent block, oldest first.
 // It reads the book, and undoes the later blocks.
-func (s *Server) openAfter(ctx context.Context, user unit.Address, height unit.Height) ([]openOrder, error) {
+func (s *presenter) openAfter(ctx context.Context, user unit.Address, height unit.Height) ([]openOrder, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (s *Server) openAfter(ctx context.Context, user unit.Address, height unit.H
 }
 
 // undoBlock turns the orders that an account had open after a block into those that it had before.
-func (s *Server) undoBlock(ctx context.Context, user unit.Address, height unit.Height, open map[unit.ID]openOrder) error {
+func (s *presenter) undoBlock(ctx context.Context, user unit.Address, height unit.Height, open map[unit.ID]openOrder) error {
 	updates, err := s.History.Updates(ctx, height)
 	if err != nil || updates.Reset {
 		return errFeedBroken

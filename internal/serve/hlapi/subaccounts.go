@@ -27,7 +27,7 @@ func subaccountHint(e *envelope.Envelope, code refusal.Code) string {
 }
 
 // createdAnswer is the answer to a createSubAccount that a block has carried out.
-func (s *Server) createdAnswer(e *envelope.Envelope, height unit.Height) (*success, error) {
+func (s *presenter) createdAnswer(e *envelope.Envelope, height unit.Height) (*success, error) {
 	state, _ := s.Node.Ledger()
 	for _, created := range state.Subaccounts(e.Account) {
 		if created.Name == e.Request.Name {
@@ -56,13 +56,13 @@ func describeSubaccounts(r request, addState func(object, unit.Address)) []objec
 	})
 }
 
-func (s *Server) subAccounts(r request) any {
+func (s *presenter) subAccounts(r request) any {
 	return describeSubaccounts(r, func(described object, address unit.Address) {
 		described["clearinghouseState"] = s.clearinghouse(r.present, address)
 	})
 }
 
-func (s *Server) subAccounts2(r request) any {
+func (s *presenter) subAccounts2(r request) any {
 	return describeSubaccounts(r, func(described object, address unit.Address) {
 		described["dexToClearinghouseState"] = [][2]any{{"", s.clearinghouse(r.present, address)}}
 	})

@@ -44,7 +44,7 @@ var intervals = map[string]unit.Time{
 	"1d": oneDay, "3d": 3 * oneDay, "1w": 7 * oneDay, "1M": 30 * oneDay,
 }
 
-func (s *Server) topicOf(q *query, takes arguments) (t topic, err error) {
+func (s *describer) topicOf(q *query, takes arguments) (t topic, err error) {
 	if t.kind = q.Type; q.Dex != "" {
 		return t, refusal.Errorf(refusal.BadRequest, "there is no dex %.40q: all markets are in the default one", q.Dex)
 	}

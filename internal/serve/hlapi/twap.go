@@ -67,7 +67,7 @@ type twapState struct {
 	Timestamp   int64        `json:"timestamp"`
 }
 
-func (s *Server) describeTWAP(o *history.Order, value *dollars) twapState {
+func (s *describer) describeTWAP(o *history.Order, value *dollars) twapState {
 	m, schedule := s.spec(o.Market), o.Schedule()
 	return twapState{
 		Coin: s.coin(o.Market), User: o.Account, Side: side(o.Side), Sz: sz(m, o.Size),
@@ -79,7 +79,7 @@ func (s *Server) describeTWAP(o *history.Order, value *dollars) twapState {
 
 // describeTWAPs gives each TWAP's state. The book knows only how much has filled, so the
 // value comes from the account's latest slice fills, up to a limit.
-func (s *Server) describeTWAPs(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapState, error) {
+func (s *presenter) describeTWAPs(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapState, error) {
 	var fills history.List[history.Fill]
 	if slices.ContainsFunc(twaps, func(o history.Order) bool { return o.Filled > 0 }) {
 		oldest := slices.Min(each(twaps, func(o *history.Order) unit.Time { return o.ID.Time() }))
@@ -100,7 +100,7 @@ func (s *Server) describeTWAPs(ctx context.Context, user unit.Address, twaps []h
 
 // executedValue is the value of a TWAP's first fills, as far as the book has counted them, or nil if some may be missing.
 // own are its fills, oldest first, from list, which has the newest first.
-func (s *Server) executedValue(twap *history.Order, own []history.Fill, list *history.List[history.Fill]) *dollars {
+func (s *describer) executedValue(twap *history.Order, own []history.Fill, list *history.List[history.Fill]) *dollars {
 	if twap.Filled == 0 {
 		return new(dollars)
 	}
@@ -124,7 +124,7 @@ func (s *Server) executedValue(twap *history.Order, own []history.Fill, list *hi
 }
 
 // runningTWAPs lists an account's TWAPs that are in the book, oldest first.
-func (s *Server) runningTWAPs(user unit.Address) (twaps []history.Order, err error) {
+func (s *presenter) runningTWAPs(user unit.Address) (twaps []history.Order, err error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (s *Server) runningTWAPs(user unit.Address) (twaps []history.Order, err err
 }
 
 // twapStates pairs the ID of each running TWAP with its state.
-func (s *Server) twapStates(user unit.Address) ([][2]any, error) {
+func (s *presenter) twapStates(user unit.Address) ([][2]any, error) {
 	twaps, err := s.runningTWAPs(user)
 	if err != nil {
 		return nil, err
@@ -154,7 +154,7 @@ func (s *Server) twapStates(user unit.Address) ([][2]any, error) {
 	return pairs, err
 }
 
-func (s *Server) showTWAPStates(_ present, t topic) (any, error) {
+func (s *presenter) showTWAPStates(_ present, t topic) (any, error) {
 	states, err := s.twapStates(t.user)
 	return object{"dex": "", "user": t.user, "states": states}, err
 }
@@ -174,7 +174,7 @@ func startOf(o history.Order) history.Order {
 	return o
 }
 
-func (s *Server) twapStatus(o *history.Order) object {
+func (s *describer) twapStatus(o *history.Order) object {
 	switch {
 	case o.Status.IsOpen():
 		return object{"status": "activated"}
@@ -186,7 +186,7 @@ func (s *Server) twapStatus(o *history.Order) object {
 	return object{"status": "finished"}
 }
 
-func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapEvent, error) {
+func (s *presenter) describeTWAPEvents(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapEvent, error) {
 	states, err := s.describeTWAPs(ctx, user, twaps, limit)
 	events := make([]twapEvent, len(states))
 	for i := range states {
@@ -197,7 +197,7 @@ func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twap
 }
 
 // pastTWAPEvents lists starts and ends up to a height, newest first. running are the TWAPs that ran then.
-func (s *Server) pastTWAPEvents(ctx context.Context, user unit.Address, running []history.Order, upTo unit.Height) ([]twapEvent, error) {
+func (s *presenter) pastTWAPEvents(ctx context.Context, user unit.Address, running []history.Order, upTo unit.Height) ([]twapEvent, error) {
 	endedByThen := only(s.History.TWAPs, func(o *history.Order) bool { return o.Height <= upTo })
 	ended, err := whole(ctx, endedByThen, user, history.Page{Limit: maxTWAPs}, s.Archive.BookHeight())
 	if err != nil {
@@ -219,7 +219,7 @@ func (s *Server) pastTWAPEvents(ctx context.Context, user unit.Address, running 
 }
 
 // twapHistory reads the book before the history, so that a TWAP which ends meanwhile is not lost.
-func (s *Server) twapHistory(ctx context.Context, r request) (any, error) {
+func (s *presenter) twapHistory(ctx context.Context, r request) (any, error) {
 	running, err := s.runningTWAPs(r.user)
 	if err != nil {
 		return nil, err
@@ -227,7 +227,7 @@ func (s *Server) twapHistory(ctx context.Context, r request) (any, error) {
 	return s.pastTWAPEvents(ctx, r.user, running, math.MaxUint64)
 }
 
-func (s *Server) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	open, err := s.openAfter(ctx, t.user, upTo)
 	if err != nil {
 		return nil, err
@@ -246,7 +246,7 @@ func (s *Server) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Heig
 
 // newTWAPEvents lists the starts and ends in one block. No event may be left out, so once a block has spent
 // its budget on them it reads few fills for each. Otherwise many long TWAPs, ended together, could stall the feed.
-func (s *Server) newTWAPEvents(h *happenings, user unit.Address) ([]twapEvent, error) {
+func (s *presenter) newTWAPEvents(h *happenings, user unit.Address) ([]twapEvent, error) {
 	var twaps []history.Order
 	for _, o := range h.updates.Orders(user) {
 		isFirst := !o.Envelope.IsZero()
@@ -264,7 +264,7 @@ func (s *Server) newTWAPEvents(h *happenings, user unit.Address) ([]twapEvent, e
 	return events, err
 }
 
-func (s *Server) twapHistoryEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) twapHistoryEvents(h *happenings, t topic) ([]any, error) {
 	if h.updates.Reset {
 		return nil, errFeedBroken
 	}
@@ -280,27 +280,27 @@ type sliceFill struct {
 	TwapID unit.ID `json:"twapId"`
 }
 
-func (s *Server) describeSliceFill(f *history.Fill) sliceFill {
+func (s *describer) describeSliceFill(f *history.Fill) sliceFill {
 	return sliceFill{s.describeFill(f), f.Order}
 }
 
-func (s *Server) userTwapSliceFills(ctx context.Context, r request) (any, error) {
+func (s *presenter) userTwapSliceFills(ctx context.Context, r request) (any, error) {
 	fills, err := latest(ctx, s.History.SliceFills, r.user, maxListed, r)
 	return each(fills, s.describeSliceFill), err
 }
 
-func (s *Server) userTwapSliceFillsByTime(ctx context.Context, r request) (any, error) {
+func (s *presenter) userTwapSliceFillsByTime(ctx context.Context, r request) (any, error) {
 	fills, err := inSpan(ctx, s.History.SliceFills, r.user, r)
 	return each(fills, s.describeSliceFill), err
 }
 
-func (s *Server) sliceFillEvents(h *happenings, t topic) ([]any, error) {
+func (s *presenter) sliceFillEvents(h *happenings, t topic) ([]any, error) {
 	fills := slices.DeleteFunc(h.block.Fills(t.user), func(f history.Fill) bool { return !f.Slice })
 	wrap := func(fills []sliceFill) any { return object{"user": t.user, "twapSliceFills": fills} }
 	return inMessages(fills, s.describeSliceFill, wrap), nil
 }
 
-func (s *Server) sliceFillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+func (s *presenter) sliceFillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	fills, err := backlogOf(ctx, s.History.SliceFills, t.user, upTo)
 	return snapshot("twapSliceFills", t, each(fills, s.describeSliceFill)), err
 }
