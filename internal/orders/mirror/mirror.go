@@ -153,10 +153,25 @@ func (m *mirror) apply(changed []book.Queued) []Change {
 			continue
 		}
 		if before := m.set(q); before != q.Left {
-			changes = append(changes, Change{q, before})
+			changes = append(changes, Change{q, before, m.nextAtPrice(q)})
 		}
 	}
 	return changes
+}
+
+// nextAtPrice is the ID of the order behind q at its price, or 0 if there is none or q has gone.
+func (m *mirror) nextAtPrice(q book.Queued) (id unit.ID) {
+	if q.Left == 0 {
+		return 0
+	}
+	q.Arrival++
+	m.orders.Ascend(q, func(next book.Queued) bool {
+		if next.Side == q.Side && next.Price == q.Price {
+			id = next.ID
+		}
+		return false
+	})
+	return id
 }
 
 // set returns what was left of the order before.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -29,4 +30,16 @@ func TestACommitCostsNothingOnceTheLastSubscriberHasLeft(t *testing.T) {
 			t.Errorf("a commit allocates %v times", allocations)
 		}
 	})
+}
+
+func TestAnOrderThatIsShownAgainNamesItsPlace(t *testing.T) {
+	bid := func(arrival uint64, price unit.Ticks) book.Queued {
+		return book.Queued{ID: unit.ID(100 + arrival), Arrival: arrival, Price: price, Left: 1}
+	}
+	m := newMirror(0)
+	m.apply([]book.Queued{bid(2, 50), bid(3, 49)})
+	changes := m.apply([]book.Queued{bid(5, 50), bid(4, 50), bid(1, 50)})
+	if len(changes) != 3 || changes[0].InFrontOf != 102 || changes[1].InFrontOf != 0 || changes[2].InFrontOf != 0 {
+		t.Errorf("the changes are %+v", changes)
+	}
 }

@@ -49,6 +49,9 @@ type Update struct {
 type Change struct {
 	book.Queued
 	Before unit.Lots // what was left of it before the block, or 0 if it was not in the depth
+	// InFrontOf is the next order at its price, once the changes before this one are made, or 0.
+	// An order that enters the depth has one only if it was hidden, and so has kept its place.
+	InFrontOf unit.ID
 }
 
 // Render calls render once for all the subscribers who want the update as a T.

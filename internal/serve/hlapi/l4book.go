@@ -68,7 +68,11 @@ func (s *describer) describeBookUpdate(market unit.Market, u *mirror.Update, at 
 		case c.Left == 0:
 			diff.Diff = "remove"
 		case c.Before == 0:
-			diff.Diff = object{"new": object{"sz": sz(m, c.Left)}}
+			added := object{"sz": sz(m, c.Left)}
+			if c.InFrontOf != 0 {
+				added["insertBefore"] = c.InFrontOf
+			}
+			diff.Diff = object{"new": added}
 			described.Statuses = append(described.Statuses, l4Status{clock, c.Account, "open", s.describeQueued(market, &c.Queued)})
 		default:
 			diff.Diff = object{"update": object{"origSz": sz(m, c.Before), "newSz": sz(m, c.Left)}}
