@@ -103,8 +103,14 @@ func (o *outbox) withdraw(tickets []*Ticket, now time.Time) {
 func (o *outbox) noteBlock(cut unit.Time, now time.Time) {
 	o.lastCut = max(o.lastCut, cut)
 	for _, p := range o.parcels {
-		if !p.awaitedBy.IsZero() && cut.Clock().After(p.awaitedBy) {
+		// If blocks come late, the one that would settle it may come only once the order is stale. So there is a last offer before that.
+		lastChance := p.deadline.Add(-o.config.Patience / 2)
+		switch {
+		case !o.wasLeftOut(p):
+		case cut.Clock().After(p.awaitedBy):
 			p.due = now
+		case lastChance.After(p.awaitedBy):
+			p.due = earliest(p.due, lastChance)
 		}
 	}
 }

@@ -293,3 +293,14 @@ func TestAReplacementIsNotCalledDroppedWhileItCanStillBePlaced(t *testing.T) {
 	r.commit(ticket.opening(block.Outcome{Status: block.Filled, Filled: 10}))
 	expect(t, ticket.Wait, ending{height: 2, status: block.Filled})
 }
+
+func TestASwallowedOrderGoesToAnotherValidatorThoughBlocksComeLate(t *testing.T) {
+	r := newRehearsal()
+	r.send(Place(envelope.Order{Price: 1, Size: 5, Expiry: 1000}))
+	sent := r.now
+	r.run(3*time.Second, receiving)
+	r.noteBlock(unit.TimeOf(sent.Add(time.Second)), r.now)
+	if offers := r.run(10*time.Second, receiving); len(offers) != 1 || offers[0].to != 1 {
+		t.Errorf("the further offers were %+v", offers)
+	}
+}

@@ -136,7 +136,13 @@ export class Outbox {
   noteBlock(cut: Time, now: Time): void {
     this.#followClock(now);
     this.#lastCut = Math.max(this.#lastCut, cut);
-    for (const p of this.#parcels) if (p.awaitedBy !== undefined && cut > p.awaitedBy) p.due = now;
+    for (const p of this.#parcels) {
+      if (!this.wasLeftOut(p)) continue;
+      // If blocks come late, the one that would settle it may come only once the order is stale. So there is a last offer before that.
+      const lastChance = p.deadline - this.options.patience / 2;
+      if (cut > p.awaitedBy!) p.due = now;
+      else if (lastChance > p.awaitedBy!) p.due = Math.min(p.due, lastChance);
+    }
   }
 
   /** Whether a block has been cut since a validator received the parcel. Until then its silence says nothing against it. */

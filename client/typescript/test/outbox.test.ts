@@ -62,6 +62,18 @@ test("a validator is blamed for a cancel with no outcome only once a block has l
   assert.equal(r.outbox.wasLeftOut(parcel), true);
 });
 
+test("a swallowed order goes to another validator, though blocks come late", () => {
+  const r = new Rehearsal();
+  r.send(order);
+  const sent = r.now;
+  r.run(3, receiving);
+  r.outbox.noteBlock(sent + SECOND, r.now);
+  assert.deepEqual(
+    r.run(10, receiving).map(({ to }) => to),
+    [1],
+  );
+});
+
 test("a cancel goes round the validators through a long halt", async () => {
   for (const action of [cancel, { kind: "cancel_all" } as const]) {
     const r = new Rehearsal();
