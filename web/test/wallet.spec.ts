@@ -10,8 +10,12 @@ const button = (page: Page, name: string) => page.getByRole("dialog").getByRole(
 const field = (page: Page, name: string) => page.getByRole("dialog").getByRole("textbox", { name });
 const overflow = (page: Page) => page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
 
-/** Chromium itself logs each answer that the account does not exist, which is so until its deposit. */
-const unexpected = (complaints: string[]) => complaints.filter((line) => !/GetAccount .*status of 404/.test(line));
+/**
+ * Chromium itself logs each answer that the account does not exist, which is so until its deposit. It also logs a validator's
+ * word that it is behind, which is right on a machine that stalls. portfolio.spec.ts checks that the page then asks another.
+ */
+const unexpected = (complaints: string[]) =>
+  complaints.filter((line) => !/GetAccount .*status of 404|\/info .*status of 503/.test(line));
 
 /** Holds BTC's index at $65,000, with an ask at that price and a bid at $63,000. */
 async function openMarket(devnet: Devnet) {

@@ -151,7 +151,7 @@ class Follower<B extends { height: number; time?: Time }> {
     conn.streams += held;
     this.#suspect = this.#rota.rounds > 0;
     try {
-      if (this.next === 0 || this.source.unproved) this.next = (await this.pool.head(scope.signal)).height + 1;
+      if (this.next === 0 || this.source.unproved) this.next = (await this.pool.head(scope.signal, conn)).height + 1;
       void this.#watch(conn, scope);
       for await (const block of this.source.read(conn, this.next, scope.signal)) {
         scope.signal.throwIfAborted();

@@ -110,9 +110,14 @@ export class Pool {
    * Calls validators in turn until one succeeds, trying each at most once. A refusal may come of lag or lying, so it
    * stands only when a second validator refuses too, or none is left to ask. Each call has the patience, unless it keeps time itself.
    */
-  async ask<T>(call: (conn: Conn, signal: AbortSignal) => Promise<T>, signal?: AbortSignal, time?: "unbounded"): Promise<T> {
+  async ask<T>(
+    call: (conn: Conn, signal: AbortSignal) => Promise<T>,
+    signal?: AbortSignal,
+    time?: "unbounded",
+    first?: Conn,
+  ): Promise<T> {
     let refused: Refusal | undefined, failed: HalyardError | undefined;
-    for (const rota = new Rota(this); rota.rounds === 0;) {
+    for (const rota = new Rota(this, first); rota.rounds === 0;) {
       const { conn } = rota;
       try {
         return await this.attempt((signal) => call(conn, signal), time ? undefined : rota.patienceMs, signal);
@@ -137,7 +142,11 @@ export class Pool {
    * Is `ask` for a question about the present. The call is given the greatest height that had been proved when the question
    * was asked, and must throw Behind if the answer is older.
    */
-  async askAboutNow<T>(call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>, signal?: AbortSignal): Promise<T> {
+  async askAboutNow<T>(
+    call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>,
+    signal?: AbortSignal,
+    first?: Conn,
+  ): Promise<T> {
     const {
       height,
       options: { handovers },
@@ -151,7 +160,7 @@ export class Pool {
         const isOld = reason instanceof Refusal && reason.height > 0 && reason.height < proved;
         throw isOld ? new Behind(reason.height, proved) : reason;
       });
-    return this.ask((conn, signal) => this.whileBehind(() => once(conn, signal), signal), signal);
+    return this.ask((conn, signal) => this.whileBehind(() => once(conn, signal), signal), signal, undefined, first);
   }
 
   /**
@@ -172,10 +181,10 @@ export class Pool {
 
   /**
    * The newest block, which is never below one that has been proved before. A validator can pass off an old one as its
-   * newest, so one that is not recent sends us on to the rest.
+   * newest, so one that is not recent sends us on to the rest. It asks `first` first, if that is given.
    */
-  head(signal?: AbortSignal): Promise<Block> {
-    return this.#newestOf((conn, signal) => conn.block(0, signal), signal);
+  head(signal?: AbortSignal, first?: Conn): Promise<Block> {
+    return this.#newestOf((conn, signal) => conn.block(0, signal), signal, first);
   }
 
   /** As `head`, but it also answers while the chain is halted. A client starts from it, since it may have orders to cancel then. */
@@ -208,15 +217,23 @@ export class Pool {
     return this.now() - block.time <= 2 * 1000 * this.options.patienceMs;
   }
 
-  async #newestOf(fetch: (conn: Conn, signal: AbortSignal) => Promise<Block>, signal?: AbortSignal): Promise<Block> {
+  async #newestOf(
+    fetch: (conn: Conn, signal: AbortSignal) => Promise<Block>,
+    signal?: AbortSignal,
+    first?: Conn,
+  ): Promise<Block> {
     let newest: Block | undefined;
     try {
-      await this.askAboutNow(async (conn, signal, proved) => {
-        const block = await fetch(conn, signal);
-        if (block.height < proved) throw new Behind(block.height, proved);
-        if (!newest || block.height > newest.height) newest = block;
-        if (!this.#isRecent(block)) throw new Error("its newest block is old");
-      }, signal);
+      await this.askAboutNow(
+        async (conn, signal, proved) => {
+          const block = await fetch(conn, signal);
+          if (block.height < proved) throw new Behind(block.height, proved);
+          if (!newest || block.height > newest.height) newest = block;
+          if (!this.#isRecent(block)) throw new Error("its newest block is old");
+        },
+        signal,
+        first,
+      );
     } catch (error) {
       this.throwIfEnded();
       if (!newest || signal?.aborted) throw error;

@@ -4,6 +4,7 @@ import type { Abortable, Address, Client } from "@halyard-exchange/client";
 import { useMemo, useState } from "react";
 import { TimeChart } from "../chart/TimeChart";
 import { SLOW, usePoll } from "../data/poll";
+import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
 import { Fact, Facts } from "../parts/Facts";
 import { signed, tone, usd } from "../parts/format";
@@ -17,9 +18,21 @@ type Figure = keyof typeof FIGURES;
 /** Each point is a time in milliseconds and an amount in dollars. */
 type History = Record<Figure, [number, string][]> & { vlm?: string; missedMs?: number };
 
-/** It goes to the validator that the client prefers, and so fails over when the client's other calls do. */
-async function fetchPortfolio(client: Client, user: Address, { signal }: Abortable): Promise<Record<Period, History>> {
-  const response = await fetch(`${client.endpoint}/info`, {
+/** It asks the validator that the client prefers, and then each other one until it has an answer. */
+async function fetchPortfolio(client: Client, endpoints: string[], user: Address, options: Abortable) {
+  let failure: unknown;
+  for (const endpoint of new Set([client.endpoint, ...endpoints])) {
+    try {
+      return await askForPortfolio(endpoint, user, options);
+    } catch (error) {
+      failure ??= error;
+    }
+  }
+  throw failure;
+}
+
+async function askForPortfolio(endpoint: string, user: Address, { signal }: Abortable): Promise<Record<Period, History>> {
+  const response = await fetch(`${endpoint}/info`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },
     body: JSON.stringify({ type: "portfolio", user }),
@@ -32,7 +45,8 @@ async function fetchPortfolio(client: Client, user: Address, { signal }: Abortab
 export function Portfolio({ address }: { address: Address }) {
   const [period, setPeriod] = useState<Period>("day");
   const [figure, setFigure] = useState<Figure>("pnlHistory");
-  const portfolio = usePoll(SLOW, (client, options) => fetchPortfolio(client, address, options), [address]);
+  const { endpoints } = useSession();
+  const portfolio = usePoll(SLOW, (client, options) => fetchPortfolio(client, endpoints, address, options), [address]);
   const history = portfolio.data?.[period];
   const points = useMemo(
     () => history?.[figure].map(([ms, amount]) => ({ micros: ms * 1000, value: Number(amount) })),
