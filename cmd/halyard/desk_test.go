@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bufio"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAmendmentsAndSelfTrades(t *testing.T) {
@@ -38,4 +42,45 @@ func TestQuotesAndWhatPullsThem(t *testing.T) {
 	u.says("order buy 1 SOL --price 151 --key bob", `is filled`)
 	u.await("protection", onlyTheLimitOrder)
 	u.says("protect off", `is off`)
+}
+
+func TestWatchingAndExporting(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	bid := u.says("order buy 10 SOL --price 149", `Order (\d+)`)
+	book, index, account := u.watch("book SOL --json"), u.watch("index SOL"), u.watch("account")
+	book(`"snapshot":true.*"id":"` + bid + `".*"size":"10"`)
+	index(`height \d+  SOL 1\d\d`)
+	account(`margin used 0.00 .* actions left \d+ of 1200`)
+	u.run("order sell 4 SOL --price 149 --key bob")
+	book(`"snapshot":false.*"id":"` + bid + `".*"size":"6"`)
+	account(`margin used [1-9]`)
+
+	u.says("statement", `(?s),trade,SOL,buy,maker,4,149,.*,closing_balance,.*adds up`)
+	u.says("statement --from 2020-01-01 --to 2020-01-01", `0 entries`)
+	u.fails("statement --from 1h --to 2h", "bad_request")
+}
+
+// watch starts `halyard watch`. The function returned reads on to a line that matches.
+func (u *user) watch(what string) (awaitLine func(pattern string)) {
+	cmd := u.command("watch " + what)
+	out, err := cmd.StdoutPipe()
+	must(u.t, err)
+	must(u.t, cmd.Start())
+	timeout := time.AfterFunc(patience, func() { cmd.Process.Kill() })
+	u.t.Cleanup(func() {
+		defer timeout.Stop()
+		cmd.Process.Signal(os.Interrupt)
+		must(u.t, cmd.Wait())
+	})
+	lines := bufio.NewScanner(out)
+	return func(pattern string) {
+		u.t.Helper()
+		for lines.Scan() {
+			if regexp.MustCompile(pattern).Match(lines.Bytes()) {
+				return
+			}
+		}
+		u.t.Fatalf("halyard watch %s never printed %s", what, pattern)
+	}
 }

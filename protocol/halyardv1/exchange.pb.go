@@ -4331,6 +4331,9 @@ type GetAccountResponse struct {
 	// The limits that its equity earns.
 	MaxOpenOrders       uint32 `protobuf:"varint,12,opt,name=max_open_orders,json=maxOpenOrders,proto3" json:"max_open_orders,omitempty"`
 	MaxActionsPerSecond uint32 `protobuf:"varint,13,opt,name=max_actions_per_second,json=maxActionsPerSecond,proto3" json:"max_actions_per_second,omitempty"`
+	// The last payment of funding is in the equity, and some accounts' history
+	// will have it only in the next few blocks.
+	FundingUnlisted bool `protobuf:"varint,18,opt,name=funding_unlisted,json=fundingUnlisted,proto3" json:"funding_unlisted,omitempty"`
 	// What its owner and all the owner's subaccounts have traded today and in the 14 days before,
 	// while the network had fee tiers, or empty; and the tier that this earns, from 1, or 0 for none.
 	Volume        string `protobuf:"bytes,30,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -4486,6 +4489,13 @@ func (x *GetAccountResponse) GetMaxActionsPerSecond() uint32 {
 		return x.MaxActionsPerSecond
 	}
 	return 0
+}
+
+func (x *GetAccountResponse) GetFundingUnlisted() bool {
+	if x != nil {
+		return x.FundingUnlisted
+	}
+	return false
 }
 
 func (x *GetAccountResponse) GetVolume() string {
@@ -7650,8 +7660,10 @@ type Funding struct {
 	Time   int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	Market string                 `protobuf:"bytes,3,opt,name=market,proto3" json:"market,omitempty"`
 	// The share of notional that longs paid, and the premium that it came from.
-	Rate       string `protobuf:"bytes,4,opt,name=rate,proto3" json:"rate,omitempty"`
-	Premium    string `protobuf:"bytes,5,opt,name=premium,proto3" json:"premium,omitempty"`
+	Rate    string `protobuf:"bytes,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	Premium string `protobuf:"bytes,5,opt,name=premium,proto3" json:"premium,omitempty"`
+	// `rate` is rounded toward 0 to six decimals, and this to twelve.
+	ExactRate  string `protobuf:"bytes,9,opt,name=exact_rate,json=exactRate,proto3" json:"exact_rate,omitempty"`
 	IndexPrice string `protobuf:"bytes,6,opt,name=index_price,json=indexPrice,proto3" json:"index_price,omitempty"`
 	// For an account: its position, and what it received; negative if it paid.
 	Position      string `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
@@ -7721,6 +7733,13 @@ func (x *Funding) GetRate() string {
 func (x *Funding) GetPremium() string {
 	if x != nil {
 		return x.Premium
+	}
+	return ""
+}
+
+func (x *Funding) GetExactRate() string {
+	if x != nil {
+		return x.ExactRate
 	}
 	return ""
 }
@@ -8368,7 +8387,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x01 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\tR\x04size\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xa1\x05\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xcc\x05\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
@@ -8389,7 +8408,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	" \x03(\v2\x14.halyard.v1.PositionR\tpositions\x12#\n" +
 	"\x04keys\x18\v \x03(\v2\x0f.halyard.v1.KeyR\x04keys\x12&\n" +
 	"\x0fmax_open_orders\x18\f \x01(\rR\rmaxOpenOrders\x123\n" +
-	"\x16max_actions_per_second\x18\r \x01(\rR\x13maxActionsPerSecond\x12\x16\n" +
+	"\x16max_actions_per_second\x18\r \x01(\rR\x13maxActionsPerSecond\x12)\n" +
+	"\x10funding_unlisted\x18\x12 \x01(\bR\x0ffundingUnlisted\x12\x16\n" +
 	"\x06volume\x18\x1e \x01(\tR\x06volume\x12\x19\n" +
 	"\bfee_tier\x18\x1f \x01(\rR\afeeTier\"\xf1\x02\n" +
 	"\bPosition\x12\x16\n" +
@@ -8640,13 +8660,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05range\x18\x03 \x01(\v2\x11.halyard.v1.RangeR\x05range\"v\n" +
 	"\x13ListFundingResponse\x12-\n" +
 	"\afunding\x18\x01 \x03(\v2\x13.halyard.v1.FundingR\afunding\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd0\x01\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xef\x01\n" +
 	"\aFunding\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06market\x18\x03 \x01(\tR\x06market\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\tR\x04rate\x12\x18\n" +
-	"\apremium\x18\x05 \x01(\tR\apremium\x12\x1f\n" +
+	"\apremium\x18\x05 \x01(\tR\apremium\x12\x1d\n" +
+	"\n" +
+	"exact_rate\x18\t \x01(\tR\texactRate\x12\x1f\n" +
 	"\vindex_price\x18\x06 \x01(\tR\n" +
 	"indexPrice\x12\x1a\n" +
 	"\bposition\x18\a \x01(\tR\bposition\x12\x16\n" +

@@ -19,6 +19,7 @@ import {
   move,
   openWebSocket,
   type Order,
+  OrderBook,
   pages,
   parseMicros,
   positionExits,
@@ -30,7 +31,7 @@ import {
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, tamperingSessions, through } from "./devnet.js";
 
-const keys = Array.from({ length: 30 }, () => Key.generate());
+const keys = Array.from({ length: 32 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -310,6 +311,32 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
       name: "Refusal",
       code: "unknown_account",
     });
+  });
+
+  test("a book order by order, an account and the index outlast a validator that skips a block", async (t) => {
+    const liar = net.endpoints[0]!;
+    const skip = (page: any) => void (page.height += page.snapshot ? 0n : 1n);
+    const client = connect(t, { transport: through(tampering(/BookOrders/, skip), liar) });
+    const order = await lowBid(client);
+    const ids = [(await client.do(order)).id];
+    const book = new OrderBook();
+    const own = () => book.side("buy").filter(({ account }) => account === client.account);
+    for await (const update of client.bookOrders(client.genesis.markets[order.market]!.name)) {
+      assert.ok(update.snapshot || update.height === book.height + 1);
+      book.apply(update);
+      if (!update.snapshot && ids.length === 1) ids.push((await client.send(order))[0].id);
+      if (own().length === 2) break;
+    }
+    assert.deepEqual(
+      own().map(({ id, price, size }) => [id, price, size]),
+      ids.map((id) => [id, order.price, order.size]),
+    );
+
+    const { account, rate } = await find(client.watchAccount(client.account!), ({ height }) => height > book.height + 1);
+    assert.equal(rate.actionsPerSecond, account.maxActionsPerSecond);
+    await assert.rejects(client.watchAccount(Key.generate().address).next(), { code: "unknown_account" });
+    const { prices } = await find(client.prices(), ({ header }) => header);
+    assert.equal(prices.length, client.genesis.markets.length);
   });
 
   test("an order that a validator swallows goes to another", async (t) => {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -169,16 +170,26 @@ func listFundingPayments(ctx context.Context, s *session, account unit.Address, 
 	page, err := s.client.FundingPayments(ctx, account, r)
 	t := newTable("TIME", "MARKET", "POSITION", "RATE", "RECEIVED")
 	for _, f := range page.GetFunding() {
-		t.add(clock(unit.Time(f.Time)), f.Market, f.Position, percent(f.Rate), f.Amount)
+		t.add(clock(unit.Time(f.Time)), f.Market, f.Position, fundingPercent(f), f.Amount)
 	}
 	return page, t, err
+}
+
+// fundingPercent has enough digits to work a payment out from.
+func fundingPercent(f *halyardv1.Funding) string {
+	share, isExact := new(big.Rat).SetString(f.ExactRate)
+	if !isExact {
+		return percent(f.Rate)
+	}
+	digits := share.Mul(share, big.NewRat(100, 1)).FloatString(10)
+	return strings.TrimSuffix(strings.TrimRight(digits, "0"), ".") + "%"
 }
 
 func listFundingRates(ctx context.Context, s *session, market string, r *halyardv1.Range) (historyPage, *table, error) {
 	page, err := s.client.FundingRates(ctx, market, r)
 	t := newTable("TIME", "RATE", "PREMIUM", "INDEX")
 	for _, f := range page.GetFunding() {
-		t.add(clock(unit.Time(f.Time)), percent(f.Rate), percent(f.Premium), f.IndexPrice)
+		t.add(clock(unit.Time(f.Time)), fundingPercent(f), percent(f.Premium), f.IndexPrice)
 	}
 	return page, t, err
 }

@@ -20,7 +20,9 @@ func OrderCommands() []*cobra.Command {
 
 // QueryCommands only look.
 func QueryCommands() []*cobra.Command {
-	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand(), watchCommand()}
+	return []*cobra.Command{
+		marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand(), statementCommand(), watchCommand(),
+	}
 }
 
 // MoneyCommands manage keys and move money.

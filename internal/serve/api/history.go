@@ -223,7 +223,8 @@ func (x *exchange) listFunding(ctx context.Context, request *pb.ListFundingReque
 func (x *exchange) describeFunding(f *history.FundingRate) *pb.Funding {
 	m := &x.terms().Markets[f.Market]
 	return &pb.Funding{
-		Height: uint64(f.Height), Time: int64(f.Time), Market: m.Name, Rate: f.Rate.String(), Premium: f.Premium.String(), IndexPrice: m.FormatPrice(f.Price),
+		Height: uint64(f.Height), Time: int64(f.Time), Market: m.Name,
+		Rate: f.Rate.String(), ExactRate: x.genesis.Rules.FormatFundingRate(f.Premium), Premium: f.Premium.String(), IndexPrice: m.FormatPrice(f.Price),
 	}
 }
 

@@ -143,8 +143,8 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 		Equity: v.Equity.String(), CrossEquity: v.CrossEquity.String(),
 		InitialMargin: v.InitialMargin.String(), MaintenanceMargin: v.MaintenanceMargin.String(),
 		Free: v.Free.String(), Withdrawable: v.MayWithdraw.String(), Transferable: v.MayTransfer.String(),
-		WithdrawalsSuspended: v.WithdrawalsSuspended,
-		MaxOpenOrders:        uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
+		WithdrawalsSuspended: v.WithdrawalsSuspended, FundingUnlisted: state.IsCallingRoll(),
+		MaxOpenOrders: uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
 		Volume: moneyIfAny(v.Volume), FeeTier: uint32(v.FeeTier),
 	}
 	for _, p := range v.Positions {

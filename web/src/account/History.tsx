@@ -74,7 +74,7 @@ const FUNDING: History<api.Funding> = {
     market: (payment) => payment.market,
     position: (payment) => payment.position,
     index_price: (payment) => payment.indexPrice,
-    rate: (payment) => payment.rate,
+    rate: (payment) => payment.exactRate,
     amount: (payment) => payment.amount,
   },
 };
