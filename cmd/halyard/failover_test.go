@@ -33,13 +33,18 @@ const (
 
 // newNetwork passes any flags on to `halyard init`.
 func newNetwork(t *testing.T, flags ...string) *network {
+	return newNetworkWith(t, steadyPrices(t), flags...)
+}
+
+// newNetworkWith takes its prices from the given sources.
+func newNetworkWith(t *testing.T, prices string, flags ...string) *network {
 	n := new(network)
 	n.user = newUser(t, len(n.nodes)*portsEach)
 	n.dir = filepath.Join(n.home, "net")
 	n.run("keys new alice")
 	n.run("keys new bob")
 	n.run("init --dir %s --port %d --hosts 127.0.0.1%s --prices %s --fund %s=10000 --fund %s=10000 %s",
-		n.dir, n.apiPort, strings.Repeat(",127.0.0.1", len(n.nodes)-1), steadyPrices(t), n.run("keys show alice"), n.run("keys show bob"),
+		n.dir, n.apiPort, strings.Repeat(",127.0.0.1", len(n.nodes)-1), prices, n.run("keys show alice"), n.run("keys show bob"),
 		strings.Join(flags, " "))
 	t.Cleanup(n.killAll)
 	n.start()

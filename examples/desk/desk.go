@@ -61,7 +61,9 @@ func run(ctx context.Context, c *client.Client) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() { stop(d.followFills(ctx, head.Height+1)) }()
-	go func() { stop(c.KeepQuotesAlive(ctx, switchTimeout)) }()
+	untilLeft, left := context.WithCancel(context.WithoutCancel(ctx))
+	defer left()
+	go func() { stop(c.KeepQuotesAlive(untilLeft, switchTimeout)) }()
 	start := time.Now()
 	for ticks := time.Tick(refresh); ctx.Err() == nil; <-ticks {
 		if err := d.quote(ctx); err != nil && ctx.Err() == nil {
