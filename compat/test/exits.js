@@ -5,7 +5,6 @@ import assert from "node:assert/strict";
 import { after, it } from "node:test";
 import * as hl from "@nktkas/hyperliquid";
 import ccxt from "ccxt";
-import WebSocket from "ws";
 import { devnet, trader } from "./devnet.js";
 import { areProven, cloid, connect, eventually, has, post, refused, socketURL } from "./support.js";
 
@@ -129,7 +128,7 @@ export function bracketsInNktkas() {
   const [coin, asset] = ["ZEC", 39];
   const [makerKey, key] = [trader(), trader()];
   const user = key.address;
-  const transport = new hl.WebSocketTransport({ url: socketURL(0), isTestnet: true, reconnect: { WebSocket } });
+  const transport = new hl.WebSocketTransport({ url: socketURL(0), isTestnet: true });
   after(() => transport.close());
   const [maker, bot] = [makerKey, key].map(({ account }) => new hl.ExchangeClient({ transport, wallet: account }));
   const info = new hl.InfoClient({ transport });

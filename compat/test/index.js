@@ -1,8 +1,10 @@
 // One devnet serves all the suites at once: each has its own accounts and market. Within one, the steps run in order.
 
 import { after, describe } from "node:test";
+import "./node20.js";
 import ccxtPro from "./ccxt-pro.js";
 import ccxtRest from "./ccxt.js";
+import desk from "./desk.js";
 import { devnet } from "./devnet.js";
 import examples from "./examples.js";
 import { bracketsInCcxt, bracketsInNktkas, theStopOfAClosedPosition } from "./exits.js";
@@ -38,6 +40,7 @@ function inFoundingMarkets() {
     types,
     twap,
     subaccounts,
+    desk,
   ]) {
     describe(suite.name, { concurrency: 1 }, suite);
   }

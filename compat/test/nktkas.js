@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { after, it } from "node:test";
 import * as hl from "@nktkas/hyperliquid";
 import { SymbolConverter } from "@nktkas/hyperliquid/utils";
-import WebSocket from "ws";
 import { devnet, trader, wallet } from "./devnet.js";
 import { areProven, cloid, eventually, has, near, refused, socketURL } from "./support.js";
 
@@ -16,7 +15,7 @@ export default function nktkas() {
   const began = Date.now();
   const [makerKey, takerKey] = [trader(), trader()];
   const http = new hl.HttpTransport({ apiUrl: devnet.endpoints[1], isTestnet: true });
-  const socket = new hl.WebSocketTransport({ url: socketURL(3), isTestnet: true, reconnect: { WebSocket } });
+  const socket = new hl.WebSocketTransport({ url: socketURL(3), isTestnet: true });
   after(() => socket.close());
   const maker = new hl.ExchangeClient({ transport: http, wallet: makerKey.account });
   const taker = new hl.ExchangeClient({ transport: socket, wallet: takerKey.account });

@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import ccxt from "ccxt";
 import { trader } from "./devnet.js";
-import { connect, eventually, has, refused } from "./support.js";
+import { connect, eventually, has } from "./support.js";
 
 const LINK = "LINK/USDC:USDC";
 
@@ -34,7 +33,7 @@ export default function triggersAndTheDeadManSwitch() {
 
   it("cancels all at the deadline, and not before", async () => {
     await maker.cancelAllOrdersAfter(3_600_000);
-    await refused(maker.cancelAllOrdersAfter(0), ccxt.ExchangeError, /too early/); // meant to disarm, it must not fire
+    await maker.cancelAllOrdersAfter(0); // it disarms the switch, and must not fire it
     const [bid] = await maker.fetchOpenOrders(LINK);
     const deadline = Date.now() + 5000;
     await maker.cancelAllOrdersAfter(5000);

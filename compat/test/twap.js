@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { after, it } from "node:test";
 import { Client, Key, twapOrder } from "@halyard-exchange/client";
 import * as hl from "@nktkas/hyperliquid";
-import WebSocket from "ws";
 import { devnet, trader } from "./devnet.js";
 import { areProven, connect, eventually, has, refused, socketURL } from "./support.js";
 
@@ -13,7 +12,7 @@ const [coin, asset] = ["ETC", 19];
 export default function twap() {
   const [makerKey, takerKey, ccxtKey] = [trader(), trader(), trader()];
   const transport = new hl.HttpTransport({ apiUrl: devnet.endpoints[0], isTestnet: true });
-  const socket = new hl.WebSocketTransport({ url: socketURL(2), isTestnet: true, reconnect: { WebSocket } });
+  const socket = new hl.WebSocketTransport({ url: socketURL(2), isTestnet: true });
   after(() => socket.close());
   const maker = new hl.ExchangeClient({ transport, wallet: makerKey.account });
   const taker = new hl.ExchangeClient({ transport, wallet: takerKey.account });

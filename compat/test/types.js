@@ -8,9 +8,7 @@ import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, it } from "node:test";
 import { promisify } from "node:util";
-import { inflateRawSync } from "node:zlib";
 import * as hl from "@nktkas/hyperliquid";
-import WebSocket from "ws";
 import { devnet, repository, trader, wallet } from "./devnet.js";
 import { cloid, eventually, has, post, refused, socketURL } from "./support.js";
 
@@ -23,9 +21,9 @@ const SECTIONS = {
   Subscriptions: { module: "subscription", ending: "Event" },
 };
 
-// The pinned client is older than this subscription. The type is the one that its version 0.33.3 publishes.
-const FAST_CONTEXTS = "fastAssetCtxs";
-const NEWER_TYPES = { [FAST_CONTEXTS]: "Record<string, { markPx?: string; midPx?: string | null }>" };
+// The pinned client has dropped this subscription, which others still use. Its messages are the query's answers.
+const WEB_DATA = "webData2";
+const BORROWED_TYPES = { [WEB_DATA]: "info.WebData2Response" };
 
 /** The calls that a section's table lists, by what it says of them: "served", "empty" or "refused". */
 async function documented(section) {
@@ -51,7 +49,7 @@ async function assertTypes(samples) {
     const { module, ending } = SECTIONS[section];
     lines.push(`import type * as ${module} from "@nktkas/hyperliquid/api/${module}";`);
     for (const [call, replies] of Object.entries(calls)) {
-      const type = NEWER_TYPES[call] ?? `${module}.${call[0].toUpperCase()}${call.slice(1)}${ending}`;
+      const type = BORROWED_TYPES[call] ?? `${module}.${call[0].toUpperCase()}${call.slice(1)}${ending}`;
       lines.push(
         ...replies.map((reply) => `{ let wanted: ${type}; const reply = asWritten(${JSON.stringify(reply)}); wanted = reply; }`),
       );
@@ -99,7 +97,7 @@ function assertTells(section, call, replies) {
 
 export default function types() {
   const transport = new hl.HttpTransport({ apiUrl: devnet.endpoints[2], isTestnet: true });
-  const socket = new hl.WebSocketTransport({ url: socketURL(2), isTestnet: true, reconnect: { WebSocket } });
+  const socket = new hl.WebSocketTransport({ url: socketURL(2), isTestnet: true });
   after(() => socket.close());
   const [makerKey, takerKey] = [trader(), trader()];
   const [maker, taker] = [makerKey, takerKey].map((key) => new hl.ExchangeClient({ transport, wallet: key.account }));
@@ -130,18 +128,17 @@ export default function types() {
     // The published type of bbo has no place for an empty side.
     await place(maker, wire(true, "5.1"), wire(true, "5"), wire(false, "5.5", "1010", { c: cloid(5) }), wire(false, "5.9"));
     const subscriptions = new hl.SubscriptionClient({ transport: socket });
-    const withoutArguments = ["allDexsAssetCtxs"];
+    const withoutArguments = ["allDexsAssetCtxs", "fastAssetCtxs"];
     for (const name of (await documented("Subscriptions")).served) {
       samples.Subscriptions[name] = [];
-      if (name === FAST_CONTEXTS) {
-        const inflate = (text) => JSON.parse(inflateRawSync(Buffer.from(text, "base64")));
-        await socket.subscribe(name, { type: name }, (event) => keep("Subscriptions", name, inflate(event.detail)));
+      if (name === WEB_DATA) {
+        await socket.subscribe(name, { type: name, user }, (event) => keep("Subscriptions", name, event.detail));
         continue;
       }
       const topic = withoutArguments.includes(name) ? [] : [{ user, coin, interval: "1m" }];
       await subscriptions[name](...topic, (event) => keep("Subscriptions", name, event));
     }
-    await eventually(() => has(samples.Subscriptions[FAST_CONTEXTS][0][coin], { markPx: "5.5", midPx: "5.3" }));
+    await eventually(() => has(samples.Subscriptions.fastAssetCtxs[0][coin], { markPx: "5.5", midPx: "5.3" }));
   });
 
   it("takes every action", async () => {
@@ -168,7 +165,7 @@ export default function types() {
     keep("Queries", "webData2", await ask("webData2"));
     await act("twapCancel", { a: asset, t: twapId });
     await act("scheduleCancel", { time: Date.now() + 3_600_000 });
-    await act("noop");
+    await act("noop", { nonce: Date.now() });
 
     await act("usdSend", { destination: makerKey.address, amount: "5" });
     await act("withdraw3", { destination: user, amount: "5" });

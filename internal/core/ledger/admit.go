@@ -45,6 +45,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if code := s.checkID(e.Nonce, now, true); code != refusal.None {
 		return s.explainID(code, e.Nonce, now)
 	}
+	hasViableAction := func() bool {
+		return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return !s.failsAlone(e, &a, height+1, now) })
+	}
 	for i := range e.Actions {
 		a := &e.Actions[i]
 		if leavesHolder(&e.Seal, a, &s.wallets) {
@@ -53,8 +56,8 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		if code := authorize(account, &s.wallets, &e.Seal, a.Kind, now); code != refusal.None {
 			return explainSigner(code, e)
 		}
-		if s.isInSettledMarket(a) && slices.ContainsFunc(e.Actions, func(other envelope.Action) bool { return !s.isInSettledMarket(&other) }) {
-			continue // A block drops it. A bot that has not heard of the settlement keeps its orders in other markets.
+		if s.failsAlone(e, a, height+1, now) && hasViableAction() {
+			continue // A block drops it.
 		}
 		if err := s.admitAction(a, height+1, now); err != nil {
 			return err
@@ -64,6 +67,13 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		return err
 	}
 	return s.admitFunding(account, e.Actions)
+}
+
+// failsAlone reports whether an action is bound to fail, but must not take the rest of its envelope with it. A bot that has
+// not heard of a settlement keeps its orders in other markets, and one quote that is too small leaves no others at stale prices.
+func (s *State) failsAlone(e *envelope.Envelope, a *envelope.Action, height unit.Height, now unit.Time) bool {
+	isItemOfBatch := e.Request != nil && a.Kind == envelope.Place && a.Order.Link == envelope.Unlinked
+	return s.isInSettledMarket(a) || isItemOfBatch && s.checkForm(&a.Order, height, now) == refusal.BelowMinimum
 }
 
 func (s *State) isInSettledMarket(a *envelope.Action) bool {

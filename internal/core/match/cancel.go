@@ -102,7 +102,7 @@ func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 		r.cancelWide(t, book.Everything, id)
 	case envelope.CancelAfter:
 		if c.fresh() { // a replay must not turn the switch back
-			code = r.switches.setDeadline(t, id, a.Deadline)
+			code = r.switches.setDeadline(t, id, r.deadlineMeant(e, a))
 		}
 	case envelope.CancelQuotesAfter:
 		if c.fresh() {

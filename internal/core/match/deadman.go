@@ -56,6 +56,14 @@ func (r *switchKeeper) rationSwitches() {
 	}
 }
 
+// deadlineMeant is the action's deadline, or 0 for a request whose time is its own nonce. That is how ccxt asks to disarm the switch.
+func (r *frame) deadlineMeant(e *envelope.Envelope, a *envelope.Action) unit.Time {
+	if e.Request != nil && e.Request.Time == e.Request.Nonce && !r.isProtocol1() {
+		return 0
+	}
+	return a.Deadline
+}
+
 // setDeadline sets the dead-man switch, unless a later setting overtook this one.
 func (r *switchKeeper) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
 	if code := r.checkDeadline(t, book.Renewal, id, deadline); code != refusal.None {

@@ -584,6 +584,9 @@ func (m *model) renew(x *signed) refusal.Code {
 		return refusal.Replaced
 	}
 	p.renewal, p.deadline = x.ID(), x.Action.Deadline
+	if x.Request != nil && x.Request.Time == x.Request.Nonce && !m.genesis.IsProtocol1(m.Height) {
+		p.deadline = 0
+	}
 	p.renewed = true
 	return refusal.None
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -38,6 +39,8 @@ type success struct {
 	// Height is the committed block that says so. Without it, none does.
 	Height uint64 `json:"height,omitempty"`
 	Note   string `json:"note,omitempty"`
+	// EndedStops are the trigger orders that ended with the API wallet that an approveAgent replaced or removed.
+	EndedStops []order `json:"endedStops,omitempty"`
 }
 
 type statuses struct {
@@ -50,6 +53,24 @@ func (s *Server) exchange(early bool) func(context.Context, []byte) (json.RawMes
 		reply, err := await()
 		return encode(reply), err
 	}
+}
+
+// strictExchange is exchange for a client that reads each status as an enum with one key, as Hyperliquid's Rust SDK does.
+// With any key of Halyard's beside an error, it would fail on the whole answer, and so lose the oids of the orders that rest.
+func (s *Server) strictExchange(ctx context.Context, body []byte) (json.RawMessage, error) {
+	await, _ := s.act(ctx, body, false, nil)
+	reply, err := await()
+	if err != nil {
+		return nil, err
+	}
+	if items, hasItems := reply.Response.Data.(*statuses); hasItems {
+		for i, item := range items.Statuses {
+			if status, isObject := item.(itemStatus); isObject && status.Error != "" {
+				items.Statuses[i] = itemStatus{Error: status.Error}
+			}
+		}
+	}
+	return encode(reply), nil
 }
 
 // act puts a request into the gossip, if it may. It leaves all waiting to await,
@@ -106,8 +127,7 @@ func (s *Server) admit(
 	if r.Type == eip712.SetReferrer {
 		return nil, nil, ruled(hyperliquid.Unsupported(r.Type))
 	}
-	// ccxt's cancelAllOrdersAfter(0) means "disarm", and signs this. It must not cancel everything.
-	if r.Type == eip712.ScheduleCancel && r.Time != 0 && r.Time <= r.Nonce {
+	if s.wouldFireAtOnce(r) {
 		const tooEarly = "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time."
 		return nil, nil, ruled(refuse(refusal.BadRequest, tooEarly))
 	}
@@ -148,6 +168,16 @@ func (s *Server) admit(
 		}
 		return err
 	}}
+}
+
+// wouldFireAtOnce reports whether r sets the dead-man switch to a time that has passed.
+// The time of its own nonce disarms the switch instead, from protocol 2 on.
+func (s *Server) wouldFireAtOnce(r *hyperliquid.Request) bool {
+	if r.Type != eip712.ScheduleCancel || r.Time == 0 {
+		return false
+	}
+	state, height := s.Node.Ledger()
+	return r.Time < r.Nonce || r.Time == r.Nonce && state.ProtocolAt(height+1) < genesis.Protocol2
 }
 
 // onlyCloses reports whether a request has nothing but reduce-only market orders.
@@ -233,7 +263,11 @@ func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
 	case slices.ContainsFunc(t.results, func(r result) bool { return r.decided }):
 		s.answers.noteSpared(t)
 		s.noteLostIDs(ctx, t)
-		return s.describeResults(t.Envelope, t.results)
+		reply, err := s.describeResults(t.Envelope, t.results)
+		if err == nil && t.Request.Type == eip712.ApproveAgent {
+			s.nameEndedStops(ctx, t.Account, reply)
+		}
+		return reply, err
 	case t.blind:
 		return nil, unknown(t.Envelope, "this validator lost its book while the request was on its way")
 	case replay && t.Request.Type.Modifies():
@@ -244,6 +278,21 @@ func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
 		return nil, duplicate(t.Nonce)
 	}
 	return nil, unknown(t.Envelope, fmt.Sprintf("the request was sent on, and no block has decided it in %v", s.times.answer))
+}
+
+// nameEndedStops adds the account's stops that lost their key in the reply's block.
+func (s *Server) nameEndedStops(ctx context.Context, account unit.Address, reply *success) {
+	updates, err := s.History.Updates(ctx, unit.Height(reply.Height))
+	if err != nil {
+		reply.Note = "Any stops of a wallet that this replaced have ended, and this validator cannot list them: read your open orders."
+		return
+	}
+	for _, o := range updates.Orders(account) {
+		if o.Reason == refusal.KeyNotAllowed && o.Trigger.IsPrice() {
+			reply.EndedStops = append(reply.EndedStops, s.describeOrder(&o))
+			reply.Note = "The stops and take-profits in endedStops have ended with the wallet that signed them. Place them again."
+		}
+	}
 }
 
 func newSuccess(kind string) *success {

@@ -88,8 +88,8 @@ var defaultTimeouts = timeouts{
 	silence: 10 * time.Second, stall: 10 * time.Second, idle: 2 * time.Minute,
 }
 
-// New adds the API to the port, and under /early once more with early
-// acknowledgements. Nothing is answered from a block until Run.
+// New adds the API to the port. It adds it again under /early, with early acknowledgements,
+// and under /strict, for which see strictExchange. Nothing is answered from a block until Run.
 func New(cfg Config) *Server {
 	state, _ := cfg.Node.Ledger()
 	s := &Server{
@@ -103,9 +103,14 @@ func New(cfg Config) *Server {
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.feed = newFeed(s)
-	for prefix, early := range map[string]bool{"": false, "/early": true} {
+	for _, prefix := range []string{"", "/early", "/strict"} {
+		early := prefix == "/early"
+		exchange := s.exchange(early)
+		if prefix == "/strict" {
+			exchange = s.strictExchange
+		}
 		cfg.Port.Handle("POST "+prefix+"/info", s.post(s.info, statusOfInfo))
-		cfg.Port.Handle("POST "+prefix+"/exchange", s.post(s.exchange(early), statusOfAction))
+		cfg.Port.Handle("POST "+prefix+"/exchange", s.post(exchange, statusOfAction))
 		cfg.Port.HandleUpgrade("GET "+prefix+"/ws", s.upgrade(early))
 	}
 	return s

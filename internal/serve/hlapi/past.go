@@ -189,9 +189,28 @@ func (s *describer) describeCandle(t topic, c *history.Candle) candle {
 // candles lists the latest in the span, oldest first.
 func (s *presenter) candles(ctx context.Context, r request) (any, error) {
 	list, err := s.History.Candles(ctx, r.market, intervals[r.interval], r.page(maxCandles, false))
-	slices.Reverse(list.Items)
-	candles := each(list.Items, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) })
+	dense := withFlatCandles(list.Items, intervals[r.interval])
+	slices.Reverse(dense)
+	candles := each(dense, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) })
 	return candles, cmp.Or(err, checkCovered(list, r.confirmed))
+}
+
+// withFlatCandles gives each quiet interval between two candles one at the last close, as Hyperliquid does: bots take
+// a missing one for lost data. The candles are newest first, and it returns at most maxCandles.
+func withFlatCandles(traded []history.Candle, interval unit.Time) (dense []history.Candle) {
+	for i, c := range traded {
+		start := c.Start
+		if i > 0 {
+			start = traded[i-1].Start - interval
+		}
+		for ; start > c.Start && len(dense) < maxCandles; start -= interval {
+			dense = append(dense, history.Candle{Start: start, Open: c.Close, High: c.Close, Low: c.Close, Close: c.Close})
+		}
+		if len(dense) < maxCandles {
+			dense = append(dense, c)
+		}
+	}
+	return dense
 }
 
 // day is a market's last 24 hours.
@@ -222,11 +241,15 @@ func (s *presenter) day(p present, market unit.Market) day {
 	}
 }
 
+func (s *describer) fundingRate(premium unit.Decimal) string {
+	return withPoint(s.genesis.Rules.FormatFundingRate(premium))
+}
+
 func (s *presenter) fundingHistory(ctx context.Context, r request) (any, error) {
 	rates, err := inSpan(ctx, s.History.FundingRates, r.market, r)
 	return each(rates, func(f *history.FundingRate) object {
 		return object{
-			"coin": s.coin(f.Market), "fundingRate": ratio(f.Rate),
+			"coin": s.coin(f.Market), "fundingRate": s.fundingRate(f.Premium),
 			"premium": ratio(f.Premium), "time": millis(f.Time),
 		}
 	}), err
@@ -236,7 +259,7 @@ func (s *describer) describeFunding(f *history.FundingPayment) object {
 	return object{
 		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount),
 		"szi":         sz(s.spec(f.Market), f.Position),
-		"fundingRate": ratio(f.Rate), "nSamples": nil, "time": millis(f.Time),
+		"fundingRate": s.fundingRate(f.Premium), "nSamples": nil, "time": millis(f.Time),
 	}
 }
 

@@ -65,6 +65,9 @@ type twapState struct {
 	ReduceOnly  bool         `json:"reduceOnly"`
 	Randomize   bool         `json:"randomize"`
 	Timestamp   int64        `json:"timestamp"`
+	// No TWAP here has these, but typed clients need the nulls.
+	StopPx  *string `json:"stopPx"`
+	Trigger object  `json:"trigger"`
 }
 
 func (s *describer) describeTWAP(o *history.Order, value *dollars) twapState {
