@@ -217,8 +217,11 @@ func (r *sweeper) deferSweeps(d *desk) {
 // markDead takes out of the depth and the lists of open orders all that this block has ended and had no room to remove.
 func (r *sweeper) markDead() {
 	for i := range r.desks {
-		for _, h := range r.desks[i].dying {
-			r.book.MarkDead(h)
+		for some := range slices.Chunk(r.desks[i].dying, dropsAhead) {
+			r.book.PrefetchEvidence(some) // and so their records and accounts
+			for _, h := range some {
+				r.book.MarkDead(h)
+			}
 		}
 	}
 	if r.expiriesLeftOver {
