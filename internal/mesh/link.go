@@ -83,9 +83,9 @@ func (l *link) startDial(now time.Time) {
 	l.failures++
 	// Half an interval early, so that the ticker's jitter cannot add a whole one.
 	l.nextDial = now.Add(min(time.Duration(l.failures)*2*tendInterval, maxRedialWait) - tendInterval/2)
-	ctx := l.dials
+	ctx, address := l.dials, l.address
 	l.pending.Add(1)
-	l.mesh.running.Go(func() { l.connect(ctx) })
+	l.mesh.running.Go(func() { l.connect(ctx, address) })
 }
 
 func (l *link) abandonDials() {
@@ -96,12 +96,12 @@ func (l *link) abandonDials() {
 }
 
 // connect dials once and, if the link still needs the connection, serves it until it fails.
-func (l *link) connect(ctx context.Context) {
+func (l *link) connect(ctx context.Context, address string) {
 	began := time.Now()
-	conn, err := l.dial(ctx)
+	conn, err := l.dial(ctx, address)
 	l.pending.Add(-1)
 	if err != nil {
-		l.mesh.log.Debug("dial failed", "peer", l.peer, "address", l.address, "err", err)
+		l.mesh.log.Debug("dial failed", "peer", l.peer, "address", address, "err", err)
 		return
 	}
 	s := newSession(l.mesh, conn, time.Since(began))
@@ -116,12 +116,12 @@ func (l *link) connect(ctx context.Context) {
 	}
 }
 
-func (l *link) dial(ctx context.Context) (*tls.Conn, error) {
+func (l *link) dial(ctx context.Context, address string) (*tls.Conn, error) {
 	dialer := tls.Dialer{
 		NetDialer: &net.Dialer{Timeout: handshakeTimeout},
 		Config:    l.mesh.identity.dialling(l.peer),
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", l.address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

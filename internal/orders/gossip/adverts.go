@@ -72,7 +72,7 @@ func (g *Gossip) advertise(tick int) {
 		schedule.proposers = g.cfg.Proposers()
 	}
 	msg := a.Append(nil)
-	for peer := range unit.Validator(len(g.peers)) {
+	for peer := range unit.Validator(schedule.validators) {
 		if schedule.isDue(peer, tick) {
 			g.cfg.Control.Send(int(peer), mesh.KindAdvert, msg)
 		}
