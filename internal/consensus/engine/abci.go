@@ -42,6 +42,7 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	at := position{req.Height, round}
 	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
+	defer a.engine.log.ExcuseWait()()
 	able := !a.engine.isOver.Load() && a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
 	if !able || a.engine.lacksLockedBlock(at) || a.engine.leavesTurn(at) {
 		a.engine.signer.declined.Store(&at)

@@ -25,11 +25,33 @@ func (l *Log) BeginReplay() error {
 	if l.Empty() {
 		return nil
 	}
-	return durable.WriteFile(l.beside(attemptsFile), fmt.Appendf(nil, "%d %d\n", l.Height, l.unfinished()+1), 0o600)
+	l.isReplaying = true
+	return l.count(1)
+}
+
+func (l *Log) count(more int) error {
+	return durable.WriteFile(l.beside(attemptsFile), fmt.Appendf(nil, "%d %d\n", l.Height, l.unfinished()+more), 0o600)
+}
+
+// ExcuseWait leaves a replay uncounted until resume is called. A replay that comes to the validator's own turn waits
+// there for its peers, and a kill meanwhile is no fault of the log's. Outside a replay it does nothing.
+func (l *Log) ExcuseWait() (resume func()) {
+	add := func(more int) {
+		l.counting.Lock()
+		defer l.counting.Unlock()
+		if l.isReplaying {
+			_ = l.count(more) // If the count cannot be written, BeginReplay has said so.
+		}
+	}
+	add(-1)
+	return func() { add(1) }
 }
 
 // EndReplay starts the count again.
 func (l *Log) EndReplay() error {
+	l.counting.Lock()
+	defer l.counting.Unlock()
+	l.isReplaying = false
 	err := os.Remove(l.beside(attemptsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

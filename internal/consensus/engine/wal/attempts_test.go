@@ -44,3 +44,18 @@ func TestAReplayThatFinishesStartsTheCountAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAKillWhileAReplayWaitsForPeersIsNotCounted(t *testing.T) {
+	dir := logWithAnEntry(t)
+	for range 2 * maxUnfinished {
+		l := prepare(t, dir, 6)
+		check(t, l.BeginReplay())
+		l.ExcuseWait() // and the process dies
+	}
+	l := prepare(t, dir, 6)
+	check(t, l.BeginReplay())
+	l.ExcuseWait()()
+	if l.Empty() || l.unfinished() != 1 {
+		t.Errorf("the log was set aside: %v, and %d replays are counted", l.Empty(), l.unfinished())
+	}
+}

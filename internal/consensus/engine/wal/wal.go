@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -46,6 +47,9 @@ type Log struct {
 	entries     int  // to be replayed
 	restored    bool // CometBFT has been given a salvaged block.
 	secondVotes []*types.Vote
+
+	counting    sync.Mutex // see attempts.go
+	isReplaying bool
 }
 
 // Prepare leaves a log that CometBFT can replay from the start of the open height.
