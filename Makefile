@@ -21,7 +21,7 @@ BLOCKS ?= 100000
 FIRST_RELEASE = out/db3998e8
 
 # The tests of these packages run whole networks in real time. The slowest is first.
-NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/orders/gossip
+NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/node/seats internal/orders/gossip
 NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
 OTHER_PACKAGES = $(filter-out $(shell $(GO) list ./internal/core/match $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
 
@@ -96,6 +96,7 @@ test-sim:
 test-adversary:
 	+@$(MAKE) --no-print-directory adversary SEEDS=14 JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 	@bin/halyard-adversary -extra=halts -seeds 3 -jobs $$(($(JOBS) < 3 ? $(JOBS) : 3))
+	@bin/halyard-adversary -extra=seats -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 	@bin/halyard-adversary -extra=decrees -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard

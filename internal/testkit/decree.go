@@ -91,3 +91,9 @@ func Seat(i int) charter.Seat {
 func Replace(leaver, newcomer int) charter.Amendment {
 	return charter.Amendment{Seats: charter.SeatChanges{Add: []charter.Seat{Seat(newcomer)}, Retire: []string{fmt.Sprint("v", leaver)}}}
 }
+
+// Reseated is the charters after a decree that makes those changes from a height on.
+func Reseated(charters charter.History, a charter.Amendment, begins unit.Height) charter.History {
+	rules := &charters.Newest().Rules
+	return charters.Enact(Amend(charters, a), begins-charter.NoticeOf(rules), rules)
+}

@@ -35,10 +35,11 @@ import (
 )
 
 // The test binary is a node if homeVariable is set. faultVariable has a signal that it sends itself, and the height of
-// the block after which it does.
+// the block after which it does. Or it says that the node applies blocks too slowly to catch up, until it has jumped.
 const (
 	homeVariable  = "SEATS_TEST_HOME"
 	faultVariable = "SEATS_TEST_FAULT"
+	sluggish      = "sluggish"
 )
 
 const (
@@ -63,6 +64,7 @@ func runNode(dir string) error {
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey, Settings: home.Settings(), Dir: home.DataDir(),
 		Record: home.Record(), ReloadPeers: home.Reload, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
+	var lives int
 	var stopReporting context.CancelFunc = func() {}
 	cfg.Taps.App = func(app engine.App, parts node.Parts) engine.App {
 		stopReporting()
@@ -73,7 +75,8 @@ func runNode(dir string) error {
 				parts.Gossip.Report([]unit.Ticks{price})
 			}
 		}()
-		f := &faulty{App: app}
+		lives++
+		f := &faulty{App: app, isSluggish: lives == 1 && os.Getenv(faultVariable) == sluggish}
 		_, _ = fmt.Sscan(os.Getenv(faultVariable), &f.signal, &f.height) // With none, the height is 0.
 		return f
 	}
@@ -82,11 +85,15 @@ func runNode(dir string) error {
 
 type faulty struct {
 	engine.App
-	signal int
-	height uint64
+	signal     int
+	height     uint64
+	isSluggish bool
 }
 
 func (f *faulty) Commit() error {
+	if f.isSluggish {
+		time.Sleep(time.Second)
+	}
 	err := f.App.Commit()
 	if height, _ := f.Last(); height == f.height {
 		_ = syscall.Kill(os.Getpid(), syscall.Signal(f.signal))
@@ -219,15 +226,19 @@ func (m *member) configure(edit func(*config.Config)) {
 	require.NoError(m.t, config.WriteConfig(m.home, c))
 }
 
-func (m *member) start() { m.startToFail(0, 0) }
+func (m *member) start() { m.startWith("") }
 
 // startToFail has the node send itself a signal once it has applied the block at a height.
 func (m *member) startToFail(signal syscall.Signal, height unit.Height) {
+	m.startWith(fmt.Sprintf("%d %d", signal, height))
+}
+
+func (m *member) startWith(fault string) {
 	log, err := os.OpenFile(m.home+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	require.NoError(m.t, err)
 	defer log.Close()
 	cmd, exited := exec.Command(os.Args[0]), make(chan struct{})
-	cmd.Env = append(os.Environ(), homeVariable+"="+m.home, fmt.Sprintf("%s=%d %d", faultVariable, signal, height), "GOMAXPROCS=4")
+	cmd.Env = append(os.Environ(), homeVariable+"="+m.home, faultVariable+"="+fault, "GOMAXPROCS=4")
 	cmd.Stderr = log
 	require.NoError(m.t, cmd.Start())
 	go func() { _ = cmd.Wait(); close(exited) }()

@@ -67,7 +67,14 @@ func TestEveryFounderIsReplacedWhileTradingGoesOn(t *testing.T) {
 	require.NoError(t, os.RemoveAll(wiped.data()))
 	require.NoError(t, os.Remove(filepath.Join(wiped.home, signrecord.FileName)))
 	late := n.observer("late", n.members[6])
-	wiped.checkNoStaleAnswer(wiped.start)
+	wiped.checkNoStaleAnswer(func() { wiped.startWith(sluggish) })
+	require.Contains(t, wiped.log(), "fetched the ledger")
+	ready(wiped)
+
+	// Its ledger cannot vouch for its own signers, so without the handovers it asks for them again.
+	wiped.kill()
+	require.NoError(t, os.Remove(filepath.Join(wiped.data(), "archive", "seats")))
+	wiped.start()
 	ready(wiped)
 
 	n.members[7].kill() // so that every block needs the votes of both

@@ -51,7 +51,9 @@ func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) blo
 	time.Sleep(a.censors.stall)
 	cut := c.Lanes.Choose(from, credits, room)
 	for _, m := range a.censors.lanes {
-		cut[m.id] = from[m.id]
+		if int(m.id) < len(cut) { // A newcomer has no lane until its decree commits.
+			cut[m.id] = from[m.id]
+		}
 	}
 	c.plot.count("cuts censored")
 	return cut

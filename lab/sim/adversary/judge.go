@@ -234,7 +234,7 @@ func (j *judge) watchProgress() {
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		now := time.Now()
 		unwell := j.those(func(m *machine) bool {
-			return !m.liar && (!m.isBack() || now.Before(m.process.host.StalledUntil) || m.ahead != 0)
+			return !m.liar && m.power > 0 && (!m.isBack() || now.Before(m.process.host.StalledUntil) || m.ahead != 0)
 		})
 		if len(unwell) > 0 {
 			j.lastUnwell = now

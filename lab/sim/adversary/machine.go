@@ -88,7 +88,7 @@ type process struct {
 
 func newMachine(w *world, id unit.Validator, distance time.Duration) *machine {
 	m := &machine{
-		world: w, id: id, key: testkit.ValidatorKey(int(id)), power: w.genesis.Validators[id].Power,
+		world: w, id: id, key: testkit.ValidatorKey(int(id)), power: w.genesis.Validators.PowerOf(id),
 		ip: netip.AddrFrom4([4]byte{10, 0, 0, byte(id + 1)}), distance: distance, consensus: map[*machine]*tappedEnd{},
 	}
 	m.disk = m.newFolder()
@@ -104,6 +104,10 @@ func recordOn(disk string) string { return filepath.Join(disk, signrecord.FileNa
 func (m *machine) String() string { return fmt.Sprint("v", m.id) }
 
 func (m *machine) address(port uint16) string { return netip.AddrPortFrom(m.ip, port).String() }
+
+func (m *machine) peer() config.Peer {
+	return config.Peer{Consensus: m.address(consensusPort), Control: m.address(controlPort), Orders: m.address(ordersPort)}
+}
 
 func (m *machine) newFolder() string {
 	m.folders++
@@ -237,6 +241,7 @@ func (p *process) run(ctx context.Context, disk string) {
 	setMeter(&p.work)
 	swapClock(p.clockError)
 	settings := p.settings
+	settings.Newcomer = int(p.id) >= len(p.genesis.Validators)
 	settings.Listen = config.Listen{
 		API: p.address(apiPort), Admin: p.address(adminPort),
 		Consensus: p.address(consensusPort), Control: p.address(controlPort), Orders: p.address(ordersPort),

@@ -56,9 +56,14 @@ func newPlot(w *world) *plot {
 	}
 	p.forger = forge.NewForger(w.genesis, keys)
 	for _, m := range w.honest() {
-		p.stories[m] = &story{batches: map[unit.Hash]*lane.Batch{}, tips: map[unit.Validator]block.Tip{}}
+		p.meet(m)
 	}
 	return p
+}
+
+// meet gives the liars one more validator to lie to.
+func (p *plot) meet(m *machine) {
+	p.stories[m] = &story{batches: map[unit.Hash]*lane.Batch{}, tips: map[unit.Validator]block.Tip{}}
 }
 
 // beginAct ends the act before, with whatever it had yet to send.

@@ -33,7 +33,7 @@ func (w *world) runStorm() {
 	}
 
 	every := dice.OneOf(300*time.Millisecond, time.Second, 3*time.Second)
-	end := time.Now().Add(every * dice.Between[time.Duration](4, 10))
+	end := time.Now().Add(max(every*dice.Between[time.Duration](4, 10), w.shortestStorm))
 	if dice.Chance(0.7) {
 		w.oldBlocksFrom = end
 	}
@@ -46,10 +46,12 @@ func (w *world) runStorm() {
 		}
 	}
 	w.endLies()
+	w.isCalm = true
 	calm := time.Now()
 	if !poll(rebuildWithin, func() bool { return w.judge.lastOpen.After(calm) }) {
 		w.fail("%v after a storm of crashes, no order can fill", rebuildWithin)
 	}
+	w.changing.Wait()
 	w.awaitJumpsOverPrunedBlocks()
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()

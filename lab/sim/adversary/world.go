@@ -51,6 +51,10 @@ type world struct {
 	oldBlocksFrom time.Time      // see losesRequest
 	faultsToCome  sync.WaitGroup // see inflictAfter
 
+	shortestStorm time.Duration
+	isCalm        bool           // a storm has ended
+	changing      sync.WaitGroup // a change of seats is under way
+
 	trace  hash.Hash
 	counts map[string]int
 }
@@ -62,7 +66,7 @@ func newWorld(validators int, hasHalts bool) *world {
 	if hasHalts {
 		w.genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
 	}
-	if *extra == "decrees" {
+	if *extra == "decrees" || *extra == "seats" {
 		testkit.WithOperators(w.genesis).Rules.DecreeNotice = 16
 	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
@@ -82,9 +86,7 @@ func newWorld(validators int, hasHalts bool) *world {
 	for v := range w.genesis.Validators {
 		m := newMachine(w, unit.Validator(v), dice.Between(0, reach))
 		w.machines = append(w.machines, m)
-		w.settings.Peers = append(w.settings.Peers, config.Peer{
-			Consensus: m.address(consensusPort), Control: m.address(controlPort), Orders: m.address(ordersPort),
-		})
+		w.settings.Peers = append(w.settings.Peers, m.peer())
 	}
 	w.pardonsLiars = dice.Chance(0.6)
 	w.judge = newJudge(w)
@@ -136,7 +138,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees,
+	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats,
 	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse,
 }
 
@@ -231,8 +233,12 @@ func (w *world) those(keep func(*machine) bool) []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !keep(m) })
 }
 
-func (w *world) honest() []*machine { return w.those(func(m *machine) bool { return !m.liar }) }
-func (w *world) liars() []*machine  { return w.those(func(m *machine) bool { return m.liar }) }
+// honest leaves out those that have retired.
+func (w *world) honest() []*machine {
+	return w.those(func(m *machine) bool { return !m.liar && m.power > 0 })
+}
+
+func (w *world) liars() []*machine { return w.those(func(m *machine) bool { return m.liar }) }
 
 // f is the most power that may be faulty.
 func (w *world) f() int64 { return w.genesis.Validators.OneHonest() - 1 }

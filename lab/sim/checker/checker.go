@@ -121,7 +121,7 @@ func (c *Checker) checkRules(b, parent *Block) {
 		return
 	}
 	c.checkCertificate(b.Contents)
-	c.readCut(header, parent.State.Cut(), b.Contents.Body.Cut)
+	c.readCut(header, parent.State.NextCut(), b.Contents.Body.Cut)
 	for i := range b.Fills {
 		c.filled(header, &b.Fills[i])
 	}
@@ -132,11 +132,12 @@ func (c *Checker) checkCertificate(b *block.Block) {
 		c.log.Count("blocks without a certificate")
 		return
 	}
+	seats := c.Top().State.Charters().SeatsAt(b.Header.Height)
 	var power int64
 	for _, e := range b.Certificate {
-		power += c.genesis.Validators[e.Validator].Power
+		power += seats[e.Validator].Power
 	}
-	if 3*power < c.genesis.Validators.Power() {
+	if 3*power < seats.Power() {
 		c.log.Fail("block %d has witnesses of power %d, all of whom could be liars", b.Header.Height, power)
 	}
 }

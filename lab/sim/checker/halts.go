@@ -70,11 +70,12 @@ func (c *Checker) checkGap(b *block.Block, lastCut unit.Time) {
 }
 
 func (c *Checker) hasSettledQuorum(b *block.Block) bool {
+	seats := c.Top().State.Charters().SeatsAt(b.Header.Height)
 	var settled int64
 	for _, report := range b.Body.Reports {
 		if b.Header.Time-report.Time <= freshReportAge && !report.Load.Unsettled {
-			settled += c.genesis.Validators[report.Validator].Power
+			settled += seats[report.Validator].Power
 		}
 	}
-	return settled >= c.genesis.Validators.Quorum()
+	return settled >= seats.Quorum()
 }

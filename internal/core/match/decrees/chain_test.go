@@ -29,7 +29,8 @@ type chain struct {
 	height  unit.Height
 	now     unit.Time
 	nonce   unit.ID
-	prices  []unit.Ticks // of the first markets
+	prices  []unit.Ticks          // of the first markets
+	reports func() []block.Report // if set, it takes their place
 }
 
 func governed(markets int) *genesis.Genesis {
@@ -67,9 +68,12 @@ func (c *chain) commit(envelopes ...*envelope.Envelope) *match.Result {
 	c.height++
 	c.now += unit.Second
 	reports := testkit.Reports(c.state.Terms(), c.now, c.prices...)
-	made := c.matcher.Run(c.state, match.Input{Height: c.height, Time: c.now, Cut: c.state.Cut(), Reports: reports, Envelopes: envelopes})
+	if c.reports != nil {
+		reports = c.reports()
+	}
+	made := c.matcher.Run(c.state, match.Input{Height: c.height, Time: c.now, Cut: c.state.NextCut(), Reports: reports, Envelopes: envelopes})
 	c.matcher.Commit()
-	b, err := block.Decode(testkit.Certify(c.g, made.Header, made.Body).Txs())
+	b, err := block.Decode(testkit.Certify(made.State.Terms(), made.Header, made.Body).Txs())
 	if err != nil {
 		c.Fatal(err)
 	}

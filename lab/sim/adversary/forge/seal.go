@@ -18,6 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -51,11 +52,18 @@ type Forger struct {
 
 // NewForger takes each liar's key, which must be both its consensus key and its node key.
 func NewForger(g *genesis.Genesis, keys map[unit.Validator]ed25519.PrivateKey) *Forger {
+	f := &Forger{genesis: g, keys: keys}
+	f.Reseat(g.Validators)
+	return f
+}
+
+// Reseat has the liars sign as members of another set.
+func (f *Forger) Reseat(seats genesis.Validators) {
 	var members []*types.Validator
-	for _, v := range g.Validators {
-		members = append(members, types.NewValidator(cmted25519.PubKey(v.Key[:]), v.Power))
+	for _, m := range handover.Sitting(seats) {
+		members = append(members, types.NewValidator(cmted25519.PubKey(m.Key[:]), m.Power))
 	}
-	return &Forger{genesis: g, keys: keys, set: types.NewValidatorSet(members)}
+	f.set = types.NewValidatorSet(members)
 }
 
 // Seal encodes the draft, which can then be altered further. It returns nil if the draft cannot be encoded.

@@ -1,0 +1,134 @@
+package seating
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	cmt "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A chain is its charters. It can sign any height by that height's validators.
+type chain struct{ charter.History }
+
+// founded has seat i replaced at height 100(i+1), for each of so many.
+func founded(replaced int) chain {
+	g := testkit.WithOperators(testkit.Genesis(4, 1))
+	g.Rules.DecreeNotice = 10
+	h := charter.Founding(g)
+	for i := range replaced {
+		h = testkit.Reseated(h, testkit.Replace(i, 4+i), unit.Height(100*(i+1)))
+	}
+	return chain{h}
+}
+
+func (c chain) Charters() charter.History          { return c.History }
+func (c chain) ProveCharters() *block.CharterProof { return &block.CharterProof{Charters: c.History} }
+
+func (c chain) ledgerAfter(height unit.Height) chain { return chain{c.History[:c.At(height+10)+1]} }
+
+func (c chain) council(height unit.Height) (keys handovertest.Council) {
+	for _, seat := range c.SeatsAt(height) {
+		var i int
+		if _, _ = fmt.Sscanf(seat.Name, "v%d", &i); seat.Power > 0 {
+			keys = append(keys, testkit.ValidatorKey(i))
+		}
+	}
+	return keys
+}
+
+// follow gives a new Record the blocks up to a height that bear on seats.
+func (c chain) follow(t *testing.T, to unit.Height) *Record {
+	r := c.open(t, filepath.Join(t.TempDir(), "seats"))
+	for _, n := range c.Seatings() {
+		for _, before := range []unit.Height{10, 9, 1, 0} {
+			if height := c.History[n].Height - before; height <= to {
+				parent := c.ledgerAfter(height - 1)
+				root := parent.ProveCharters().Root()
+				header := cmt.Header{ChainID: testkit.ChainID, Height: int64(height), Time: testkit.Start, AppHash: root[:]}
+				require.NoError(t, r.Applied(height, c.council(height).Sign(header, c.council(height+1)), parent, c.ledgerAfter(height)))
+			}
+		}
+	}
+	return r
+}
+
+func (c chain) open(t *testing.T, path string) *Record {
+	r, err := Open(path, c.Terms(charter.OfGenesis), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, r.Keep())
+	return r
+}
+
+func TestANodeLearnsFromAnyPeerThatIsFurtherOnAndKeepsIt(t *testing.T) {
+	c := founded(4)
+	for _, own := range []unit.Height{0, 90, 95, 99, 250} {
+		for peers, handovers := range map[unit.Height]int{395: 3, 399: 4, 500: 4} {
+			r, peer := c.follow(t, own), c.follow(t, peers)
+			require.Empty(t, r.Answer(peer.Question()))
+			require.NoError(t, r.Learn(peer.Answer(r.Question())))
+			require.Empty(t, peer.Answer(r.Question()))
+
+			r = c.open(t, r.path)
+			require.Equal(t, c.SeatsAt(peers+1), r.Sitting(own))
+			require.Equal(t, handovers, r.Handovers().Len())
+			require.Equal(t, handovers < 4, r.Lacks(400))
+		}
+	}
+}
+
+func TestAFalseAnswerChangesNothing(t *testing.T) {
+	c := founded(3)
+	stranger := chain{testkit.Reseated(founded(2).History, testkit.Replace(2, 9), 300)}
+	for name, spoil := range map[string]func(*proof){
+		"a handover left out":       func(p *proof) { p.Handovers = slices.Delete(p.Handovers, 1, 2) },
+		"two handovers short":       func(p *proof) { p.Handovers = p.Handovers[:1] },
+		"a handover twice":          func(p *proof) { p.Handovers = append(p.Handovers, p.Handovers[0]) },
+		"a stronger successor":      func(p *proof) { p.Handovers[2].Next[0].Power++ },
+		"other charters":            func(p *proof) { p.Charters = stranger.ProveCharters() },
+		"charters signed by nobody": func(p *proof) { p.SignedHeader = p.SignedHeader[:len(p.SignedHeader)-200] },
+		"charters signed by retired keys": func(p *proof) {
+			root := p.Charters.Root()
+			header := cmt.Header{ChainID: testkit.ChainID, Height: 50, Time: testkit.Start, AppHash: root[:]}
+			p.SignedHeader = c.council(50).Sign(header, c.council(50))
+		},
+		"a handover to others than the charter's": func(p *proof) { p.Handovers = stranger.follow(t, 300).proof.Handovers },
+	} {
+		p, err := wire.Decode[proof](c.follow(t, 300).Answer(nil))
+		require.NoError(t, err)
+		spoil(p)
+		r := c.follow(t, 0)
+		require.ErrorIs(t, r.Learn(p.Append(nil)), ErrFalse, name)
+		require.Empty(t, r.Charters().Seatings(), name)
+		require.Zero(t, r.Handovers().Len(), name)
+		require.NoFileExists(t, r.path, name)
+	}
+}
+
+func TestRetiredKeysCannotFoolANodeThatHasSeenThemRetire(t *testing.T) {
+	honest, forged := founded(2), founded(0)
+	for i := range 4 {
+		forged.History = testkit.Reseated(forged.History, testkit.Replace(3-i, 4+i), unit.Height(1000*(i+1)))
+	}
+	r := honest.follow(t, 200)
+	require.ErrorIs(t, r.Learn(forged.follow(t, 5000).Answer(r.Question())), ErrFalse)
+	require.Equal(t, honest.SeatsAt(5000), honest.open(t, r.path).Sitting(5000))
+}
+
+func TestADamagedFileCountsAsNone(t *testing.T) {
+	c := founded(1)
+	path := c.follow(t, 100).path
+	require.NoError(t, os.Truncate(path, 500))
+	require.Empty(t, c.open(t, path).Charters().Seatings())
+}
