@@ -146,12 +146,32 @@ func (o *openOrders) pruneMarkets(account key) {
 	for i := range a.markets {
 		a.markets[i].ids = o.withoutEnded(account, a.markets[i].ids)
 	}
-	unfiled := slices.DeleteFunc(a.unfiled, func(listed listedOrder) bool { return !o.isInBook(account, listed.id) })
+	unfiled := o.stillOpen(account, a.unfiled)
 	if len(unfiled) > open { // so some were noted twice
 		slices.SortFunc(unfiled, func(x, y listedOrder) int { return cmp.Or(cmp.Compare(x.id, y.id), cmp.Compare(x.market, y.market)) })
 		unfiled = slices.Compact(unfiled)
 	}
-	a.unfiled = slices.Clone(unfiled)
+	a.unfiled = unfiled
+	if cap(unfiled) > 2*(2*open+spareIDs) { // Otherwise the list would only grow to this size again.
+		a.unfiled = slices.Clone(unfiled)
+	}
+}
+
+// stillOpen removes the orders that have ended from a list. Traders wait meanwhile, so the keys are fetched side by side.
+func (o *openOrders) stillOpen(account key, orders []listedOrder) []listedOrder {
+	const fetchedAtOnce = 256
+	open := orders[:0]
+	for part := range slices.Chunk(orders, fetchedAtOnce) {
+		for _, listed := range part {
+			o.fetched += o.keys.fetch(orderKey(account, listed.id))
+		}
+		for _, listed := range part {
+			if o.isInBook(account, listed.id) {
+				open = append(open, listed)
+			}
+		}
+	}
+	return open
 }
 
 // openName notes an order that has just opened under a client ID.

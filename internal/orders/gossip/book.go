@@ -4,6 +4,7 @@ package gossip
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -18,7 +19,7 @@ const (
 	maxBookNews = 64
 
 	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
-	statementsAtOnce = 256
+	statementsAtOnce = 128
 	envelopesAtOnce  = 1024
 
 	// A new book's orders are counted in parts of ordersAtOnce, of which partsAhead may wait.
@@ -62,6 +63,11 @@ func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stat
 		}
 		for part := range slices.Chunk(statements, statementsAtOnce) {
 			p.write(func(unit.Time) { p.queue.Followed(part, markets) })
+			// Go would otherwise preempt this goroutine, most likely with the lock held. Traders, verification
+			// and the next commit would all wait until it had a core again.
+			if keepsUp := len(p.bookNews) == 0; keepsUp {
+				runtime.Gosched()
+			}
 		}
 		p.write(func(unit.Time) { p.queue.Reached(cutTime) })
 	})
