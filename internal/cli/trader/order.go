@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -286,6 +287,12 @@ func parseSlippage(flag, text string) (unit.Decimal, error) {
 
 // indexPrice is proved, since whoever could choose it would choose the order's limit.
 func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, error) {
+	if s.client.Signer() != nil {
+		// The order will need a session, and both that and the index wait for the validators to confirm the newest block.
+		var connecting sync.WaitGroup
+		defer connecting.Wait()
+		connecting.Go(func() { _ = s.client.Connect(ctx) }) // Send tries again, and says why it fails.
+	}
 	prices, err := s.client.CurrentIndex(ctx)
 	if err != nil {
 		return 0, err
@@ -315,8 +322,7 @@ func (s *session) fillsOf(ctx context.Context, placed unit.Height, result *clien
 		return views, total
 	}
 
-	listed, _ := s.client.PastFills(ctx, placed, result.Height, result.Account) // a failure leaves the total short
-	views, total := viewAndAdd(listed)
+	views, total := viewAndAdd(s.listedFills(ctx, placed, result.Height, result.Account))
 	if total >= result.Filled && !result.MayHaveFilledMore {
 		return views
 	}
@@ -329,6 +335,19 @@ func (s *session) fillsOf(ctx context.Context, placed unit.Height, result *clien
 	}
 	result.Filled = max(result.Filled, total)
 	return views
+}
+
+// listedFills is a validator's word on an account's fills in those blocks. A failure only leaves the list short.
+func (s *session) listedFills(ctx context.Context, from, to unit.Height, account unit.Address) []*client.Fills {
+	if from == to { // The client's session has brought that block's fills already.
+		for b, err := range s.client.Fills(ctx, client.Subscription{From: client.Cursor{Height: from}, Accounts: []unit.Address{account}}) {
+			if err == nil {
+				return []*client.Fills{b}
+			}
+		}
+	}
+	listed, _ := s.client.PastFills(ctx, from, to, account)
+	return listed
 }
 
 // wholeFills is PastFills with proof that none is left out.
