@@ -8,7 +8,8 @@ import (
 // Load is a validator's word on what it can do and what its traders ask of it.
 // The ledger draws the budget of work from these. Each figure is work a second.
 type Load struct {
-	// Capacity is the most that the validator could verify and match, or 0 if it does not know. See also IsUnready.
+	// Capacity is the most that the validator could verify and match, or 0 if it does not know. Its lowest bits
+	// also give IsUnready and Strain.
 	Capacity unit.Work
 	// Demand is what traders offer its lane, and CancelDemand the part of that which carries cancels.
 	Demand       unit.Work
@@ -24,10 +25,25 @@ type Load struct {
 // propose. It says so by an odd Capacity, since readers of the first release refuse a body that has any further flag.
 func (l Load) IsUnready() bool { return l.Capacity%2 == 1 }
 
-// SetUnready lowers a Capacity of at least 2 by at most one unit, so that IsUnready gives that answer.
+// SetUnready lowers a Capacity of at least 2 by at most one unit, so that IsUnready gives that answer. It comes before SetStrain.
 func (l *Load) SetUnready(isUnready bool) {
 	if l.IsUnready() != isUnready {
 		l.Capacity--
+	}
+}
+
+// MaxStrain is the Strain of a validator that does nothing but match.
+const MaxStrain = 15
+
+// Strain says how much of its time the validator has lately spent matching: 15 for all, 11 for half, 7 for a quarter,
+// and so on down to 0. Like IsUnready, it is carried in Capacity.
+func (l Load) Strain() int { return int(l.Capacity >> 1 & MaxStrain) }
+
+// SetStrain lowers a Capacity of at least 32 by at most 30 units, so that Strain gives that answer, or the nearest that it can.
+func (l *Load) SetStrain(strain int) {
+	strain = min(max(strain, 0), MaxStrain)
+	if excess := unit.Work((l.Strain()-strain)&MaxStrain) << 1; excess < l.Capacity {
+		l.Capacity -= excess
 	}
 }
 

@@ -20,3 +20,20 @@ func TestBeingUnreadyTakesNoFlagAndAtMostOneUnitOfCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestStrainAndReadinessShareTheCapacity(t *testing.T) {
+	for strain, want := range map[int]int{-3: 0, 0: 0, 7: 7, 14: 14, 15: 15, 16: 15} {
+		for _, isUnready := range []bool{false, true} {
+			load := Load{Capacity: 350_011}
+			load.SetUnready(isUnready)
+			load.SetStrain(strain)
+			if load.Strain() != want || load.IsUnready() != isUnready || 350_011-load.Capacity > 31 {
+				t.Errorf("strain %d, unready %v: %+v has a strain of %d, want %d", strain, isUnready, load, load.Strain(), want)
+			}
+		}
+	}
+	tiny := Load{Capacity: 20}
+	if tiny.SetStrain(0); tiny.Capacity != 20 {
+		t.Errorf("a capacity of 20 became %d", tiny.Capacity)
+	}
+}

@@ -204,6 +204,7 @@ func (r *Rota) noteCut(b Block, round int, due unit.Time) {
 		r.last.began = due
 	}
 	r.noteReadiness(b.Reports)
+	r.restForStrain(b.Reports)
 
 	readTo, isKnown := r.reportedTo(b.Reports)
 	if isKnown && b.CutTime-readTo > staleAfter {
@@ -283,15 +284,20 @@ func (r *Rota) parForRests() unit.Time {
 // medianCost takes one cost from each ready validator, so that liars count for no more than their power, however
 // many of the turns they have had. It is 0 until half of that power has had a turn.
 func (r *Rota) medianCost() unit.Time {
+	return medianOfReady(r, func(v int) unit.Time { return r.seats[v].cost })
+}
+
+// medianOfReady is the median of a figure among the ready validators, by power.
+func medianOfReady[T cmp.Ordered](r *Rota, figureOf func(v int) T) (median T) {
 	ready := r.those(r.isReady)
-	slices.SortFunc(ready, func(a, b int) int { return cmp.Compare(r.seats[a].cost, r.seats[b].cost) })
+	slices.SortFunc(ready, func(a, b int) int { return cmp.Compare(figureOf(a), figureOf(b)) })
 	left := r.powerOf(r.isReady)
 	for _, v := range ready {
 		if left -= 2 * r.power(v); left <= 0 {
-			return r.seats[v].cost
+			return figureOf(v)
 		}
 	}
-	return 0
+	return median
 }
 
 func (r *Rota) isReady(v int) bool { return r.seats[v].isReady }

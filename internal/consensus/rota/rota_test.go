@@ -32,7 +32,7 @@ type chain struct {
 	ledger Ledger
 	random *rand.Rand
 
-	down, lagging, unsettled []int
+	down, lagging, unsettled, strained []int
 }
 
 func newChain(t *testing.T, powers ...int64) *chain {
@@ -91,6 +91,9 @@ func (c *chain) commit(plays func(v int) play) (maker, failed int) {
 	for v := range c.ledger.Reports {
 		if !p.isEmpty && !p.readsNothing && !slices.Contains(c.down, v) {
 			load := block.Load{Capacity: 1000, Unsettled: slices.Contains(c.unsettled, v)}
+			if slices.Contains(c.strained, v) {
+				load.SetStrain(8)
+			}
 			load.SetUnready(slices.Contains(c.lagging, v))
 			c.ledger.Reports[v] = &block.Report{Validator: unit.Validator(v), Time: c.now - 2*crossing, Load: load}
 		}

@@ -80,6 +80,8 @@ type Config struct {
 	Wary func() bool
 	// Unready, if set, reports whether this validator should be given no turns to propose. Its reports say so.
 	Unready func() bool
+	// Strain, if set, is what its reports say of the time that its book spends matching; see block.Load.Strain.
+	Strain func() int
 	// Proposers, if set, lists the validators that are about to propose; see adverts.go.
 	Proposers func() []unit.Validator
 	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.

@@ -93,6 +93,9 @@ func (p *Publisher) Report(prices []unit.Ticks) {
 		p.load = p.queue.Load(now)
 		p.load.Capacity = p.cfg.Capacity
 		p.load.SetUnready(isUnready)
+		if p.cfg.Strain != nil {
+			p.load.SetStrain(p.cfg.Strain())
+		}
 		p.writer.Report(prices, p.load, now)
 		isShort := p.load.Demand > p.queue.Rate() || p.load.BackedUp || p.terms.CancelOnly
 		if isShort && p.shortLog.Allow() {

@@ -60,6 +60,8 @@ type Disk struct {
 	// Phase, from 0 to 1, is how much of its first period a new book skips.
 	// Validators differ in it, so that only a few are writing a checkpoint at any time.
 	Phase float64
+	// Opens, if set, reports whether this validator is the first proposer at a height that is near.
+	Opens func(unit.Height) bool
 }
 
 // saving is the state of the book's copy on disk.
@@ -317,6 +319,9 @@ func (r *Replica) saveNextCheckpoint(ctx context.Context) error {
 		}
 		// The next two blocks may have been tried already, and a capture before them would undo that.
 		height := at.Height + 2
+		if opens := r.cfg.Disk.Opens; opens != nil && opens(height+1) {
+			height++ // No block is tried on top of one that awaits a capture, so every validator would wait for this one's cut.
+		}
 		if c := r.capture(ctx, height); c != nil {
 			began := time.Now()
 			if err := r.saveCheckpoint(ctx, height, c); err != nil {

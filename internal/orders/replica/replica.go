@@ -82,6 +82,7 @@ type Replica struct {
 	adoptedAt atomic.Uint64 // see AdoptedAt
 	saving    saving
 	ahead     readAhead
+	matching  busyGauge
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book

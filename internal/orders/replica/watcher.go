@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -49,7 +51,9 @@ type trial struct {
 // try matches a block with the matcher's Run or Stack.
 func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
 	in = in.After(parent) // so that the Watcher is not told of envelopes that were void
+	r.matching.set(true, time.Now())
 	result := run(parent, in)
+	r.matching.set(false, time.Now())
 	return trial{result, in.Envelopes}
 }
 

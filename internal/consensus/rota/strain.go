@@ -1,0 +1,26 @@
+package rota
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A validator whose strain is n above the median rests for n² times strainRest. So one that is a little slower than
+// the others soon has turns again, and one that is half as fast rests for half a minute.
+const strainRest = 2 * unit.Second
+
+// restForStrain rests the validators that say that they match more slowly than most, before a turn has to show it.
+// A liar gains nothing by it: these rests are no longer than those for slow turns, and have the same limit on places.
+func (r *Rota) restForStrain(reports []*block.Report) {
+	strainOf := func(v int) int {
+		if v >= len(reports) || reports[v] == nil {
+			return 0
+		}
+		return reports[v].Load.Strain()
+	}
+	usual := medianOfReady(r, strainOf)
+	for _, v := range r.those(r.isReady) {
+		excess := unit.Time(max(strainOf(v)-usual, 0))
+		r.seats[v].rest = max(r.seats[v].rest, min(excess*excess*strainRest, longestSlowRest))
+	}
+}
