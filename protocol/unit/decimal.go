@@ -50,6 +50,9 @@ var decimalSyntax = regexp.MustCompile(`^-?([0-9]{1,30}(\.[0-9]{0,30})?|\.[0-9]{
 // ParseSteps reads a decimal as a whole number of steps of so many millionths.
 // It never rounds: a value between two steps is an error.
 func ParseSteps(s string, step int64) (int64, error) {
+	if millionths, ok := parseMillionths(s); ok && millionths%step == 0 {
+		return millionths / step, nil
+	}
 	if !decimalSyntax.MatchString(s) {
 		return 0, fmt.Errorf("%.40q is not a decimal number", s)
 	}
@@ -62,6 +65,21 @@ func ParseSteps(s string, step int64) (int64, error) {
 		return 0, fmt.Errorf("%s is too large", s)
 	}
 	return value.Num().Int64(), nil
+}
+
+// parseMillionths spares the usual decimal big numbers, since a genesis may have millions. It reports false for any other text.
+func parseMillionths(s string) (n int64, ok bool) {
+	const mostWholeDigits, places = 12, 6
+	digits, isNegative := strings.CutPrefix(s, "-")
+	whole, fraction, _ := strings.Cut(digits, ".")
+	if whole == "" || len(whole) > mostWholeDigits || len(fraction) > places {
+		return 0, false
+	}
+	size, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", places-len(fraction)), 10, 63)
+	if isNegative {
+		return -int64(size), err == nil
+	}
+	return int64(size), err == nil
 }
 
 // FormatSteps writes n steps of so many millionths, with no trailing zeros.
