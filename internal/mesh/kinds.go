@@ -34,7 +34,7 @@ const (
 	_           // not used
 	_           // not used
 
-	// Package recovery fetches a book, a ledger, and the records of past blocks.
+	// The packages under catchup fetch a book, a ledger, and the records of past blocks.
 	KindWant         // control: a request for checkpoints of the book
 	KindOffer        // control: the answer to a want
 	KindGet          // control: a request for one chunk of a checkpoint
@@ -67,7 +67,7 @@ const (
 	KindAskPrecommitted // control: a request for the highest block that the receiver has precommitted
 	KindPrecommitted    // control: the answer to that request
 
-	// Package recovery gathers the validators' word on blocks of protocol 1, for observers.
+	// Package backfill gathers the validators' word on blocks of protocol 1, for observers.
 	KindGetHashes // control: a request for the hashes of some blocks' terms or endings
 	KindHashes    // orders: the answer to that, which is signed
 

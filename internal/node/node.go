@@ -27,8 +27,10 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
+	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
 	"github.com/halyard-exchange/halyard/internal/catchup/outcomes"
-	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
@@ -109,11 +111,11 @@ type node struct {
 	replica  *replica.Replica
 	witness  *witness.Service
 	hosted   bool // it has no engine to keep its blocks; see Host
-	recovery *recovery.Service
-	ledgers  *recovery.Ledgers
-	backfill *recovery.Backfill
+	recovery *booksync.Service
+	ledgers  *statesync.Service
+	backfill *backfill.Backfill
 	outcomes *outcomes.Service
-	jump     *recovery.Snapshot // where to start again, once the engine has stopped
+	jump     *statesync.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 
 	awaited atomic.Pointer[engine.Turn] // the turn whose block is awaited

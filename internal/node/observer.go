@@ -18,8 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
+	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
 	"github.com/halyard-exchange/halyard/internal/catchup/outcomes"
-	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -53,7 +55,7 @@ type observer struct {
 	lanes     *follow.Lanes
 	forwarder *follow.Forwarder // until assemble, that of the observer's last life, if any
 	previews  *watch.Value[*follow.Preview]
-	seeker    *recovery.ObserverSeeker
+	seeker    *booksync.ObserverSeeker
 }
 
 // runObserver is Run for an observer. Its upstreams can replace all that its disk holds.
@@ -147,12 +149,12 @@ func (o *observer) assemble() error {
 	})
 
 	nobody := unit.Validator(o.upstreams.Count()) // a number that no upstream has
-	recovering := recovery.Config{
+	recovering := peering.Node{
 		Genesis: o.Genesis, Seats: o.seats, Self: nobody, Control: o.peers, Orders: o.peers,
 		Head: o.voter.Head, Replica: o.replica, Dir: o.Dir, Logger: o.Logger,
 	}
-	o.seeker = recovery.NewObserverSeeker(recovering, o.upstreams.Count())
-	o.backfill = recovery.NewBackfill(recovering, o.archive, o.Txs, o.upstreams.Count())
+	o.seeker = booksync.NewObserverSeeker(booksync.Config{Node: recovering}, o.upstreams.Count())
+	o.backfill = backfill.New(recovering, o.archive, o.Txs, o.upstreams.Count())
 	o.outcomes = outcomes.New(outcomes.Config{
 		Self: nobody, Validators: o.upstreams.Count(), Control: o.peers, Annex: o.peers, Archive: o.archive, Pace: o.Genesis.Rules.Pace(),
 		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
@@ -52,7 +52,7 @@ func (n *node) readiness() health.Report {
 }
 
 func (n *node) describeBackfill() health.Backfill {
-	describe := func(lacks []recovery.Lack) (all []health.Lack) {
+	describe := func(lacks []backfill.Lack) (all []health.Lack) {
 		for _, lack := range lacks {
 			all = append(all, health.Lack{Part: lack.Part.String(), Number: lack.Number})
 		}

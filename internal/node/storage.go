@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -56,7 +56,7 @@ func (n *node) offload(ctx context.Context, consensus *engine.Engine) error {
 }
 
 // fillPast runs the backfill, which waits for the store if it needs a block from there.
-func (n *node) fillPast(ctx context.Context, verify recovery.Verify) error {
+func (n *node) fillPast(ctx context.Context, verify backfill.Verify) error {
 	return coldstore.Persist(ctx, func() error { return n.backfill.Fill(ctx, verify) })
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -32,13 +33,16 @@ type fetcher struct {
 	seen     unit.Height              // the newest block considered
 	missing  map[unit.Height]bool     // up to seen
 	requests map[unit.Height]*request // those of missing that are being fetched
-	peers    ranking
+	peers    *peering.Ranking
 }
 
 func newFetcher(cfg Config) *fetcher {
 	f := &fetcher{
 		Config: cfg, seen: cfg.Archive.BookHeight(), missing: map[unit.Height]bool{},
-		requests: map[unit.Height]*request{}, peers: newRanking(cfg.Validators),
+		requests: map[unit.Height]*request{}, peers: peering.NewRanking(terms),
+	}
+	for peer := range unit.Validator(cfg.Validators) {
+		f.peers.Of(peer)
 	}
 	f.seen = min(f.seen, cfg.Archive.Height())
 	f.review(cfg.Archive.Height())

@@ -76,7 +76,7 @@ func start(t *testing.T, lies ...lie) (all []*validator) {
 			PeerBook: func(unit.Validator) unit.Height { return 1000 }, Logger: slog.New(slog.DiscardHandler),
 		})
 		if i >= 2 {
-			all[0].fetcher.peers[i].expected = 0
+			all[0].fetcher.peer(i).Answered(0)
 			on(v.mesh, mesh.KindAskStatements, func(from int, h unit.Height, _ []byte) {
 				v.asked.Add(1)
 				for msg := lies[i-2](h); msg != nil && t.Context().Err() == nil && !v.mesh.Annex().Send(from, mesh.KindStatements, msg); {

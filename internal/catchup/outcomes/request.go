@@ -1,9 +1,11 @@
 package outcomes
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -17,7 +19,11 @@ const (
 	roundPause = 500 * time.Millisecond
 	// advertLag is by how many blocks a current peer's claim for its book may be out of date.
 	advertLag = 4
+	// dialFactor is roughly how much longer a first answer takes, on a new connection.
+	dialFactor = 3
 )
+
+var terms = peering.Terms{Untried: 200 * time.Millisecond, Slack: 2, LeastPatience: 400 * time.Millisecond, MostPatience: time.Second}
 
 // A request is the search for one block's statements.
 type request struct {
@@ -60,7 +66,7 @@ func (f *fetcher) fetch(ctx context.Context, r *request) {
 		case <-time.After(patience):
 			if ok {
 				f.mu.Lock()
-				f.peers[peer].expected += silencePenalty
+				f.peer(peer).WasLate(patience)
 				f.mu.Unlock()
 			}
 		}
@@ -87,11 +93,10 @@ func (f *fetcher) askNext(r *request, tried map[int]bool) (peer int, patience ti
 	}
 	now := time.Now()
 	f.mu.Lock()
-	if peer, ok = f.peers.best(func(p int) bool { return current[p] }); !ok {
-		peer, ok = f.peers.best(func(p int) bool { return reachable[p] })
-	}
-	if r.last = -1; ok {
-		tried[peer], r.asked[peer], r.last, patience = true, now, peer, f.peers[peer].patience()
+	best := cmp.Or(f.soonestOf(current), f.soonestOf(reachable))
+	if r.last, ok = -1, best != nil; ok {
+		peer, patience = int(best.Number), best.Patience()
+		tried[peer], r.asked[peer], r.last = true, now, peer
 	}
 	f.mu.Unlock()
 	if ok && !f.Control.Send(peer, mesh.KindAskStatements, wire.AppendUint(nil, r.Height)) {
@@ -100,12 +105,19 @@ func (f *fetcher) askNext(r *request, tried map[int]bool) (peer int, patience ti
 	return peer, patience, ok
 }
 
+// peer and soonestOf need the lock.
+func (f *fetcher) peer(number int) *peering.Peer { return f.peers.Of(unit.Validator(number)) }
+
+func (f *fetcher) soonestOf(isEligible []bool) *peering.Peer {
+	return f.peers.Soonest(func(p *peering.Peer) bool { return isEligible[p.Number] })
+}
+
 // claim returns the request that a peer's message answers, or nil. Each time
 // that it is asked, a peer is heard once.
 func (f *fetcher) claim(peer int, h unit.Height) (r *request, asked time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r = f.requests[h]; r == nil || r.asked[peer].IsZero() || f.peers[peer].lied {
+	if r = f.requests[h]; r == nil || r.asked[peer].IsZero() || f.peer(peer).HasLied() {
 		return nil, asked
 	}
 	asked = r.asked[peer]
@@ -117,7 +129,7 @@ func (f *fetcher) onRefusal(peer int, h unit.Height) {
 	if r, _ := f.claim(peer, h); r != nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if f.peers[peer].expected += refusalPenalty; r.last == peer {
+		if f.peer(peer).Refused(); r.last == peer {
 			signal(r.refused)
 		}
 	}
@@ -139,12 +151,15 @@ func (f *fetcher) onStatements(peer int, h unit.Height, msg []byte) {
 	defer f.mu.Unlock()
 	switch {
 	case err != nil:
-		if f.peers[peer].lied = true; r.last == peer {
+		if f.peer(peer).Lied(); r.last == peer {
 			signal(r.refused)
 		}
 		return
 	case checked:
-		f.peers[peer].answered(took)
+		if !f.peer(peer).IsTried() {
+			took /= dialFactor
+		}
+		f.peer(peer).Answered(took)
 	}
 	signal(r.found)
 }

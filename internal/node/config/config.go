@@ -239,7 +239,7 @@ const minKeepBlocks = 64
 //
 // An outcome is served only with its block. A validator that loses its disk makes its history again from its peers'
 // blocks, so history that outlasted them would vanish as disks were replaced. A day of history, which is the least,
-// also covers the blocks since an anchor, against which the last book is checked (see package recovery).
+// also covers the blocks since an anchor, against which the last book is checked (see package booksync).
 func (c *Config) checkKeepBlocks(g *genesis.Genesis) error {
 	if c.KeepBlocks == 0 {
 		return nil

@@ -7,7 +7,7 @@
 //	/batches   the batches that one committed block read                                          (Lanes)
 //	/ledger    a recent ledger, with the block that proves its root                               (Follower)
 //	/orders    envelopes for the upstream's gate, and its verdicts                                (Forwarder)
-//	/ask/KIND  a request of package recovery or outcomes, and its answer                          (Upstreams.Mesh)
+//	/ask/KIND  a request of a package under catchup, and its answer                               (Upstreams.Mesh)
 //	/index     the height that an answer about the present must take in, and its commit          (IndexAsker)
 //	/status    whether the upstream is current, and what it hears of the validators               (Upstreams)
 //	/directions  whether it has a place, and where the observers that follow it are               (Upstreams.Join)

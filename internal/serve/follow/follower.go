@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
@@ -161,7 +161,7 @@ var errFarBehind = errors.New("the observer is far behind")
 
 // Run follows until ctx ends or a block cannot be applied. It also returns, with no error,
 // when it has a ledger for the observer to start again from.
-func (f *Follower) Run(ctx context.Context) (recovery.Snapshot, error) {
+func (f *Follower) Run(ctx context.Context) (statesync.Snapshot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var matching sync.WaitGroup
 	defer matching.Wait()
@@ -177,7 +177,7 @@ func (f *Follower) Run(ctx context.Context) (recovery.Snapshot, error) {
 		rounds := failures / len(ups.all)
 		err := f.follow(ctx, u, min(blockWait<<min(rounds, 4), longestBlockWait))
 		if _, ours := errors.AsType[fatal](err); ours {
-			return recovery.Snapshot{}, err
+			return statesync.Snapshot{}, err
 		}
 		if f.cfg.Head.Load().Height > before {
 			failures = 0
@@ -194,7 +194,7 @@ func (f *Follower) Run(ctx context.Context) (recovery.Snapshot, error) {
 			if !stranded {
 				worthwhile += unit.Height(f.cfg.JumpAfter / 2)
 			}
-			var snapshot recovery.Snapshot
+			var snapshot statesync.Snapshot
 			if snapshot, err = f.fetchLedger(ctx, u, worthwhile); err == nil || errors.Is(err, genesis.ErrUpgradeNeeded) {
 				return snapshot, err
 			}
@@ -207,7 +207,7 @@ func (f *Follower) Run(ctx context.Context) (recovery.Snapshot, error) {
 			_ = watch.Sleep(ctx, redialPause) // the loop looks at ctx
 		}
 	}
-	return recovery.Snapshot{}, ctx.Err()
+	return statesync.Snapshot{}, ctx.Err()
 }
 
 // follow applies the blocks of one upstream, and returns why it stopped.
@@ -443,8 +443,8 @@ func (f *Follower) seemsFarBehind(voted time.Time) bool {
 
 // fetchLedger gets an upstream's newest ledger, if that is above a height.
 // Its root is in a committed block, so one upstream will do.
-func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Height) (recovery.Snapshot, error) {
-	var snapshot recovery.Snapshot
+func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Height) (statesync.Snapshot, error) {
+	var snapshot statesync.Snapshot
 	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -492,8 +492,8 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 		}
 		root = header.Ledger
 	}
-	snapshot.State, err = recovery.ReadLedgerWithRoot(io.LimitReader(body, maxLedgerBytes), f.cfg.Genesis, snapshot.Height, root)
-	if errors.Is(err, recovery.ErrFalseLedger) {
+	snapshot.State, err = statesync.ReadLedgerWithRoot(io.LimitReader(body, maxLedgerBytes), f.cfg.Genesis, snapshot.Height, root)
+	if errors.Is(err, statesync.ErrFalseLedger) {
 		return snapshot, lie(err)
 	}
 	if err != nil {

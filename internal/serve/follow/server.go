@@ -17,7 +17,8 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/catchup/recovery"
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
+	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
@@ -358,7 +359,7 @@ func (s *Server) serveLedger(c *call) error {
 		return err
 	}
 	w := bufio.NewWriterSize(c, 256<<10)
-	if err := recovery.WriteLedger(w, head.State); err != nil {
+	if err := statesync.WriteLedger(w, head.State); err != nil {
 		return err
 	}
 	return w.Flush()
@@ -390,7 +391,7 @@ func (s *Server) answerAsk(c *call) error {
 		case mesh.KindWant, mesh.KindGet, mesh.KindGetHashes:
 			answer = s.Source.AnswerBook(c.ctx, kind, c.request)
 		case mesh.KindGetPage:
-			answer = recovery.AnswerGetPage(s.Archive, s.Source.Txs, s.SoughtTo(), c.request)
+			answer = backfill.AnswerGetPage(s.Archive, s.Source.Txs, s.SoughtTo(), c.request)
 		}
 		if answer == nil {
 			return nil, errNotYet

@@ -1,6 +1,6 @@
 package archive
 
-// This file lets nodes give one another the parts of the past that they have missed. Package recovery does the asking.
+// This file lets nodes give one another the parts of the past that they have missed. Package backfill does the asking.
 
 import (
 	"bytes"

@@ -4,7 +4,7 @@
 // can give a batch to that one and a single voter, which saves it too. No book can follow the block without the batch. So a witness
 // saves a cut's batches before it signs, and serves them until a quorum's books have followed the block.
 // And the validator's own book is rebuilt after a restart from its last checkpoint and the cuts since;
-// see package savedbook. The cuts since the anchor are kept too, so that a peer can check this book; see package recovery.
+// see package savedbook. The cuts since the anchor are kept too, so that a peer can check this book; see package booksync.
 //
 // Each cut has a file, which is written over once the cut is no longer needed.
 // The log is no part of the ledger, and nothing in it is trusted: a batch is asked for by its hash.

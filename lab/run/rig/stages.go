@@ -21,7 +21,7 @@ type stage struct {
 // stages are tried in order, and a sample belongs to the first that it matches.
 var stages = []stage{
 	{"collector", regexp.MustCompile(`gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge|gcStart`)},
-	{"checkpoints", regexp.MustCompile(`Checkpoint|recovery\.|savedbook\.|idList\)\.own`)},
+	{"checkpoints", regexp.MustCompile(`Checkpoint|booksync\.|transfer\.|savedbook\.|idList\)\.own`)},
 	{"voter's check", regexp.MustCompile(`voter\.|checkSignatures|ledger\.\(\*State\)\.(Check|execute|check|verify)|ledger\.\(\*shadow`)},
 	{"admit", regexp.MustCompile(`gate\.|admitAll|exchange\)\.Submit`)},
 	{"verify", regexp.MustCompile(`lane\.(Verify|\(\*Checked\)).*signature\.`)},

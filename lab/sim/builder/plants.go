@@ -31,18 +31,18 @@ var plants = map[string][]edit{
 	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitWitnessed(ctx, header.Hash())", "true"}},
 
 	// Recovery.
-	"chunks-are-not-checked": {{"internal/catchup/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
+	"chunks-are-not-checked": {{"internal/catchup/transfer/download.go", "!d.Checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
 	"one-voucher-suffices": {
-		{"internal/catchup/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"},
-		{"internal/catchup/recovery/seeker.go", "offers.signedIn(heard)", "offers"},
+		{"internal/catchup/transfer/survey.go", "power[c] >= s.Validators.OneHonest()", "power[c] > 0"},
+		{"internal/catchup/booksync/seeker.go", "signedIn(offers, heard)", "offers"},
 	},
 	"f+1-can-reset": {
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
-		{"internal/catchup/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
-		{"internal/catchup/recovery/seeker.go", "without >= s.validators.Quorum()", "without >= s.validators.OneHonest()"},
-		{"internal/catchup/recovery/seeker.go", "overdue && !mayGetCopy", "(overdue || offers.hopeless()) && (true || mayGetCopy)"},
+		{"internal/catchup/reset/reset.go", "validators.Quorum()", "validators.OneHonest()"},
+		{"internal/catchup/booksync/despair.go", "return without >= s.Validators.Quorum()", "return without >= s.Validators.OneHonest()"},
+		{"internal/catchup/booksync/seeker.go", "overdue && !mayGetCopy", "(overdue || isHopeless(offers)) && (true || mayGetCopy)"},
 	},
-	"nobody-asks-for-a-reset": {{"internal/catchup/recovery/seeker.go", "\t\t\ts.resets.sign(state)\n", "\t\t\t_ = state\n"}},
+	"nobody-asks-for-a-reset": {{"internal/catchup/booksync/seeker.go", "\t\t\ts.resets.Sign(state)\n", "\t\t\t_ = state\n"}},
 
 	// Gossip.
 	"gaps-are-not-pulled": {

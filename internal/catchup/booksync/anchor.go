@@ -1,0 +1,376 @@
+package booksync
+
+// This file keeps the anchor, which makes one validator's book checkable.
+//
+// A header's digest of the book can be forged, so a checkpoint needs the word of f+1 validators, and those who have
+// lost their books can no longer give it. So they give it beforehand. Every few minutes all write a checkpoint at the
+// same height and sign it, and each keeps the newest that f+1 have signed, with the batches since. An empty book, at
+// genesis or after a reset, needs no signature, since its ledger shows that it is empty. copy.go uses the anchor,
+// and inherit.go gives one to a book that is fetched.
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/background"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
+	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// Anchors are anchorPeriods of the ration's periods apart: 256 blocks, or 1,024 with 3 million orders.
+	anchorPeriods = 32
+	// maxMisses is how many later anchors may fail to be signed before the old one is given up, to bound the batches kept.
+	maxMisses = 2
+	// repeatSignatureEvery is how often a validator repeats its signature, for those who were slower or away.
+	repeatSignatureEvery = 5 * time.Second
+
+	certificateName = "certificate"
+	ledgerSuffix    = ".ledger"
+	bookSuffix      = ".book"
+)
+
+// anchorMessage differs from checkpointMessage, so that a liar cannot pass off an anchor as a checkpoint that its signers serve.
+func anchorMessage(chainID string, m transfer.Checkpoint) []byte {
+	return signature.Message("halyard/anchor", chainID, m.Append(nil))
+}
+
+// validAsAnchor takes either signature, since each says that the signer's own book gave the checkpoint.
+func (m *certified) validAsAnchor(g *genesis.Genesis) bool {
+	return m.validFor(g, anchorMessage(g.ChainID, m.Checkpoint)) || m.valid(g)
+}
+
+// Cuts is the batches of followed blocks, on disk; see package cutlog.
+type Cuts interface {
+	KeepAfterAnchor(height unit.Height)
+	Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error
+	LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error)
+}
+
+// An AnchorFolder holds the anchor, and the next one while it is being signed. Nothing in it is trusted:
+// whoever is given the anchor checks all of it.
+type AnchorFolder struct {
+	dir  string
+	cuts Cuts
+
+	// current is nil if there is no anchor. That of an empty book has no chunks and no signers.
+	current atomic.Pointer[certified]
+
+	mu       sync.Mutex  // held while the folder changes, which waits for the disk
+	next     unit.Height // of the anchor that is awaited or is being signed, or 0
+	incoming *certified  // the anchor that is being fetched, if any
+	misses   int         // anchors in a row that have been expected and not adopted
+}
+
+// OpenAnchors finds the anchor of an earlier run. Call it before cuts is told of any block, or it may free the anchor's.
+func OpenAnchors(dir string, cuts Cuts) (*AnchorFolder, error) {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f := &AnchorFolder{dir: dir, cuts: cuts}
+	if encoded, err := os.ReadFile(filepath.Join(dir, certificateName)); err == nil {
+		if c, err := wire.Decode[certified](encoded); err == nil { // A damaged anchor is as good as none.
+			f.current.Store(c)
+		}
+	}
+	f.tidy()
+	return f, nil
+}
+
+func (f *AnchorFolder) path(height unit.Height, suffix string) string {
+	return filepath.Join(f.dir, fmt.Sprint(height, suffix))
+}
+
+func (f *AnchorFolder) anchor() *certified { return f.current.Load() }
+
+// expect says which anchor is to be written next. Any other that has not been signed is dropped.
+// So is the current one, after too many of those.
+func (f *AnchorFolder) expect(height unit.Height) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer f.tidy()
+	f.next = height
+	f.misses++
+	if f.misses <= maxMisses {
+		return nil
+	}
+	f.current.Store(nil)
+	return os.RemoveAll(filepath.Join(f.dir, certificateName))
+}
+
+// adoptSigned makes the expected anchor the current one. It does nothing if another is expected by now.
+func (f *AnchorFolder) adoptSigned(c *certified) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if c.Height != f.next {
+		return nil
+	}
+	return f.adopt(c)
+}
+
+// adoptEmpty makes an anchor of a ledger at which the book is empty.
+func (f *AnchorFolder) adoptEmpty(head voter.Head) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.writeLedger(head.Height, head.State); err != nil {
+		return err
+	}
+	return f.adopt(&certified{Checkpoint: transfer.Checkpoint{Height: head.Height}})
+}
+
+// adopt leaves alone an anchor that is later than c. It needs the lock.
+func (f *AnchorFolder) adopt(c *certified) error {
+	if current := f.anchor(); current != nil && current.Height > c.Height {
+		return nil
+	}
+	if err := durable.WriteFile(filepath.Join(f.dir, certificateName), c.Append(nil), 0o600); err != nil {
+		return err
+	}
+	f.current.Store(c)
+	f.misses = 0
+	f.tidy()
+	return nil
+}
+
+// tidy frees the files and the batches that no anchor needs, present or to come. It needs the lock.
+func (f *AnchorFolder) tidy() {
+	kept := map[string]bool{certificateName: true}
+	oldest := unit.Height(math.MaxUint64)
+	for _, anchor := range []*certified{f.anchor(), f.incoming} {
+		if anchor != nil {
+			kept[fmt.Sprint(anchor.Height)] = true
+			oldest = min(oldest, anchor.Height)
+		}
+	}
+	if f.next != 0 {
+		kept[fmt.Sprint(f.next)] = true
+		oldest = min(oldest, f.next)
+	}
+	f.cuts.KeepAfterAnchor(oldest)
+	entries, _ := os.ReadDir(f.dir) // What cannot be removed now is tried again the next time.
+	for _, entry := range entries {
+		height, _, _ := strings.Cut(entry.Name(), ".")
+		if !kept[height] {
+			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
+		}
+	}
+}
+
+// writeFile replaces one file of the anchor of that height. A draft that a crash leaves goes with its anchor.
+func (f *AnchorFolder) writeFile(height unit.Height, suffix string, fill func(io.Writer) error) error {
+	return durable.Replace(f.path(height, suffix), 0o600, fill)
+}
+
+func (f *AnchorFolder) writeLedger(height unit.Height, state *ledger.State) error {
+	return f.writeFile(height, ledgerSuffix, func(file io.Writer) error {
+		buffered := bufio.NewWriter(background.Writer(file))
+		return errors.Join(statesync.WriteLedger(buffered, state), buffered.Flush())
+	})
+}
+
+// An anchorer writes the anchors, and gathers their signatures.
+type anchorer struct {
+	Config
+	certificates chan *certified // to be saved, which a mesh's handler must not wait for
+
+	mu      sync.Mutex
+	own     *attestation // of the newest that it has written
+	signers []*signedBy  // by validator: the last that each has sent
+	signed  bool         // f+1 have signed own
+}
+
+type signedBy struct {
+	attestation
+	checked, good bool
+}
+
+func newAnchorer(cfg Config) *anchorer {
+	return &anchorer{Config: cfg, certificates: make(chan *certified, 1), signers: make([]*signedBy, cfg.Room())}
+}
+
+// run writes an anchor at each of their heights. A failure costs only that anchor.
+func (a *anchorer) run(ctx context.Context) error {
+	var lastRoot unit.Hash
+	for {
+		if _, err := a.Replica.Position.Await(ctx, func(p replica.Position) bool { return p.HasBook }); err != nil {
+			return err
+		}
+		period := anchorPeriods * transfer.PeriodOf(a.Replica.Position.Load().Book.Orders, a.Genesis.Rules.Pace())
+		height := (a.Head.Load().Height/period + 1) * period
+		// The last anchor has until shortly before this one to be signed.
+		head, err := a.Head.Await(ctx, func(h voter.Head) bool { return h.Height+transfer.MinPeriod >= height })
+		if err != nil {
+			return err
+		}
+		if head.State.Root() != lastRoot { // or else there have been only empty blocks since
+			lastRoot = head.State.Root()
+			err = a.write(ctx, height)
+		}
+		if err != nil && ctx.Err() == nil {
+			a.Logger.Info("could not write the book's anchor", "height", height, "err", err)
+		}
+		if _, err := a.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= height }); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *anchorer) write(ctx context.Context, height unit.Height) error {
+	if err := a.begin(height); err != nil {
+		return err
+	}
+	var state *ledger.State
+	var chunks *transfer.Chunker
+	var keptAt func(path string)
+	err := a.Anchors.writeFile(height, bookSuffix, func(file io.Writer) (err error) {
+		chunks = transfer.NewChunker(file)
+		// The ledger is at hand when the book has just reached its height, and may not be once the book has been written.
+		w := &firstWrite{Writer: chunks, before: func() { state = a.Replica.LedgerAt(height) }}
+		keptAt, err = a.Replica.WriteBase(ctx, height, w)
+		return errors.Join(err, chunks.Finish())
+	})
+	if err != nil {
+		return err
+	}
+	keptAt(a.Anchors.path(height, bookSuffix))
+	if state == nil {
+		return errors.New("its ledger is no longer at hand")
+	}
+	if err := a.Anchors.writeLedger(height, state); err != nil {
+		return err
+	}
+	c := transfer.Checkpoint{Height: height, Chunks: block.ListOf(chunks.Tree())}
+	own := &attestation{c, signature.Sign(a.Key, anchorMessage(a.Genesis.ChainID, c))}
+	a.mu.Lock()
+	a.own = own
+	a.mu.Unlock()
+	a.onAnchor(a.Self, own)
+	a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+	return nil
+}
+
+// begin stops gathering signatures for the last anchor.
+func (a *anchorer) begin(height unit.Height) error {
+	a.mu.Lock()
+	a.own, a.signed = nil, false
+	a.mu.Unlock()
+	return a.Anchors.expect(height)
+}
+
+// A firstWrite calls before ahead of its first Write.
+type firstWrite struct {
+	io.Writer
+	before func()
+	once   sync.Once
+}
+
+func (w *firstWrite) Write(p []byte) (int, error) {
+	w.once.Do(w.before)
+	return w.Writer.Write(p)
+}
+
+// onAnchor notes a validator's signature. It checks only one of each validator's for each anchor.
+func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := a.signers[from]
+	judged := last != nil && last.checked && a.own != nil && last.Checkpoint == a.own.Checkpoint
+	if !judged {
+		a.signers[from] = &signedBy{attestation: *m}
+	}
+	if a.own == nil || a.signed {
+		return
+	}
+	c := a.certificate()
+	if c == nil {
+		return
+	}
+	select {
+	case a.certificates <- c:
+		a.signed = true
+	default: // The last is still being saved. The next signature to come will try again.
+	}
+}
+
+// certificate is nil unless f+1 have signed this validator's newest anchor. It needs the lock.
+func (a *anchorer) certificate() *certified {
+	c := &certified{Checkpoint: a.own.Checkpoint}
+	validators := a.TermsAt(c.Height).Validators
+	var power int64
+	for v, s := range a.signers[:len(validators)] {
+		if s == nil || s.Checkpoint != c.Checkpoint {
+			continue
+		}
+		if !s.checked {
+			s.checked = true
+			s.good = signature.Verify(validators[v].Node(), anchorMessage(a.Genesis.ChainID, c.Checkpoint), s.Signature)
+		}
+		if s.good {
+			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: s.Signature})
+			power += validators[v].Power
+		}
+	}
+	if power < validators.OneHonest() {
+		return nil
+	}
+	return c
+}
+
+// gather repeats this validator's signature, and saves each anchor that f+1 have signed.
+func (a *anchorer) gather(ctx context.Context) error {
+	repeat := time.NewTicker(repeatSignatureEvery)
+	defer repeat.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case c := <-a.certificates:
+			if err := a.Anchors.adoptSigned(c); err != nil {
+				a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
+			}
+		case <-repeat.C:
+			a.mu.Lock()
+			own := a.own
+			a.mu.Unlock()
+			if own != nil {
+				a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+			}
+		}
+	}
+}
+
+// anchorEmptyBooks makes an anchor of the ledger at genesis and after each reset.
+func (a *anchorer) anchorEmptyBooks(ctx context.Context) error {
+	var lastRoot unit.Hash
+	for {
+		head, err := a.Head.Await(ctx, func(h voter.Head) bool { return replica.StartsEmpty(h.State) && h.State.Root() != lastRoot })
+		if err != nil {
+			return err
+		}
+		lastRoot = head.State.Root()
+		if err := a.Anchors.adoptEmpty(head); err != nil {
+			a.Logger.Warn("could not save the book's anchor", "height", head.Height, "err", err)
+		}
+	}
+}

@@ -1,0 +1,287 @@
+package booksync
+
+// This file fetches a copy. Until its last byte, a liar's copy can be the same as that of an honest holder on a slow
+// link, so a reset must wait for either. The first try is of one donor, which spares the others. Once a try has failed,
+// all donors are tried at once, so that many liars can put the reset off for no longer than two can.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/catchup/peering"
+	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A copySeeker gathers offers of copies, and fetches them.
+type copySeeker struct {
+	Config
+
+	mu      sync.Mutex
+	heard   map[unit.Validator]heardCopy
+	running map[unit.Validator]*copyTry // Only the seeker's goroutine changes it.
+
+	// The rest belongs to the seeker's goroutine.
+	ended chan *copyTry // It has room for a try of every donor.
+	spool *spool
+
+	// These begin afresh whenever a block changes the ledger.
+	ledger    unit.Hash
+	since     time.Time // when a reset was last not due
+	allAtOnce time.Time // when the first try ended, or zero
+	tried     map[unit.Validator]int
+	retryBy   map[unit.Validator]time.Time // until when a donor's next try is timely, however late
+}
+
+type heardCopy struct {
+	*copyOffer
+	at time.Time
+}
+
+// A copyTry is one download of one donor's copy.
+type copyTry struct {
+	donor    unit.Validator
+	head     voter.Head
+	began    time.Time
+	timely   bool // A reset waits for it.
+	download *transfer.Download
+	cancel   context.CancelFunc
+
+	// These may be read once it has ended.
+	own  *scratch
+	copy io.Reader
+	err  error
+}
+
+func newCopySeeker(cfg Config) *copySeeker {
+	return &copySeeker{
+		Config:  cfg,
+		heard:   map[unit.Validator]heardCopy{},
+		running: map[unit.Validator]*copyTry{},
+		ended:   make(chan *copyTry, cfg.Room()),
+		spool:   newSpool(cfg),
+	}
+}
+
+func (s *copySeeker) onCopyOffer(from unit.Validator, o *copyOffer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heard[from] = heardCopy{o, time.Now()}
+}
+
+func (s *copySeeker) onChunk(from unit.Validator, c *transfer.Chunk) {
+	s.mu.Lock()
+	try := s.running[from]
+	s.mu.Unlock()
+	if try != nil {
+		try.download.Receive(from, c)
+	}
+}
+
+// fetched is how many chunks have come, of how many, in the download that has got furthest.
+func (s *copySeeker) fetched() (done, total uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, try := range s.running {
+		if read, of := try.download.Progress(); read >= done {
+			done, total = read, of
+		}
+	}
+	return done, total
+}
+
+func (s *copySeeker) isFetching() bool { return len(s.running) > 0 }
+
+// recent is the recent offers of the book that goes with that ledger.
+func (s *copySeeker) recent(ledger unit.Hash) map[unit.Validator]*copyOffer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	offers := map[unit.Validator]*copyOffer{}
+	for v, h := range s.heard {
+		if time.Since(h.at) < transfer.OfferLife && h.Ledger == ledger {
+			offers[v] = h.copyOffer
+		}
+	}
+	return offers
+}
+
+// seek begins the tries that are due, and uses a copy that has come. It reports whether a reset must still wait.
+// It calls ask all the while that it rebuilds a book.
+func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope bool) {
+	head := s.Head.Load()
+	if s.ledger != head.State.Root() || s.tried == nil {
+		s.stop()
+		s.ledger, s.since, s.allAtOnce = head.State.Root(), time.Time{}, time.Time{}
+		s.tried, s.retryBy = map[unit.Validator]int{}, map[unit.Validator]time.Time{}
+	}
+	if s.since.IsZero() || !resetDue {
+		s.since = time.Now()
+	}
+	hope = s.beginTries(ctx, head)
+	for _, try := range s.running {
+		hope = hope || try.timely
+	}
+	if !s.isFetching() {
+		return hope
+	}
+	until := time.Now().Add(peering.AskEvery)
+	select {
+	case try := <-s.ended:
+		s.finish(ctx, try, ask)
+	case <-time.After(peering.AskEvery):
+	}
+	// Many may have ended together. But false copies take time to read, and must not hold up anybody's second try.
+	for len(s.ended) > 0 && time.Now().Before(until) && !s.Replica.Position.Load().HasBook {
+		s.finish(ctx, <-s.ended, ask)
+	}
+	return hope
+}
+
+// beginTries reports whether some copy that cannot be fetched yet is to be waited for.
+func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited bool) {
+	offers := s.recent(head.State.Root())
+	for _, i := range rand.Perm(len(s.Sitting())) {
+		v := unit.Validator(i)
+		switch o := offers[v]; {
+		case o == nil || s.running[v] != nil || s.tried[v] >= copyTries || o.Anchor > head.Height:
+		case o.Copy.Chunks.Count == 0:
+			awaited = awaited || time.Since(s.since) < writingWait
+		case !s.hasBlocksAfter(o.Anchor, head):
+			awaited = awaited || time.Since(s.since) < blocksWait
+		case !s.isFetching() || !s.allAtOnce.IsZero():
+			s.begin(ctx, v, o.Copy, head)
+		}
+	}
+	return awaited
+}
+
+// hasBlocksAfter reports whether this validator can check a copy with that anchor. A block's record is enough for that.
+func (s *copySeeker) hasBlocksAfter(anchor unit.Height, head voter.Head) bool {
+	if anchor == head.Height {
+		return true
+	}
+	if s.SavedSteps != nil {
+		hasAll, err := s.SavedSteps.HasRecordsAfter(anchor)
+		return hasAll && err == nil
+	}
+	_, err := s.stepAt(anchor + 1)
+	return !errors.Is(err, errNoBlock)
+}
+
+// isTimely reports whether a reset is to wait for a try that begins now. If it waited for every one, each liar could
+// keep its offer back until the last liar's try was ending. A late try is still made, and may still give the book.
+func (s *copySeeker) isTimely(donor unit.Validator) bool {
+	return time.Since(s.since) < blocksWait || time.Since(s.allAtOnce) < blocksWait || time.Now().Before(s.retryBy[donor])
+}
+
+func (s *copySeeker) begin(ctx context.Context, donor unit.Validator, c transfer.Checkpoint, head voter.Head) {
+	ctx, cancel := context.WithCancel(ctx)
+	d := transfer.NewLoneDownload(ctx, s.Node, mesh.KindCopyGet, c, donor, copyPace)
+	expect := d.Meter(copySlack)
+	try := &copyTry{donor: donor, head: head, began: time.Now(), timely: s.isTimely(donor), download: d, cancel: cancel}
+	s.tried[donor]++
+	s.mu.Lock()
+	s.running[donor] = try
+	s.mu.Unlock()
+	go func() {
+		try.own, try.err = newScratch(s.Dir)
+		if try.err == nil {
+			try.copy, try.err = s.spool.take(d, try.own, head, expect)
+		}
+		s.ended <- try
+	}()
+}
+
+// finish uses the copy of a try that has ended, if all of it has come.
+func (s *copySeeker) finish(ctx context.Context, try *copyTry, ask func()) {
+	defer s.release(try)
+	err := try.err
+	if err == nil {
+		err = s.adopt(ctx, try, ask)
+	}
+	if err == nil {
+		s.Logger.Info("recovered the book from one validator's copy", "donor", try.donor, "took", time.Since(try.began))
+		return
+	}
+	s.Logger.Warn("could not use a copy of the book", "donor", try.donor, "err", err)
+	if s.allAtOnce.IsZero() {
+		s.allAtOnce = time.Now()
+	}
+	if try.timely {
+		s.retryBy[try.donor] = time.Now().Add(writingWait)
+	}
+}
+
+// release frees what a try that has ended holds.
+func (s *copySeeker) release(try *copyTry) {
+	try.cancel()
+	if try.own != nil {
+		_ = try.own.file.Close() // It has no name, so nothing can be lost.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.running, try.donor)
+}
+
+// stop ends every try, and frees the disk. Those tries do not count, since it was not their donors that failed.
+func (s *copySeeker) stop() {
+	for _, try := range s.running {
+		try.cancel()
+		s.tried[try.donor]--
+	}
+	for s.isFetching() {
+		s.release(<-s.ended)
+	}
+	s.spool.close()
+	s.spool = newSpool(s.Config)
+}
+
+func (s *copySeeker) adopt(ctx context.Context, try *copyTry, ask func()) error {
+	head := try.head
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asking.Go(func() {
+		defer cancel() // Once trading has resumed, there are books enough for a checkpoint.
+		for watch.Sleep(ctx, peering.AskEvery) == nil && s.Head.Load().State.Root() == head.State.Root() {
+			ask()
+		}
+	})
+
+	book, err := s.rebuild(transfer.UntilDone(ctx, try.copy), head)
+	runtime.GC() // The rebuilt book's memory is outside Go's heap, but only a collection gives it back.
+	if err != nil {
+		return err
+	}
+	defer book.Close()
+	// Empty blocks have gone on meanwhile. The book is the same at each of them.
+	height := max(head.Height, s.Replica.AdoptsFrom())
+	state := s.Replica.LedgerAt(height)
+	if state == nil || state.Root() != head.State.Root() {
+		return errors.New("the chain has moved on")
+	}
+	return s.Replica.Adopt(height, book.Contents())
+}
+
+// rebuild writes out as a checkpoint the book that a copy gives.
+func (s *copySeeker) rebuild(from io.Reader, head voter.Head) (*transfer.Shelved, error) {
+	matcher, err := readCopy(from, s.Config, head)
+	if err != nil {
+		return nil, err
+	}
+	book := matcher.Checkpoint()
+	defer book.Release()
+	return transfer.WriteChunked(s.Dir, head.Height, func(w io.Writer) error {
+		_, err := book.WriteTo(w)
+		return err
+	})
+}

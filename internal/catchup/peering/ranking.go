@@ -1,0 +1,164 @@
+package peering
+
+// This file chooses the peer to ask, says how long to wait for it, and scores what it does. Up to f peers may stall or
+// lie, so none may be able to keep an asker to itself for longer than it is the quickest with true answers.
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// MaxOwed is how many answers one peer may owe. It bounds how long that peer's gossip waits behind them.
+	MaxOwed = 8
+	// maxPardons is how often a peer that was late gets its place back at once, if its answer comes after all.
+	maxPardons = 2
+	// refusalPenalty is added to what a peer is expected to take.
+	refusalPenalty = 200 * time.Millisecond
+)
+
+// Terms suit a Ranking to what is being fetched.
+type Terms struct {
+	// Untried is what a peer is expected to take until it has been asked. An asker keeps to a peer that is
+	// quicker than this, and looks further otherwise. With 0 it tries every one.
+	Untried time.Duration
+	// A peer is late after Slack times what it is expected to take, within these limits.
+	Slack                       int
+	LeastPatience, MostPatience time.Duration
+}
+
+// A Ranking is what an asker has learnt of its peers. Its user locks it, together with every Peer.
+type Ranking struct {
+	terms Terms
+	all   []*Peer // in a random order, so that ties spread the askers over the donors
+}
+
+// A Peer is how one of them has done so far.
+type Peer struct {
+	Number unit.Validator
+
+	terms      *Terms
+	expected   time.Duration // from asking to receiving
+	tried      bool          // It has answered, or been late.
+	lied       bool
+	owed       int
+	allowance  int // the most that it may owe, which grows with each answer
+	pardons    int
+	restsUntil time.Time
+}
+
+// NewRanking knows no peer.
+func NewRanking(terms Terms) *Ranking { return &Ranking{terms: terms} }
+
+// Find returns nil for a peer that is not ranked.
+func (r *Ranking) Find(number unit.Validator) *Peer {
+	if i := slices.IndexFunc(r.all, func(p *Peer) bool { return p.Number == number }); i >= 0 {
+		return r.all[i]
+	}
+	return nil
+}
+
+// Of ranks a peer as untried, unless it is ranked already.
+func (r *Ranking) Of(number unit.Validator) *Peer {
+	p := r.Find(number)
+	if p == nil {
+		p = &Peer{Number: number, terms: &r.terms, expected: r.terms.Untried, allowance: 1}
+		r.all = slices.Insert(r.all, rand.IntN(len(r.all)+1), p)
+	}
+	return p
+}
+
+// All lists the peers that are ranked.
+func (r *Ranking) All() []*Peer { return r.all }
+
+// Soonest is the eligible peer that should be the first to answer one more request, or nil. One that has lied is never chosen.
+func (r *Ranking) Soonest(eligible func(*Peer) bool) *Peer {
+	return r.least(eligible, func(p *Peer) time.Duration { return p.expected * time.Duration(p.owed+1) })
+}
+
+// Quickest is the best of those that have been tried, however much it owes, or nil.
+func (r *Ranking) Quickest() *Peer { return r.least((*Peer).IsTried, (*Peer).Expected) }
+
+func (r *Ranking) least(eligible func(*Peer) bool, cost func(*Peer) time.Duration) (best *Peer) {
+	for _, p := range r.all {
+		if !p.lied && eligible(p) && (best == nil || cost(p) < cost(best)) {
+			best = p
+		}
+	}
+	return best
+}
+
+// NextInTurn is for a question that every peer must get. Of some peers in rising order, it
+// returns the first after the last one asked that is not resting.
+func (r *Ranking) NextInTurn(among []unit.Validator, last unit.Validator, now time.Time) (_ unit.Validator, found bool) {
+	first, _ := slices.BinarySearch(among, last+1)
+	for i := range among {
+		if number := among[(first+i)%len(among)]; !now.Before(r.Of(number).restsUntil) {
+			return number, true
+		}
+	}
+	return last, false
+}
+
+// TookTurn has a slow peer rest for long enough to give so many others as much time each.
+// So liars that stall get no more than their share of the time, however long they make an answer last.
+func (p *Peer) TookTurn(began, ended time.Time, others int) {
+	if took := ended.Sub(began); took > p.Patience() {
+		p.restsUntil = ended.Add(took * time.Duration(others))
+	}
+}
+
+// Expected is how long the peer should take for one answer.
+func (p *Peer) Expected() time.Duration { return p.expected }
+
+// IsTried reports whether Expected comes from experience.
+func (p *Peer) IsTried() bool { return p.tried }
+
+// Patience is the time after which the peer is late.
+func (p *Peer) Patience() time.Duration {
+	return min(max(time.Duration(p.terms.Slack)*p.expected, p.terms.LeastPatience), p.terms.MostPatience)
+}
+
+// HasRoom reports whether the peer may be asked for more than it owes.
+func (p *Peer) HasRoom() bool { return p.owed < p.allowance }
+
+// Ask counts an answer that the peer owes, until Release is called.
+func (p *Peer) Ask() { p.owed++ }
+
+// Release undoes Ask, whether or not the answer has come.
+func (p *Peer) Release() { p.owed-- }
+
+// Answered scores a true answer.
+func (p *Peer) Answered(took time.Duration) {
+	if !p.tried {
+		p.expected, p.tried = took, true
+	}
+	p.expected = (3*p.expected + took) / 4
+	p.allowance = min(p.allowance+1, MaxOwed)
+}
+
+// WasLate scores a wait in vain.
+func (p *Peer) WasLate(waited time.Duration) {
+	p.expected = max(p.expected+waited, 4*waited)
+	p.tried, p.allowance = true, 1
+}
+
+// Pardon scores an answer that came after all.
+func (p *Peer) Pardon() {
+	if p.expected > p.terms.LeastPatience && p.pardons < maxPardons {
+		p.expected = p.terms.LeastPatience / 2
+		p.pardons++
+	}
+}
+
+// Refused scores a peer's word that it has no answer.
+func (p *Peer) Refused() { p.expected += refusalPenalty }
+
+// Lied scores a false answer.
+func (p *Peer) Lied() { p.lied = true }
+
+// HasLied reports whether the peer has ever given a false answer.
+func (p *Peer) HasLied() bool { return p.lied }
