@@ -181,7 +181,8 @@ func TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll(t *testing.T) {
 }
 
 func TestASecondPowerCutDuringTheReplayLosesNothing(t *testing.T) {
-	const readsBeforeStall = 20 // of batches, of which the replay needs about a hundred
+	// Checkpoints are 16 blocks apart among the four, and a block may have just one batch. So all but one must stall.
+	const readsBeforeStall = 10
 	n := newComebackNetwork(t)
 	n.neverSeek(everyValidator...)
 	var stalling atomic.Bool
