@@ -195,8 +195,7 @@ func (l *Log) assignFile(f *cutFile) (misfit *file, err error) {
 	if f.height > l.decided && sizeOf(open) >= l.limit {
 		return nil, ErrFull
 	}
-	fits := func(spare file) bool { return spare.size <= 2*f.bytes()+minFileBytes }
-	if i := slices.IndexFunc(l.spare, fits); i >= 0 {
+	if i := bestFit(l.spare, f.bytes()); i >= 0 {
 		f.file = l.spare[i]
 		l.spare = slices.Delete(l.spare, i, i+1)
 		return nil, nil
@@ -209,6 +208,26 @@ func (l *Log) assignFile(f *cutFile) (misfit *file, err error) {
 		l.spare = l.spare[1:]
 	}
 	return misfit, nil
+}
+
+// bestFit is the index of the smallest spare file that holds so many bytes, or else of the largest, or -1.
+// A file never shrinks. If any would do, each would grow to the largest cut that it has met, and the folder for hours.
+func bestFit(spare []file, bytes int) int {
+	best, leastMisfit := -1, math.MaxInt
+	mostExcess := bytes + minFileBytes
+	for i, f := range spare {
+		misfit := f.size - bytes
+		if misfit > mostExcess {
+			continue
+		}
+		if misfit < 0 {
+			misfit = mostExcess - misfit
+		}
+		if misfit < leastMisfit {
+			best, leastMisfit = i, misfit
+		}
+	}
+	return best
 }
 
 func (l *Log) insert(f *cutFile) {

@@ -2,6 +2,7 @@ package cutlog
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -208,5 +209,31 @@ func TestATornCutIsSavedAgain(t *testing.T) {
 	w.losePower()
 	if !w.serves(lane.Want{From: start, To: cut[0]}) {
 		t.Error("the witness signed a cut of which it had only a torn copy")
+	}
+}
+
+// Cuts differ in size, and each anchor frees a thousand files at once.
+func TestFilesThatAreWrittenOverDoNotAllGrowToTheLargestCut(t *testing.T) {
+	const files, meanBytes, anchors = 1000, 1500 << 10, 50
+	random := rand.New(rand.NewPCG(1, 2))
+	all := make([]file, files)
+	for range anchors {
+		spare := slices.Clone(all)
+		for cut := range all {
+			bytes := meanBytes/2 + random.IntN(meanBytes)
+			all[cut] = file{size: bytes}
+			i := bestFit(spare, bytes)
+			if i >= 0 {
+				all[cut].size = max(bytes, spare[i].size)
+			}
+			spare = slices.Delete(spare, max(i, 0), max(i, 0)+1)
+		}
+	}
+	total := 0
+	for _, f := range all {
+		total += f.size
+	}
+	if excess := float64(total)/(files*meanBytes) - 1; excess > 0.1 {
+		t.Errorf("the files are %.0f%% larger than their cuts", 100*excess)
 	}
 }
