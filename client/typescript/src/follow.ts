@@ -151,7 +151,9 @@ class Follower<B extends { height: number; time?: Time }> {
     conn.streams += held;
     this.#suspect = this.#rota.rounds > 0;
     try {
+      const wasPreferred = this.pool.preferred === conn;
       if (this.next === 0 || this.source.unproved) this.next = (await this.pool.head(scope.signal, conn)).height + 1;
+      if (wasPreferred && this.pool.preferred !== conn) return PASSED_OVER; // it has just failed that question
       void this.#watch(conn, scope);
       for await (const block of this.source.read(conn, this.next, scope.signal)) {
         scope.signal.throwIfAborted();

@@ -339,6 +339,18 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     assert.equal(prices.length, client.genesis.markets.length);
   });
 
+  test("a book does not wait twice for a validator that is frozen", async (t) => {
+    const asked: string[] = [];
+    const frozen: Interceptor = () => async (request) => {
+      asked.push(request.method.name);
+      await once(request.signal, "abort");
+      throw request.signal.reason;
+    };
+    const client = connect(t, { key: undefined, transport: through(frozen, net.endpoints[0]!) });
+    await find(client.book("BTC"), () => true);
+    assert.ok(asked.length > 0 && !asked.includes("StreamDepth"), `it was asked for ${asked}`);
+  });
+
   test("an order that a validator swallows goes to another", async (t) => {
     const client = connect(t, { ...answering({ received: true }) });
     assert.equal((await client.do(await lowBid(client))).status, "resting");
