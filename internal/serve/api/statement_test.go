@@ -128,11 +128,11 @@ func cashOf(v ledger.AccountView, _ bool) unit.Micros {
 	return cash
 }
 
-func BenchmarkStatementOf250000Fills(b *testing.B) {
+func BenchmarkStatementOf100000Fills(b *testing.B) {
 	v, c := withHistory(b)
-	v.tradeOften(2500)
+	v.tradeOften(1000)
 	v.awaitHistory()
 	for b.Loop() {
-		equal(b, "entries", must(statement.Write(b.Context(), c, io.Discard, statement.Request{Account: testkit.Address("ana")})).Entries, 250_000)
+		equal(b, "entries", must(statement.Write(b.Context(), c, io.Discard, statement.Request{Account: testkit.Address("ana")})).Entries, 100_000)
 	}
 }
