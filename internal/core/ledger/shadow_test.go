@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -129,7 +130,10 @@ func TestShadowUsesOnlyTheHintsThatAreRight(t *testing.T) {
 		d.Open(testkit.Reports(b.parent.Genesis(), b.now), nil)
 		d.BeginShadow(nil)
 		d.AwaitShadow()
-		expect := func(x *envelope.Excerpt) Order { return Order{x, d.Trader(x.Account).ExpectFill(x.ID(), 0)} }
+		expect := func(x *envelope.Excerpt) Order {
+			defer d.TellShadow(shard.Of(x.Account))
+			return Order{x, d.Trader(x.Account).ExpectFill(x.ID(), 0)}
+		}
 		var trades [][2]Order
 		for i := range b.sells {
 			sell, buy := expect(&b.sells[i]), expect(&b.buys[i])

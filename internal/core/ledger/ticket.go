@@ -33,6 +33,7 @@ const notInBlock = math.MaxUint32
 type tickets struct {
 	byOrder map[traderOrder]*Ticket
 	room    grow.Slab[Ticket]
+	untold  []expectedFill // see TellShadow
 	_       shard.Padding
 }
 
@@ -43,8 +44,8 @@ type Order struct {
 }
 
 // ExpectFill does now what an order's first trade would otherwise do on the one goroutine that trades: it makes
-// the order's Ticket, and copies its account. After AwaitShadow it has the shadow do the same, while the account is in the cache.
-// It changes nothing but speed. The account's shard may call it, but only after Fold.
+// the order's Ticket, and copies its account. It changes nothing but speed.
+// The account's shard may call it, but only after Fold.
 func (t *Trader) ExpectFill(id unit.ID, market unit.Market) *Ticket {
 	if _, isHeld := t.account.find(market); isHeld {
 		t.copyAccount(0)
@@ -53,12 +54,34 @@ func (t *Trader) ExpectFill(id unit.ID, market unit.Market) *Ticket {
 	}
 	k := t.ticket(id)
 	if s := t.draft.shadow; s != nil && s.isWaiting && t.before != nil {
-		if t.twin == nil {
-			t.twin = s.draft.traderOf(addressedAccount{t.address, t.before})
+		all := &t.draft.tickets[shard.Of(t.address)]
+		if all.untold = append(all.untold, expectedFill{k, market}); len(all.untold) == toldTogether {
+			t.draft.TellShadow(shard.Of(t.address))
 		}
-		k.twin = t.twin.ExpectFill(id, market)
 	}
 	return k
+}
+
+// toldTogether is how many orders TellShadow takes while they are still in the cache. If it took one at a time, the
+// two Drafts' copies of an account would be allocated side by side, and two cores would contend for their cache lines.
+const toldTogether = 128
+
+type expectedFill struct {
+	*Ticket
+	market unit.Market
+}
+
+// TellShadow has the shadow expect the fills that one shard has expected since AwaitShadow. That shard may call it.
+func (d *Draft) TellShadow(shard int) {
+	all := &d.tickets[shard]
+	for _, k := range all.untold {
+		t := k.trader
+		if t.twin == nil {
+			t.twin = d.shadow.draft.traderOf(addressedAccount{t.address, t.before})
+		}
+		k.twin = t.twin.ExpectFill(k.id, k.market)
+	}
+	all.untold = all.untold[:0]
 }
 
 // isOf reports whether k, which may be nil, is the Ticket that d has for an order.

@@ -93,6 +93,7 @@ func (r *forecaster) fetchTakersAt(d *desk) {
 		r.fetchTaker(i, p)
 	}
 	slices.SortFunc(d.takers, byAddress)
+	r.draft.TellShadow(d.shard)
 }
 
 // queuedAt yields the placements of some of a desk's turns, with their places in the queue. It reads ahead in them.

@@ -111,6 +111,7 @@ func (r *forecaster) fetchMakersAt(d *desk) {
 			r.expect(unfetched[h], h, r.fetchOldMaker(d, h))
 		}
 	}
+	r.draft.TellShadow(d.shard)
 }
 
 // fetchNewMakers takes from unfetched the orders of this block. They need no decoding, since their envelopes are at hand.
