@@ -32,10 +32,14 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 		h := &hints[i]
 		if at, ok := search(h.run, h.ID); ok && h.run[at].order != 0 {
 			prefetch.Of(b.orders.at(h.run[at].order))
+			prefetch.Line(b.slotOf(h.Account))
 			h.Account.prefetchTotal(h.run[at].market)
 		}
 	}
 }
+
+// slotOf is where an order's record leads to its account.
+func (b *Book) slotOf(a *Account) **Account { return &b.sectionOf(a.slot).slots[a.slot/shard.Count] }
 
 // PrefetchAccounts prepares for finding accounts. Within ByShard they must all be of the caller's shard.
 func (b *Book) PrefetchAccounts(addresses []unit.Address) {
@@ -209,7 +213,7 @@ func (s *section) prefetchRooms(rooms []ref, length uint16) {
 
 // PlanAccount adds to a plan what a new order in that market reads of its account.
 func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) {
-	prefetch.Add(plan, &b.sectionOf(a.slot).slots[a.slot/shard.Count])
+	prefetch.Add(plan, b.slotOf(a))
 	prefetch.Add(plan, a)
 	if i, found := a.totals.find(market); found {
 		prefetch.Add(plan, &a.totals.sides[i])

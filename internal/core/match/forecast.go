@@ -78,10 +78,7 @@ func (r *forecaster) fetchTakersAt(d *desk) {
 			r.takerPlans[i].Clear()
 		}
 	}
-	mayCross := func(t *turn) bool { // This spares reading the placement.
-		return !t.approved() || r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price)
-	}
-	for i, p := range r.queuedAt(d, mayCross) {
+	for i, p := range r.queuedAt(d, r.needsItsPlacement) {
 		if !r.isLikelyToTake(&p.order) {
 			continue
 		}

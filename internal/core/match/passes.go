@@ -44,6 +44,11 @@ func (r *frame) turnOf(q queuedTurn) (*desk, *turn) {
 	return d, &d.turns[q.index]
 }
 
+// needsItsPlacement is false if a turn would now only let an approved order arrive.
+func (r *frame) needsItsPlacement(t *turn) bool {
+	return !t.approved() || r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price)
+}
+
 // place lets the block's placements meet the book.
 func (r *placer) place() {
 	r.queueTurns()
@@ -85,7 +90,10 @@ func (r *placer) placeMakers(now pass) {
 		d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
 	}
 	left := r.queue[:0]
-	for _, q := range r.queue {
+	for i, q := range r.queue {
+		if i%passAhead == 0 {
+			r.prefetchPass(now, r.queue[i:min(i+passAhead, len(r.queue))])
+		}
 		d, t := r.turnOf(q)
 		if t.firstPass > now || d.followsPassedOverOrder(t) || r.isMarketableLimit(d, t) {
 			d.passedOver.add(t.trader, t.market)

@@ -14,6 +14,7 @@ const (
 	envelopesAhead  = 32
 	placementsAhead = 48
 	dropsAhead      = 64
+	passAhead       = 512
 	linkAhead       = 2
 	turnsAhead      = 6
 )
@@ -150,6 +151,33 @@ func prefetchRoster(traders []*trader) {
 	if t := traders[linkAhead]; t.mayBePoorer && t.funds != nil {
 		t.PrefetchTotals()
 		t.funds.PrefetchPositions()
+	}
+}
+
+// prefetchPass looks over turns that a makers' pass is about to take. Few do more than arrive,
+// but those start again from their placements, and would take most of the pass.
+func (r *frame) prefetchPass(now pass, queue []queuedTurn) {
+	placements := make([]*placement, 0, placementsAhead)
+	for _, q := range queue {
+		if d, t := r.turnOf(q); t.firstPass == now && r.needsItsPlacement(t) {
+			placements = append(placements, &d.placements[t.placement])
+			prefetch.Of(&d.placements[t.placement])
+		}
+	}
+	for _, p := range placements {
+		prefetch.Of(p.trader)
+	}
+	r.hints = r.hints[:0]
+	for _, p := range placements {
+		prefetch.Of(p.trader.funds)
+		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, ID: p.id})
+	}
+	r.book.PrefetchCancels(r.hints)
+	for _, p := range placements {
+		p.trader.funds.PrefetchAccount()
+	}
+	for _, p := range placements {
+		p.trader.funds.PrefetchPosition(p.order.Market)
 	}
 }
 
