@@ -14,11 +14,16 @@ const lobbySeats = 256
 // A lobby holds the inbound connections that have not proved to be peers. When
 // it is full the oldest is closed. CometBFT would stop accepting instead, and
 // strangers could then keep a returning peer out just by sitting there.
+//
+// It also notes who has passed through. CometBFT neither reads nor closes a connection whose handshake ends as its
+// switch stops. The peer would take that one for good until a ping failed, and refuse this validator's next engine.
 type lobby struct {
 	port int // on which they come in
 
-	mu      sync.Mutex
-	waiting []net.Conn
+	mu       sync.Mutex
+	waiting  []net.Conn
+	passed   map[p2p.ID]p2p.Peer // each peer's last connection, whoever dialled
+	isClosed bool
 }
 
 // enter is a p2p.ConnFilterFunc. CometBFT shows it the connections that we dial too.
@@ -36,8 +41,30 @@ func (l *lobby) enter(_ p2p.ConnSet, conn net.Conn, _ []net.IP) error {
 	return nil
 }
 
-func (l *lobby) leave(peer p2p.Peer) {
+func (l *lobby) leave(peer p2p.Peer) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.isClosed {
+		return net.ErrClosed
+	}
+	if l.passed == nil {
+		l.passed = map[p2p.ID]p2p.Peer{}
+	}
+	l.passed[peer.ID()] = peer
 	l.waiting = slices.DeleteFunc(l.waiting, func(c net.Conn) bool { return c.RemoteAddr().String() == peer.RemoteAddr().String() })
+	return nil
+}
+
+// close ends every connection that the switch has left open.
+func (l *lobby) close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isClosed = true
+	for _, conn := range l.waiting {
+		_ = conn.Close()
+	}
+	for _, peer := range l.passed {
+		_ = peer.CloseConn()
+	}
+	return nil
 }

@@ -61,6 +61,7 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 	if err != nil {
 		return fmt.Errorf("listening on %s: %w", e.cfg.Listen, err)
 	}
+	e.onStop(strangers.close)
 	e.onStop(transport.Close)
 
 	cfg := cmtconfig.DefaultP2PConfig()
@@ -69,8 +70,7 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 		if _, ok := e.cfg.contacts.seatOf(p.ID()); !ok {
 			return errors.New("not a configured peer")
 		}
-		strangers.leave(p)
-		return nil
+		return strangers.leave(p)
 	}))
 	sw.SetLogger(quietLogger{e.logger()})
 	sw.SetAddrBook(pex.NewAddrBook("", false)) // never saved, but the switch expects one
@@ -161,9 +161,6 @@ func (e *Engine) keepDialling(sw *p2p.Switch, seat int) {
 		} else {
 			time.Sleep(redialInterval)
 		}
-	}
-	if peer := sw.Peers().Get(id); peer != nil { // a dial that outlasted Stop
-		sw.StopPeerGracefully(peer)
 	}
 }
 
