@@ -137,14 +137,22 @@ func (n *node) noteSeats(d engine.Decided, result *ledger.Result) error {
 // sitting lists every known seat, with its present power.
 func (n *node) sitting() genesis.Validators { return n.seats.Sitting(n.voter.Head.Load().Height) }
 
-// closingBlocks is how many blocks of the usual interval before its retirement a validator stops taking orders, so
-// that all which it has taken commit while its lane is open.
-const closingBlocks = 16
+// These count blocks of the usual interval before a validator's retirement.
+const (
+	// From leavingBlocks it sends its traders' sessions elsewhere, and still takes their cancels.
+	leavingBlocks = 24
+	// From closingBlocks it takes nothing, so that all which it has taken commits while its lane is open.
+	closingBlocks = 16
+)
+
+func (n *node) retiresWithin(usualBlocks unit.Height) bool {
+	soon := n.voter.Head.Load().Height + n.Genesis.Rules.Blocks(usualBlocks)
+	return n.seats.Charters().TermsAt(soon).Validators.IsRetired(n.self)
+}
 
 // checkLaneStaysOpen refuses the orders of a validator that has retired, or is about to.
 func (n *node) checkLaneStaysOpen() error {
-	soon := n.voter.Head.Load().Height + n.Genesis.Rules.Blocks(closingBlocks)
-	if n.seats.Charters().TermsAt(soon).Validators.IsRetired(n.self) {
+	if n.retiresWithin(closingBlocks) {
 		return refusal.Errorf(refusal.CatchingUp, "this validator is retiring, and takes no more orders; send them to another")
 	}
 	return nil

@@ -70,6 +70,10 @@ func (s served) Admits(e *envelope.Envelope) error {
 	return s.gossip.Admits(e)
 }
 
+var _ api.Leaver = served{}
+
+func (s served) IsLeaving() bool { return s.retiresWithin(leavingBlocks) }
+
 var _ gate.Keeper = served{}
 
 func (s served) Keep(e *envelope.Envelope) (bool, error) {

@@ -88,3 +88,14 @@ func (x *exchange) nextBlock(ctx context.Context) (unit.Height, error) {
 	height, err := x.confirmCurrent(ctx)
 	return height + 1, err
 }
+
+// A Leaver is a Node whose seat may retire.
+type Leaver interface {
+	// IsLeaving reports whether its lane has closed, or soon will. Whoever then submits on a stream is sent to another node.
+	IsLeaving() bool
+}
+
+func (x *exchange) isLeaving() bool {
+	leaver, mayLeave := x.node.(Leaver)
+	return mayLeave && leaver.IsLeaving()
+}

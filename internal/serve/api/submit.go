@@ -128,7 +128,7 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 			}
 			isCurrent := x.awaitCurrent(ctx)
 			mayHaveBacklog := x.patience.mayHaveBacklog(time.Now())
-			if !isCurrent && !mayHaveBacklog {
+			if !isCurrent && !mayHaveBacklog || x.isLeaving() {
 				// The client should move, and send all that is unanswered again. The cancels are taken all the same.
 				// An observer can take seconds to pass a lot on, so they go together, and so do those that come meanwhile.
 				x.gate.AdmitCancels(ctx, envelopesOf(append([]submission{first}, takeAll(queue)...)))

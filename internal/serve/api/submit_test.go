@@ -258,3 +258,17 @@ func then(handler http.Handler, after func()) http.Handler {
 		handler.ServeHTTP(w, r)
 	})
 }
+
+type leavingValidator struct{ Node }
+
+func (leavingValidator) IsLeaving() bool { return true }
+
+func TestALeaverEndsAStreamAndTakesOnlyItsCancels(t *testing.T) {
+	t.Parallel()
+	v := start(t, func(x *exchange, _ *http.Server) { x.node = leavingValidator{x.node} })
+	stream := v.client().SubmitStream(t.Context())
+	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw, v.sign("ben", order(unit.Buy, 1, 100_000)).Raw}})
+	_, err := stream.Receive()
+	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
+}
