@@ -310,3 +310,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 505, 506 | [A damaged copy overwrote a volume in the store, and an unsynced file counted as stored](volumes.md#options-for-the-archive) | fixed |
 | 515 | [An amendment let an order rest that no voter would let fill](market-makers-actions.md#what-went-wrong) | fixed |
 | 585 | [Kills while a replay waited for peers set a sound log aside](changing-seats.md#what-went-wrong) | fixed |
+| 586, 587 | [At a change of seats, a connection was left unread, and a leaver kept its traders](changing-seats.md#what-went-wrong) | fixed |

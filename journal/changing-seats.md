@@ -32,8 +32,19 @@ on a connection where the asker pins nothing. The file is in the archive's folde
 | | A newcomer took the batches of later seats for forged |
 | The race detector | A link's address and a peer's adverts were read while they grew |
 | The adversary, `seats` seed 13 | **Bug 585,** which is older than this work. A replay of the log waits at the validator's own turn until peers have answered. Three kills during that wait counted as three failed replays, and a sound log was set aside. The wait is now excused (`TestAKillWhileAReplayWaitsForPeersIsNotCounted`) |
+| Seeds 15, 27 and 32 | **Bug 586.** A peer's new engine dialled just as the old one stopped. CometBFT left that connection open and unread, so the two heard no votes of each other's for 18 s, and blocks came at a quarter of their pace. An engine now closes all that it has shaken hands on. Refusing just those connections made the same three runs pass |
+| The lab, at the peak | **Bug 587.** A leaver refused each request but kept the sessions, so its traders took 2 s to move, and 6,303 quotes were filled stale. It now ends the sessions first, and takes their last cancels |
 
 ## What was seen
 
 With four validators on one machine, every founder was replaced while 1,688 pairs of orders were taken. They made 1,688 fills, with at most 543 ms between two.
-No boundary has been crossed by 60 validators, or at the peak load.
+
+`workloads/seats-at-peak.toml` replaces one of four, on one busy machine with round trips of up to 234 ms. There the boundary's block is about 0.8 s late, presumably for the handshakes.
+
+| Scale | Messages a second | Resting orders | Longest wait for a fill | Fill p99 | Stale fills |
+|---|---|---|---|---|---|
+| 1, with bug 587 | 120,000 | 3.1 million | 1.14 s | 2.08 s | 2.7% |
+| 0.7, with it fixed | 84,000 | 2.2 million | 1.00 s | 1.08 s | None |
+
+At scale 1 the newcomer had its book 17 s after it started. The largest validator grew from 4,760 to 6,372 MiB, and the run took 25 GB, which is why the second is smaller.
+No boundary has been crossed by 60 validators.
