@@ -240,12 +240,15 @@ func (l *Service) targets(chain Chain, need *jumpNeed) (targets, bool) {
 type jumpNeed struct {
 	farBehind uint64
 	following time.Time // when the validator was last not stranded
+
+	top      unit.Height // the highest that is known to be decided
+	topSince time.Time
 }
 
 // targets are the heights that are worth a jump.
 type targets struct {
 	from, to unit.Height // to is the highest that is known to be decided
-	urgent   bool        // the next block cannot be had, so nothing but a jump will do
+	urgent   bool        // the next block cannot be had, or the chain may be waiting for this validator
 }
 
 // allowLone reports whether a ledger is worth a try though only its donors vouch for it.
@@ -259,12 +262,17 @@ func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders 
 	}
 	// The next height is never worth a jump, which would need that block just the same.
 	t = targets{from: head + 2, to: head + unit.Height(behind)}
+	if t.to > n.top {
+		n.top, n.topSince = t.to, now
+	}
 	guardsBook := hasOrders && behind <= n.farBehind && now.Sub(n.following) < strandedWithBook
 	if stranded && !guardsBook {
 		t.urgent = true
 		return t, t.from <= t.to
 	}
 	t.from = max(t.from, head+unit.Height(n.farBehind/2)+1)
+	// If all but a few have lost their disks, no third can offer a ledger, and nothing trades while every block is applied again.
+	t.urgent = !hasOrders && now.Sub(n.topSince) >= haltedAfter
 	return t, behind > n.farBehind
 }
 

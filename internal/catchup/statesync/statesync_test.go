@@ -89,6 +89,24 @@ func TestWhenAJumpIsNeeded(t *testing.T) {
 	}
 }
 
+func TestALoneLedgerIsWorthATryWhileAFarChainStandsStill(t *testing.T) {
+	for name, test := range map[string]struct {
+		grown               uint64
+		hasOrders, isUrgent bool
+	}{
+		"the chain stands still": {isUrgent: true},
+		"the chain goes on":      {grown: 1},
+		"a book would be lost":   {hasOrders: true},
+	} {
+		need, began := jumpNeed{farBehind: 256}, time.Now()
+		need.targets(0, 5000, false, test.hasOrders, began)
+		got, needed := need.targets(100, 4900+test.grown, false, test.hasOrders, began.Add(haltedAfter))
+		if !needed || got.urgent != test.isUrgent {
+			t.Errorf("%s: needed %v, urgent %v", name, needed, got.urgent)
+		}
+	}
+}
+
 // A slowChain has ten blocks that this validator lacks. Some peer has the first of them, but has yet to deliver it.
 type slowChain struct{ Chain }
 
