@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -116,19 +115,16 @@ func TestTheUsualPaceMustReturnAndLast(t *testing.T) {
 func TestALastingLossOfAThirdOfThePaceIsCaught(t *testing.T) {
 	seconds := strings.Repeat("o", 10) + strings.Repeat("oo-", 60)
 	judgeTimelines(t, Recovers, map[string]timelineCase{
-		"two thirds of the pace": {seconds, []record.Fault{faultOfOne(workload.Lie, 10, 20)}, false},
+		"two thirds of the pace": {seconds, []record.Fault{faultOfOne(workload.Crash, 10, 20)}, false},
 		"a machine that is busy for 40 s": {
 			seconds[:100] + strings.Repeat("o", 10) + seconds[110:150] + strings.Repeat("o", 40),
-			[]record.Fault{faultOfOne(workload.Lie, 10, 20)}, true,
+			[]record.Fault{faultOfOne(workload.Crash, 10, 20)}, true,
 		},
 	})
 }
 
 // P47 promises the usual pace 10 s after a lie.
 func TestTwoThirdsOfThePaceSoonAfterALieIsCaught(t *testing.T) {
-	if knownbug.Open(t, 83, "is kept is true") {
-		return
-	}
 	seconds := strings.Repeat("o", 10) + strings.Repeat("oo-", 10)
 	judgeTimelines(t, Recovers, map[string]timelineCase{
 		"two thirds of the pace": {seconds, []record.Fault{faultOfOne(workload.Lie, 10, 20)}, false},

@@ -19,8 +19,9 @@ const (
 	// minPaceWindow holds too few blocks to judge by, before the lies or after them.
 	paceWindow    = 10 * unit.Second
 	minPaceWindow = 4 * unit.Second
-	// paceTolerance is the share of its usual pace that a network must reach. Validators that share a
-	// machine vary a lot, and the turns of a liar that was caught are still being skipped.
+	// afterLieTolerance is the share of its usual pace that a network must reach after a lie, as in the adversary.
+	afterLieTolerance = 0.75
+	// paceTolerance is the share that every later paceWindow must reach. Validators that share a machine vary a lot.
 	paceTolerance = 0.5
 	// A loss that lasts is not such variation. In every lastingWindow, some paceWindow must reach lastingTolerance.
 	lastingWindow    = 60 * unit.Second
@@ -70,7 +71,7 @@ func (c *checker) checkPaceAfterLies(cuts, trading []sighting) {
 		judged = append(judged, after)
 
 		turnsTaken := 1 - float64(absent)/float64(c.validators())
-		required := usual.pace(cuts) * turnsTaken * paceTolerance
+		required := usual.pace(cuts) * turnsTaken * afterLieTolerance
 		c.expect(Recovers, after.pace(trading) >= required, heightAt(cuts, after.from),
 			"%v after a lie, %.1f blocks a second could trade, against %.1f before the faults",
 			recoveryTime.Duration(), after.pace(trading), usual.pace(cuts))
