@@ -58,6 +58,9 @@ type Snapshot struct {
 // already hold and nobody waits for a height to come.
 type Service struct {
 	peering.Node
+	// PeerBook, if set before Seek, is the height of the book that a peer says that it has.
+	PeerBook func(unit.Validator) unit.Height
+
 	shelf  *transfer.Shelf
 	finder *transfer.Finder
 	lone   *loneSeeker
@@ -233,7 +236,12 @@ func (l *Service) targets(chain Chain, need *jumpNeed) (targets, bool) {
 	mayHaveOrders := book.Book.Orders > 0 || book.Restoring
 	// A book is not worth waiting for once every peer has pruned the block that it needs next.
 	hasOrders := mayHaveOrders && !chain.NextBlockIsGone()
-	return need.targets(l.Head.Load().Height, behind, stranded, hasOrders, time.Now())
+	head := l.Head.Load().Height
+	need.hasSpareBook = false
+	for v := 0; l.PeerBook != nil && v < l.Room(); v++ {
+		need.hasSpareBook = need.hasSpareBook || l.PeerBook(unit.Validator(v)) >= head+unit.Height(behind)
+	}
+	return need.targets(head, behind, stranded, hasOrders, time.Now())
 }
 
 // A jumpNeed decides whether a validator should jump.
@@ -241,8 +249,9 @@ type jumpNeed struct {
 	farBehind uint64
 	following time.Time // when the validator was last not stranded
 
-	top      unit.Height // the highest that is known to be decided
-	topSince time.Time
+	top          unit.Height // the highest that is known to be decided
+	topSince     time.Time
+	hasSpareBook bool // a peer says that it has the book of that height, so this validator's is not the last
 }
 
 // targets are the heights that are worth a jump.
@@ -272,7 +281,7 @@ func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders 
 	}
 	t.from = max(t.from, head+unit.Height(n.farBehind/2)+1)
 	// If all but a few have lost their disks, no third can offer a ledger, and nothing trades while every block is applied again.
-	t.urgent = !hasOrders && now.Sub(n.topSince) >= haltedAfter
+	t.urgent = (!hasOrders || n.hasSpareBook) && now.Sub(n.topSince) >= haltedAfter
 	return t, behind > n.farBehind
 }
 

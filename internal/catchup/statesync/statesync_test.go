@@ -91,14 +91,15 @@ func TestWhenAJumpIsNeeded(t *testing.T) {
 
 func TestALoneLedgerIsWorthATryWhileAFarChainStandsStill(t *testing.T) {
 	for name, test := range map[string]struct {
-		grown               uint64
-		hasOrders, isUrgent bool
+		grown                             uint64
+		hasOrders, hasSpareBook, isUrgent bool
 	}{
-		"the chain stands still": {isUrgent: true},
-		"the chain goes on":      {grown: 1},
-		"a book would be lost":   {hasOrders: true},
+		"the chain stands still":      {isUrgent: true},
+		"the chain goes on":           {grown: 1},
+		"the last book would be lost": {hasOrders: true},
+		"a peer has a newer book":     {hasOrders: true, hasSpareBook: true, isUrgent: true},
 	} {
-		need, began := jumpNeed{farBehind: 256}, time.Now()
+		need, began := jumpNeed{farBehind: 256, hasSpareBook: test.hasSpareBook}, time.Now()
 		need.targets(0, 5000, false, test.hasOrders, began)
 		got, needed := need.targets(100, 4900+test.grown, false, test.hasOrders, began.Add(haltedAfter))
 		if !needed || got.urgent != test.isUrgent {
