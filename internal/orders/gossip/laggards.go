@@ -34,6 +34,29 @@ func (g *Gossip) holding(v unit.Validator, runs []lane.Run) (until unit.Time, la
 	return until, lacking >= validators.OneHonest()
 }
 
+// runsAfter leaves a forked lane's run empty, since adverts do not tell branches apart.
+func (g *Gossip) runsAfter(from block.Cut) []lane.Run {
+	runs := make([]lane.Run, len(from))
+	for origin := range unit.Validator(len(runs)) {
+		if !g.store.Forked(origin) {
+			runs[origin] = g.store.RunAfter(origin, from[origin])
+		}
+	}
+	return runs
+}
+
+// aThirdLags reports whether more of those who are heard from lag than there can be liars.
+func (g *Gossip) aThirdLags(from block.Cut) bool {
+	validators, runs := g.seats(), g.runsAfter(from)
+	var lagging int64
+	for v := range unit.Validator(len(validators)) {
+		if _, lags := g.holding(v, runs); lags && g.isHeard(v) {
+			lagging += validators[v].Power
+		}
+	}
+	return lagging >= validators.OneHonest()
+}
+
 // OnlyHeld lowers the credits to what f+2 voters hold. It changes nothing if so many do not lag. Voters says who they are.
 // If it is nil or names too few, all who are heard from count, and f of them are taken to lie.
 //
@@ -43,12 +66,7 @@ func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, l
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	from = from.Resized(len(g.peers))
-	runs := make([]lane.Run, len(from))
-	for origin := range unit.Validator(len(runs)) {
-		if !g.store.Forked(origin) { // Adverts do not tell branches apart, so nothing of a forked lane counts as held.
-			runs[origin] = g.store.RunAfter(origin, from[origin])
-		}
-	}
+	runs := g.runsAfter(from)
 	validators := g.seats()
 	holders, enough := g.possibleHolders(voters)
 	holdsUntil := make([]unit.Time, len(validators))

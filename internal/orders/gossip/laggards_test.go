@@ -103,6 +103,21 @@ func TestAHeldBackLaneIsReadIfMostWitnessesWouldInsistOnIt(t *testing.T) {
 	}
 }
 
+func TestWhileAThirdLagsALaneThatMostAreGettingIsNotHeldBack(t *testing.T) {
+	for lagging, advertised := range map[int][6]int{2: {2, 2, 2, 2, 0, 0}, 3: {2, 2, 2, 0, 0, 0}} {
+		g := holdingTwoEach(t, advertised)
+		head, _ := g.store.Head(1)
+		origin := lanetest.Origin{Self: 1, Key: testkit.ValidatorKey(1), Tip: head}
+		g.store.Add(lane.Checked{Batch: origin.Next(0), Verdict: lane.Sound}, lane.Direct, g.now()+3600*unit.Second)
+		g.peers[0].advert = g.ownAdvert()
+		g.noteWithheld([]unit.Validator{1}, slowPull)
+		cut := g.Choose(make(block.Cut, 7), slices.Repeat(lane.Credits{lane.MaxBlockWork}, 7), lane.MaxBlockWork)
+		if isRead := cut[1] == origin.Tip; isRead != (lagging == 3) {
+			t.Errorf("with %d of 7 lagging, that a batch which has not spread is read is %v", lagging, isRead)
+		}
+	}
+}
+
 // BenchmarkCarefulCutAfterAHalt is what a proposer does before it can ask for witnesses, among 60 validators whose lanes
 // have grown for 85 s. The others wait 350 ms for that and the match.
 func BenchmarkCarefulCutAfterAHalt(b *testing.B) {

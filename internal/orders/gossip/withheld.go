@@ -10,6 +10,7 @@ package gossip
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -23,6 +24,9 @@ const (
 	withheldMemory = 120 * unit.Second
 	// What a validator has held for spreadTime, the others have had time to hear of and to pull, and are about to insist on.
 	spreadTime = lane.LevelTolerance - 250*unit.Millisecond
+	// A careful cut leaves the rest advertsToChase adverts in which to chase what others hold. Otherwise liars could give
+	// each of their lanes to different validators, and leave none that has them all.
+	advertsToChase = 2
 )
 
 // noteWithheld follows the reading of a cut, which took that long, and for which those lanes had to be pulled.
@@ -42,15 +46,25 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 }
 
 // holdBack lowers the credits of the lanes that have spoiled a cut, to what enough witnesses have.
+//
+// The cut reads the other lanes to their ends, and is not level if these are a second older. So it goes by the newest
+// adverts. While a third lags nothing is widely held, and it is enough that most witnesses are getting the lane.
 func (g *Gossip) holdBack(from block.Cut, credits lane.Credits) lane.Credits {
-	return g.limitToSpread(from, credits, func(p *peer) bool { return g.now() < p.withholdsUntil })
+	aThirdLags := sync.OnceValue(func() bool { return g.aThirdLags(from) })
+	distrusts := func(origin unit.Validator) bool {
+		if g.now() >= g.peers[origin].withholdsUntil {
+			return false
+		}
+		return !aThirdLags() || !g.mostHoldMore(origin, from[origin], g.store.RunAfter(origin, from[origin]), 0)
+	}
+	return g.limitToSpread(from, credits, distrusts, 0)
 }
 
 // OnlySpread lowers every lane's credit to what enough witnesses have, so that they need pull nothing for the cut.
 func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.limitToSpread(from, credits, func(*peer) bool { return true })
+	return g.limitToSpread(from, credits, func(unit.Validator) bool { return true }, advertsToChase)
 }
 
 // limitToSpread lowers the credit of each distrusted origin's lane to what is widely held, or has been here for so
@@ -58,7 +72,7 @@ func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
 //
 // No witness insists on a lane that has forked or restarted, once it has the proof. Each such lane may be held by
 // other witnesses than the next, so only one is read, which is drawn by lot.
-func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts func(*peer) bool) lane.Credits {
+func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts func(origin unit.Validator) bool, advertsAgo int) lane.Credits {
 	if g.answersAreSlow() {
 		return credits
 	}
@@ -67,12 +81,12 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 	readsAFork := false
 	for _, i := range rand.Perm(min(len(credits), len(g.peers))) {
 		origin := unit.Validator(i)
-		if !distrusts(&g.peers[origin]) {
+		if !distrusts(origin) {
 			continue
 		}
 		g.store.NoteRestart(origin, from[origin])
 		run := g.store.RunAfter(origin, from[origin])
-		widely, byMost := g.heldWork(origin, run)
+		widely, byMost := g.heldWork(origin, run, advertsAgo)
 		old := run.WorkHeldSince(g.now() - spreadTime)
 		isForked := g.store.ForkedAfter(origin, from[origin])
 		switch {
@@ -149,10 +163,8 @@ func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 // Widely is by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its
 // own batches or is one of the liars.
 //
-// Neither goes by the newest adverts, so that the rest have had time to chase the batches. Otherwise liars could give
-// each of their lanes to different validators, and leave none that has them all.
-func (g *Gossip) heldWork(origin unit.Validator, run lane.Run) (widely, byMost lane.Work) {
-	const recently, longAgo = 2, keptTips - 1 // in adverts
+// Widely goes by what peers named so many adverts ago.
+func (g *Gossip) heldWork(origin unit.Validator, run lane.Run, advertsAgo int) (widely, byMost lane.Work) {
 	validators := g.seats()
 	heldBy := func(power int64, ago int) lane.Work {
 		return reachedBy(power, validators, func(v int) lane.Work {
@@ -164,5 +176,5 @@ func (g *Gossip) heldWork(origin unit.Validator, run lane.Run) (widely, byMost l
 		})
 	}
 	mostFaulty := validators.OneHonest() - 1
-	return heldBy(mostFaulty+validators.OneHonest(), recently), heldBy(validators.Power()/2+1, longAgo)
+	return heldBy(mostFaulty+validators.OneHonest(), advertsAgo), heldBy(validators.Power()/2+1, keptTips-1)
 }
