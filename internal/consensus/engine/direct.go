@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,8 +47,9 @@ type direct struct {
 	uplinkFailed time.Time                 // see noteRound
 
 	// See wish.go.
-	streak   streak
+	need     need
 	withheld withheld
+	handout  handout // see echo.go
 }
 
 // A largeBlock is a proposal of ours that went through relays.
@@ -250,6 +252,7 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 		d.sendThroughRelays(head, parts, spared)
 	}
 	if onlyThroughRelays {
+		d.handOut(at.height, slices.Concat([]p2p.Envelope{head}, parts))
 		return
 	}
 	for _, part := range parts {

@@ -92,11 +92,16 @@ func (d *direct) onSketch(from int, e p2p.Envelope) {
 	}
 	go func() {
 		set := d.completeSketch(from, at, s)
-		if set == nil || d.hasNoUseFor(at, set) {
+		if set == nil {
 			return
 		}
 		head, parts := messagesOf(s.Proposal, set)
-		for _, m := range slices.Insert(parts, 0, head) {
+		messages := slices.Insert(parts, 0, head)
+		defer d.handOut(at.height, messages)
+		if d.hasNoUseFor(at, set) {
+			return
+		}
+		for _, m := range messages {
 			m.Src = e.Src
 			d.Receive(m)
 		}
@@ -122,9 +127,7 @@ func (d *direct) completeSketch(proposer int, at position, s *sketch) (set *type
 	if set == nil {
 		return nil // and the timer runs out, if it has not yet
 	}
-	inTime := late.Stop()
-	if inTime {
-		d.sketchCompleted()
-	}
+	late.Stop()
+	d.sketchCompleted(at)
 	return set
 }

@@ -49,6 +49,42 @@ func TestSketchesAloneCarryABlockThatEveryoneCanRecall(t *testing.T) {
 	w.reach(4, 0, 1, 2, 3)
 }
 
+// remote is a reactor that hears no block part from the block's own proposer.
+type remote struct {
+	p2p.Reactor
+	proposerOf func(height int64) p2p.ID
+}
+
+func (r remote) Receive(e p2p.Envelope) {
+	if part, isPart := e.Message.(*cmtcons.BlockPart); !isPart || e.Src.ID() != r.proposerOf(part.Height) {
+		r.Reactor.Receive(e)
+	}
+}
+
+// Every vote is needed, and nobody gives repair.
+func TestAWitnessHandsTheBlockToANeighbourThatLags(t *testing.T) {
+	tx := make([]byte, 200_000)
+	w := sketchedNetwork(t, tx)
+	w.useRota(1)
+	live := w.rotation()[:3]
+	proposerOf := func(height int64) p2p.ID { return w.configs[0].peerID(w.rotation()[(height-1)%4]) }
+	for _, v := range live {
+		w.configs[v].Monitor = matching{}
+		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return remote{unhelpful{r, new(atomic.Bool)}, proposerOf} }
+		w.configs[v].Recall = func(context.Context, [32]byte) []byte { return tx }
+	}
+	w.configs[live[2]].Recall = func(context.Context, [32]byte) []byte { return nil }
+	connected, connect := context.WithCancel(t.Context())
+	w.apps[live[0]].onPropose = func(int32) { <-connected.Done() }
+	w.start(live...)
+	await(t, "all to be connected", func() bool {
+		isLinked := func(a, b int) bool { return w.engines[live[a]].direct.links[live[b]].connected() != nil }
+		return isLinked(0, 1) && isLinked(1, 0) && isLinked(0, 2) && isLinked(2, 0) && isLinked(1, 2) && isLinked(2, 1)
+	})
+	connect()
+	w.requireFirstRounds(1, live)
+}
+
 // undecided is a reactor that never hears a precommit from a peer.
 type undecided struct{ p2p.Reactor }
 

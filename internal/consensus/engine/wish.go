@@ -21,8 +21,6 @@ const (
 	// sketchPatience is about how much later than a sketch its parts would come through relays.
 	// A validator that needs longer to complete one has missed it.
 	sketchPatience = 100 * time.Millisecond
-	// sketchesToPass is how many sketches in a row a validator must complete in time before it does without parts.
-	sketchesToPass = 16
 	// maxWishBytes has room for a position and a flag.
 	maxWishBytes = 64
 )
@@ -45,21 +43,24 @@ func (w *wish) Read(r *wire.Reader) {
 	w.Round = wire.Int[int64](r)
 }
 
-// A streak is this validator's record with sketches.
-type streak struct {
-	mu        sync.Mutex // held while a wish is sent, so that wishes go out in order
-	completed int        // in time and in a row, up to sketchesToPass
+// A need is whether this validator wishes for parts. It does from missing a sketch until it completes that one or a later.
+type need struct {
+	mu       sync.Mutex // held while a wish is sent, so that wishes go out in order
+	isMet    bool
+	missedAt position
 }
 
-// sketchCompleted notes one that was completed in time.
-func (d *direct) sketchCompleted() {
-	d.streak.mu.Lock()
-	defer d.streak.mu.Unlock()
-	if d.streak.completed == sketchesToPass {
-		return
-	}
-	d.streak.completed++
-	if d.streak.completed == sketchesToPass {
+func (n *need) wishesForParts() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.isMet
+}
+
+func (d *direct) sketchCompleted(at position) {
+	d.need.mu.Lock()
+	defer d.need.mu.Unlock()
+	if !d.need.isMet && !d.need.missedAt.after(at) {
+		d.need.isMet = true
 		d.sendToAll(pack(WishChannel, &wish{Parts: false}))
 	}
 }
@@ -67,23 +68,23 @@ func (d *direct) sketchCompleted() {
 // sketchMissed asks everyone for parts from now on. If it has asked before, it asks only
 // this block's proposer, in case that one did not hear.
 func (d *direct) sketchMissed(proposer int, at position) {
-	d.streak.mu.Lock()
-	defer d.streak.mu.Unlock()
+	d.need.mu.Lock()
+	defer d.need.mu.Unlock()
 	request := pack(WishChannel, &wish{Parts: true, Height: at.height, Round: int64(at.round)})
-	if d.streak.completed == sketchesToPass {
+	if d.need.isMet {
 		d.sendToAll(request)
 	} else {
 		d.links[proposer].send(request)
 	}
-	d.streak.completed = 0
+	d.need.isMet, d.need.missedAt = false, at
 }
 
 // greet starts a new connection's wishes afresh, since the peer may have restarted.
 func (d *direct) greet(l *link) {
 	l.declinesParts.Store(false)
-	d.streak.mu.Lock()
-	defer d.streak.mu.Unlock()
-	if d.streak.completed == sketchesToPass {
+	d.need.mu.Lock()
+	defer d.need.mu.Unlock()
+	if d.need.isMet {
 		l.send(pack(WishChannel, &wish{Parts: false}))
 	}
 }
@@ -122,6 +123,7 @@ func (d *direct) onWish(from int, e p2p.Envelope) {
 		return
 	}
 	d.links[from].declinesParts.Store(!m.Parts)
+	d.supplyNeighbours()
 
 	w := &d.withheld
 	w.mu.Lock()

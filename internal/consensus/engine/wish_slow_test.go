@@ -81,7 +81,7 @@ func TestPartsGoOnlyToThoseWhoCannotCompleteASketch(t *testing.T) {
 		}
 	}
 	w.start(0, 1, 2)
-	const passed, more = 2*sketchesToPass + 4, 12
+	const passed, more = 36, 12
 	w.reach(passed, 0, 1, 2)
 	forgetful.Store(true)
 	from, _ := w.apps[0].Last()

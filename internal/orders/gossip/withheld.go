@@ -41,6 +41,9 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 		return
 	}
 	for _, origin := range pulled {
+		if g.now() >= g.peers[origin].withholdsUntil {
+			g.cfg.Logger.Info("holding a lane back, since a cut had to wait for it", "lane", origin, "waited", took.Duration())
+		}
 		g.peers[origin].withholdsUntil = g.now() + withheldMemory
 	}
 }
