@@ -126,6 +126,15 @@ const SPOILERS = [
     },
   ],
   [
+    230,
+    "a handover that nobody ordered",
+    (r) => {
+      const { answer } = r.questions.findLast((q) => q.method === "ListHandovers" && q.answer);
+      answer.handovers = Array(r.decrees.length + 1).fill(answer.handovers?.[0] ?? {});
+    },
+  ],
+  [231, "a node has another number of handovers", (r) => r.handoverCounts[0].count++],
+  [
     7,
     "an overfill",
     (r) => {

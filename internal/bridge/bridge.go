@@ -2,7 +2,7 @@
 // an EVM chain. docs/operating/bridge.md is its guide.
 //
 // It believes two things only: its own EVM node's finalized state, and what the ledger's blocks prove.
-// Peers give it signatures, which it checks. It keeps nothing on disk. The ledger credits each deposit's
+// Peers give it signatures, which it checks. It saves only handovers. The ledger credits each deposit's
 // number once and the contract pays each payment's number once, so any step is safe to repeat, and a
 // program that starts afresh finds its place in the contract.
 //
@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -34,6 +35,7 @@ const pollsPerTurn = 4
 // A Custodian is all that the program runs on.
 type Custodian struct {
 	Settings
+	Folder  string // that of bridge.toml, which also takes the handovers
 	Genesis *genesis.Genesis
 	Key     ed25519.PrivateKey   // attests deposits
 	HotKey  *signature.WalletKey // signs batches, locks, and pays for gas
@@ -66,12 +68,15 @@ func Run(ctx context.Context, c Custodian) error {
 	p := &program{Custodian: c, metrics: newMetrics()}
 	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, Replace: true}
 	p.inForce.Store(c.Genesis)
-	var err error
-	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators, OwnNode: c.Validators[0]}); err != nil {
+	verifier, err := trust.Resume(c.Genesis, c.Folder, func(err error) { c.Log.Warn(err.Error()) })
+	if err != nil {
+		return err
+	}
+	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators, OwnNode: c.Validators[0], Verifier: verifier}); err != nil {
 		return err
 	}
 	defer p.ledger.Close()
-	if p.ownValidator, err = client.New(client.Config{Genesis: c.Genesis, Endpoints: c.Validators[:1], Verifier: p.ledger.config.Verifier}); err != nil {
+	if p.ownValidator, err = client.New(client.Config{Genesis: c.Genesis, Endpoints: c.Validators[:1], Verifier: verifier}); err != nil {
 		return err
 	}
 	defer p.ownValidator.Close()

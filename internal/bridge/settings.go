@@ -42,6 +42,7 @@ func Load(path string) (c Custodian, err error) {
 	if err != nil {
 		return c, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
+	c.Folder = filepath.Dir(path)
 	c.Listen, c.Admin = ":8090", "127.0.0.1:8091"
 	c.Turn.Duration, c.BatchEvery.Duration = 12*time.Second, time.Minute
 	err = toml.NewDecoder(bytes.NewReader(textfile.Text(text))).DisallowUnknownFields().Decode(&c.Settings)
@@ -60,7 +61,7 @@ func Load(path string) (c Custodian, err error) {
 		if filepath.IsAbs(name) {
 			return name
 		}
-		return filepath.Join(filepath.Dir(path), name)
+		return filepath.Join(c.Folder, name)
 	}
 	var badGenesis, badKey, badHotKey error
 	c.Genesis, badGenesis = config.ReadGenesis(beside(c.GenesisFile))

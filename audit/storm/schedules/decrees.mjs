@@ -32,7 +32,7 @@ export async function enact(n, changes, facts = {}) {
 export const DECREES = {
   // One bout lists a market. The next settles it, and changes the fees of the crowd's markets.
   async decrees(n, r) {
-    const count = n.record.decrees.length;
+    const count = n.record.decrees.filter((d) => !d.seat).length;
     const name = `NEW${Math.floor(count / 2)}`;
     const market = count % 2 ? `--settle ${name}=2` : null;
     const names = n.record.genesis.markets.map((m) => m.name).join(",");

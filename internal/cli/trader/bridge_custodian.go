@@ -26,7 +26,7 @@ func bridgeRunCommand() *cobra.Command {
 	var tethered bool
 	cmd := &cobra.Command{
 		Use: "run FILE", Short: "Run a custodian's program, from its bridge.toml",
-		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt keeps nothing on disk. The log goes to standard error.",
+		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt saves only the changes of validators, beside that file. The log goes to standard error.",
 		Args: usage.Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := bridge.Load(args[0])

@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
@@ -150,6 +151,15 @@ func (s *session) connect(signs bool) (err error) {
 	}
 	s.client, err = client.New(config)
 	return err
+}
+
+// resumeVerifier knows every change of validators that a command has seen on this network.
+func (s *session) resumeVerifier() (*client.Verifier, error) {
+	verifier, err := trust.Resume(s.genesis, Home(), func(err error) { fmt.Fprintln(s.cmd.ErrOrStderr(), "warning:", err) })
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoNetwork, err)
+	}
+	return verifier, nil
 }
 
 func (s *session) loadNetwork() error {

@@ -1,4 +1,5 @@
-package trader
+// Package trust keeps the handovers that a program has proved from one run to the next, so that retired keys cannot fool it at its start.
+package trust
 
 import (
 	"encoding/json"
@@ -10,18 +11,19 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// resumeVerifier gives a Verifier that knows every change of validators that a command has seen
-// on this network, and that saves any more. Retired keys thus cannot fool a later command.
-func (s *session) resumeVerifier() (*client.Verifier, error) {
-	verifier := client.NewVerifier(s.genesis)
+// Resume gives a Verifier that knows the handovers which were saved under a folder, and that saves any more there.
+// It calls warn if it cannot save them, and goes on.
+func Resume(g *genesis.Genesis, folder string, warn func(error)) (*client.Verifier, error) {
+	verifier := client.NewVerifier(g)
 	// The chain id, the founders and their time tell networks apart as well as the genesis's hash, which can take a second.
-	name := unit.Sum(fmt.Appendf(nil, "%s %x %d", s.genesis.ChainID, verifier.Validators(1).Hash, s.genesis.Time.UnixMicro())).String() + ".json"
-	path := filepath.Join(Home(), "handovers", name)
+	name := unit.Sum(fmt.Appendf(nil, "%s %x %d", g.ChainID, verifier.Validators(1).Hash, g.Time.UnixMicro())).String() + ".json"
+	path := filepath.Join(folder, "handovers", name)
 	var saved []handover.Handover
 	text, err := os.ReadFile(path)
 	if err == nil {
@@ -30,12 +32,12 @@ func (s *session) resumeVerifier() (*client.Verifier, error) {
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = verifier.Resume(saved, func(all []handover.Handover) {
 			if err := saveHandovers(path, all); err != nil {
-				fmt.Fprintf(s.cmd.ErrOrStderr(), "The validators have changed, and that could not be saved for the next command: %v\n", err)
+				warn(fmt.Errorf("the validators have changed, and that could not be saved for the next run: %w", err))
 			}
 		})
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %v\nDelete it, and then run a command --via a node that you trust", errNoNetwork, path, err)
+		return nil, fmt.Errorf("%s: %v. Delete it, and start again on a node that you trust", path, err)
 	}
 	return verifier, nil
 }

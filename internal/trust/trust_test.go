@@ -1,0 +1,38 @@
+package trust
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
+)
+
+func TestTheNextRunKnowsWhoHasRetired(t *testing.T) {
+	founder, folder := handovertest.Of(0), t.TempDir()
+	resume := func(chainID string) (*client.Verifier, error) {
+		g := &genesis.Genesis{ChainID: chainID, Validators: genesis.Validators{{Key: founder.Members()[0].Key, Power: 1}}}
+		return Resume(g, folder, func(err error) { t.Error(err) })
+	}
+	first, err := resume("test")
+	require.NoError(t, err)
+	require.NoError(t, first.Learn(founder.HandOver("test", 10, handovertest.Of(1))))
+
+	second, err := resume("test")
+	require.NoError(t, err)
+	require.ErrorIs(t, second.Learn(founder.HandOver("test", 20, handovertest.Of(2))), client.ErrBadProof)
+	rehearsal, err := resume("rehearsal")
+	require.NoError(t, err)
+	require.NoError(t, rehearsal.Learn(founder.HandOver("rehearsal", 20, handovertest.Of(2))))
+
+	files, _ := filepath.Glob(filepath.Join(folder, "handovers", "*"))
+	for _, file := range files {
+		require.NoError(t, os.Truncate(file, 100))
+	}
+	_, err = resume("test")
+	require.ErrorContains(t, err, "Delete it")
+}
