@@ -1,4 +1,5 @@
 // Holds every answer to a question, and all that streams and sockets sent, against the replay in verdict.mjs.
+import { filledAt, sizeAt } from "./checks/amendments.mjs";
 import { lotValue } from "./checks/arithmetic.mjs";
 import { losesData } from "./checks/spells.mjs";
 import { REASONS, decodeFill, decodeStatement, micros } from "./wire.mjs";
@@ -15,6 +16,15 @@ const excerpt = (a, b) => {
   const at = [...a].findIndex((c, i) => c !== b[i]);
   return a.slice(Math.max(0, at - 60), at + 60);
 };
+
+// numbered tells apart the items of a list that have one key, as the fees of two withdrawals in one block do.
+function numbered(keyOf) {
+  const counts = new Map();
+  return (item) => {
+    const key = keyOf(item);
+    return `${key}#${counts.set(key, (counts.get(key) ?? 0) + 1).get(key)}`;
+  };
+}
 
 // A node's history may take so long to open, or to read a block.
 const HISTORY_LAG_MS = 15_000;
@@ -54,8 +64,7 @@ export function answers(j) {
   const NOBODY = { states: [], fills: [], ended: [], payments: [], orders: [] },
     accountOf = (address) => j.accounts.get(bare(address)) ?? NOBODY;
   const stateAt = (address, height) => accountOf(address).states.findLast((s) => s.height <= height);
-  const isOpen = (o, height) => o.since <= height && !(o.end?.height <= height) && !(o.gone <= height),
-    filledAt = (o, height) => o.fills.reduce((sum, f) => sum + (f.height <= height ? f.size : 0n), 0n);
+  const isOpen = (o, height) => o.since <= height && !(o.end?.height <= height) && !(o.gone <= height);
   const lots = (market, size) => micros(size) / micros(markets[market].lot),
     ticks = (market, price) => micros(price) / micros(markets[market].tick);
   const allFills = blocks.flatMap((b) => b.fills),
@@ -66,7 +75,10 @@ export function answers(j) {
       const levels = new Map();
       for (const o of plain)
         if (isOpen(o, height) && !(o.expiry <= height))
-          levels.set(`${o.side}@${o.price}`, (levels.get(`${o.side}@${o.price}`) ?? 0n) + BigInt(o.size) - filledAt(o, height));
+          levels.set(
+            `${o.side}@${o.price}`,
+            (levels.get(`${o.side}@${o.price}`) ?? 0n) + sizeAt(o, height) - filledAt(o, height),
+          );
       depths.set(height, [...levels].map(([key, size]) => `${key}=${size}`).sort());
     }
     return depths.get(height);
@@ -443,8 +455,11 @@ export function answers(j) {
       case "ListTransfers":
         page(
           75,
-          (answer.transfers ?? []).map((t) => `${t.kind}:${t.id}:${micros(t.amount)}@${t.height}`),
-          paymentsOf(query.account, (p) => `${p.action.kind}:${p.action.id}:${p.action.amount}@${p.height}`),
+          (answer.transfers ?? []).map(numbered((t) => `${t.kind}:${t.id}:${micros(t.amount)}@${t.height}`)),
+          paymentsOf(
+            query.account,
+            numbered((p) => `${p.action.kind}:${p.action.id}:${p.action.amount}@${p.height}`),
+          ),
         );
         break;
       case "ListFunding":

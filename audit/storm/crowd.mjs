@@ -28,11 +28,11 @@ export const PLAIN = 0,
   WALLETS = 1,
   WILD = 2,
   PATIENCE_MS = 25_000;
-const between = (low, high) => low + Math.random() * (high - low),
+export const between = (low, high) => low + Math.random() * (high - low),
   chance = (p) => Math.random() < p;
 export const pick = (list) => list[Math.floor(Math.random() * list.length)];
-const now = () => Date.now() * 1000,
-  newName = () => crypto.randomBytes(16).toString("hex");
+export const now = () => Date.now() * 1000;
+const newName = () => crypto.randomBytes(16).toString("hex");
 export const decimal = (n) =>
   `${n < 0n ? "-" : ""}${(n < 0n ? -n : n) / 1_000_000n}.${String((n < 0n ? -n : n) % 1_000_000n).padStart(6, "0")}`.replace(
     /\.?0*$/,
@@ -57,6 +57,8 @@ export function makeCrowd() {
     stoppers: some(2, 5e6, keyFromSeed),
     switches: some(4, 1e6, keyFromSeed),
     lenders: some(1, 1e6, keyFromSeed),
+    desks: some(2, 5e6, keyFromSeed),
+    adopters: some(1, 1e6, keyFromSeed),
     payers: some(3, 1e5, keyFromSeed),
     wallets: some(3, 5e6, walletFromSeed),
     walletPayers: some(2, 1e5, walletFromSeed),
@@ -128,20 +130,24 @@ export class Crowd {
     return r;
   }
 
-  // send signs for `signer.address`, which may be a subaccount or the account of a granted key.
-  send(signer, actions, ids = signer) {
+  send(signer, actions, ids) {
+    const r = this.sign(signer, actions, ids);
+    this.deliver(r, signer.socket);
+    return r;
+  }
+
+  // sign signs for `signer.address`, which may be a subaccount or the account of a granted key.
+  sign(signer, actions, ids = signer) {
     const nonce = Math.max(now(), ids.nonce),
       bytes = envelope(this.chainID, signer, nonce, actions);
     ids.nonce = nonce + actions.length;
     const end = bytes[0] === 1 ? 106 : 126;
-    const r = this.enter(signer.address, nonce, actions, {
+    return this.enter(signer.address, nonce, actions, {
       bytes,
       signer: H(signer.key).subarray(0, 20).toString("hex"),
       fingerprint: H(bytes).subarray(0, 8).toString("hex"),
       mark: bytes.subarray(end - 32, end),
     });
-    this.deliver(r, signer.socket);
-    return r;
   }
 
   post(owner, action, actions, { vault, account = vault ?? owner.address } = {}) {
@@ -196,6 +202,10 @@ export class Crowd {
     if (!r) return;
     r.attempts.push({ node: liar.index, sentAt: Date.now(), doneAt: Date.now(), via: "call" });
     liar.call("Submit", { envelopes: [r.bytes.toString("base64")] }).catch(() => {});
+  }
+
+  every(ms, act) {
+    this.timers.push(setInterval(act, ms));
   }
 
   later(ms, act) {
@@ -674,7 +684,7 @@ export class Crowd {
     const a = this.accounts,
       last = a.wallets.at(-1),
       vault = subaccount(last.address, 0),
-      every = (ms, act) => this.timers.push(setInterval(act, ms));
+      every = this.every.bind(this);
     this.running = this.listening = true;
     this.post(last, { type: "subAccountTransfer", subAccountUser: `0x${vault}`, isDeposit: true, usd: 2e12 }, [
       { kind: "open_subaccount", to: vault, amount: 2_000_000_000_000n },

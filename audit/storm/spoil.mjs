@@ -1,7 +1,7 @@
 // Negative controls for the storm. Each spoils a copy of a record, and the verdict must then break that promise in a new way.
 import v8 from "node:v8";
 import { verdict } from "./verdict.mjs";
-import { field } from "./wire.mjs";
+import { OPTION, field } from "./wire.mjs";
 
 const asked = (r, name, has) =>
   r.questions.find((q) => (q.query.type ?? q.method) === name && q.answer && q.status !== 503 && has(q.answer, q));
@@ -85,7 +85,72 @@ function carryCancel(record) {
   record.bodies.set(height, Buffer.concat([record.bodies.get(height), mark]));
 }
 
+const actionsOf = (r, isWanted) => r.requests.flatMap((x) => x.actions).filter(isWanted);
+
+// resign has a record say that its traders had signed other terms than the network acted on.
+const resign = (isWanted, change) => (r) => actionsOf(r, isWanted).forEach((a) => Object.assign(a, change(a)));
+const ofKind = (kind) => (a) => a.kind === kind;
+const hasOptions = (a) => a.options !== undefined;
+
+function shrinkForerunners(record) {
+  const moved = new Set(actionsOf(record, (a) => a.options & OPTION.onlyWhatIsLeft).map((a) => a.replaces));
+  for (const order of actionsOf(record, (a) => moved.has(a.id))) order.size = 1;
+}
+
+function signByTradingKeys(record) {
+  for (const request of record.requests) if (request.actions.some(hasOptions)) request.signer = "a trading key";
+}
+
+function dropAdoptedStops(record) {
+  const adopted = new Set(actionsOf(record, (a) => a.adoptedFrom).map((a) => a.id));
+  for (const o of [...record.statements.values()].flat(2))
+    if (adopted.has(o.id) && o.status === "expired") Object.assign(o, { status: "dropped", reason: 8 });
+}
+
+const longestFeed = (r) => r.bookFeeds.toSorted((a, b) => b.pages.length - a.pages.length)[0].pages;
+
+function reverseQueues(record) {
+  for (const o of record.bookFeeds.flatMap((leg) => leg.pages).flatMap((page) => page.orders ?? []))
+    o.arrival = `${1e9 - o.arrival}`;
+}
+
+function editExports(record, from, to) {
+  for (const e of record.exports) e.csv = e.csv.replace(from, to);
+}
+
+const DESK_SPOILERS = [
+  [190, "a shrink is overfilled", resign(ofKind("shrink"), (a) => ({ size: a.size >> 1 }))],
+  [191, "a move has more than was left", shrinkForerunners],
+  [192, "a taker trades with its owner", resign(hasOptions, (a) => ({ options: a.options | OPTION.acrossOwner }))],
+  [192, "a maker that should stay is dropped", resign(hasOptions, (a) => ({ options: a.options | OPTION.cancelTaker }))],
+  [192, "a taker is stopped unasked", resign(hasOptions, (a) => ({ options: a.options & OPTION.onlyWhatIsLeft }))],
+  [192, "a trading key removes its owner's order", signByTradingKeys],
+  [193, "a mass quote leaves the old quotes", resign(ofKind("quote"), () => ({ market: 0 }))],
+  [60, "a mass quote ends another market's quotes", resign(ofKind("quote"), () => ({ market: 1 }))],
+  [194, "protection pulls late", resign(ofKind("protect"), (a) => ({ limit: a.limit / 4 }))],
+  [194, "a pause is cut short", resign(ofKind("protect"), () => ({ pause: 20e6 }))],
+  [19, "protection pulls unasked", resign(ofKind("protect"), () => ({ limit: 0 }))],
+  [195, "a switch for quotes fires late", resign(ofKind("quotes_after"), (a) => ({ deadline: a.deadline && a.deadline - 5e5 }))],
+  [19, "a switch for quotes fires unasked", resign(ofKind("quotes_after"), () => ({ deadline: 0 }))],
+  [240, "the feed skips a block", (r) => longestFeed(r).splice(3, 1)],
+  [
+    240,
+    "the feed drops an order",
+    (r) =>
+      longestFeed(r)
+        .find((page) => page.orders?.length)
+        .orders.pop(),
+  ],
+  [240, "the feed ranks orders wrongly", reverseQueues],
+  [242, "a statement has a wrong balance", (r) => editExports(r, /[\d.]+,,,,\n$/, "1,,,,\n")],
+  [242, "a statement misnames a line", (r) => editExports(r, ",withdrawal,", ",transfer,")],
+  [250, "tiers are ignored", (r) => r.decrees.push({ height: 1, changes: "", tiers: [{ volume: "1", maker: "0", taker: "0" }] })],
+  [251, "a withdrawal's fee is ignored", (r) => r.decrees.push({ height: 1, changes: "", withdrawalFee: "3" })],
+  [252, "an adopted stop ends with its first key", dropAdoptedStops],
+];
+
 const SPOILERS = [
+  ...DESK_SPOILERS,
   [
     58,
     "a replacement that filled at once had ended nothing",

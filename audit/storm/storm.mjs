@@ -5,6 +5,7 @@ import path from "node:path";
 import v8 from "node:v8";
 import { Chain } from "./chain.mjs";
 import { Crowd, makeCrowd } from "./crowd.mjs";
+import { Desks } from "./desks.mjs";
 import { Faults, NotReady } from "./faults/faults.mjs";
 import { confessions } from "./faults/liars.mjs";
 import { enterMountNamespace } from "./faults/volume.mjs";
@@ -70,6 +71,8 @@ function newRecord(flags, genesis, nodes, accounts) {
     feeds: [],
     roams: [],
     commands: [],
+    bookFeeds: [],
+    exports: [],
     decrees: [],
     // Faults and lies.
     spells: [],
@@ -91,6 +94,7 @@ async function tradeThroughFaults(flags, faults, crowd, random) {
       abort([`The network did not start: ${error.message}`, ...faults.nodes.flatMap((v) => v.surprises)].join("\n")),
     );
   await crowd.start();
+  new Desks(crowd).start();
   faults.record.loadFrom = Date.now();
   await sleep(3000);
   for (const node of faults.nodes) await faults.backUp([node]);

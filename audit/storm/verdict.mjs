@@ -1,17 +1,22 @@
 // The storm's verdict, as a pure function of its record. The numbers are those of the list of promises.
 import { answers } from "./answers.mjs";
+import { amendments, noteAmendments, sizeAt } from "./checks/amendments.mjs";
 import { floor, lotValue, share } from "./checks/arithmetic.mjs";
+import { bookFeed } from "./checks/book-feed.mjs";
 import { handovers } from "./checks/handovers.mjs";
 import { charters, marketsAt } from "./checks/charters.mjs";
 import { contents } from "./checks/contents.mjs";
 import { effects } from "./checks/effects.mjs";
+import { exported } from "./checks/exports.mjs";
+import { fees, ratesOf, volumes, withdrawalFeeAt } from "./checks/fees.mjs";
 import { funds } from "./checks/funds.mjs";
 import { lies } from "./checks/lies.mjs";
 import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { progress } from "./checks/progress.mjs";
+import { quotes } from "./checks/quotes.mjs";
 import { receipts } from "./checks/receipts.mjs";
 import { spells } from "./checks/spells.mjs";
-import { DEADLINE, ENTRY_EXIT, FOK, IOC, MONEY, POST_ONLY, STOP, isCancel, micros, settledSince } from "./wire.mjs";
+import { DEADLINE, ENTRY_EXIT, FOK, IOC, MONEY, POST_ONLY, REASONS, STOP, isCancel, micros, settledSince } from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"];
 const abs = (n) => (n < 0n ? -n : n);
@@ -48,8 +53,10 @@ export function verdict(record) {
     },
   };
   for (const { promise, rule, detail } of record.notes) fail(promise, rule, detail);
-  for (const step of [spells, chain, replay, contents, effects, receipts, funds, charters, handovers, lies, progress, answers])
-    step(j);
+  // Each of these leaves facts for the steps after it.
+  for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
+  for (const step of [contents, effects, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
+  for (const step of [answers, bookFeed, exported]) step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 
@@ -138,7 +145,10 @@ function replay(j) {
     { markets, rules } = record.genesis;
   j.actions = new Map(
     record.requests.flatMap((r) =>
-      r.actions.map((a) => [`${a.account}:${a.id}`, Object.assign(a, { outcomes: [], fills: [], done: [] })]),
+      r.actions.map((a) => [
+        `${a.account}:${a.id}`,
+        Object.assign(a, { outcomes: [], fills: [], done: [], mayEndBy: new Set() }),
+      ]),
     ),
   );
   j.accounts = new Map();
@@ -177,6 +187,7 @@ function replay(j) {
   const reaches = (sweep, o) =>
     o.id < sweep.id &&
     (sweep.kind === "cancel_all" || (sweep.kind === "cancel_market" ? sweep.market === o.market : sweep.name === o.name));
+  j.reaches = reaches;
   const totalOf = (o) => o.fills.reduce((sum, f) => sum + f.size, 0n),
     open = new Set();
   let floorID = 0,
@@ -284,9 +295,13 @@ function replay(j) {
         touched.add(accountOf(address));
       }
       if (a.kind === "withdrawal") {
+        const fee = withdrawalFeeAt(record, height);
+        accountOf(a.account).balance -= fee;
+        if (fee)
+          accountOf(a.account).payments.push({ height, time, action: { kind: "transfer", id: 0, amount: fee, isFee: true } });
         const mine = (record.withdrawals.get(height) ?? []).filter((w) => w.account === a.account && w.id === a.id);
         check(
-          35,
+          fee ? 251 : 35,
           mine.length === 1 && mine[0].amount === a.amount && mine[0].destination.toLowerCase() === a.destination,
           "receipt",
           () => `${at}: withdrawal ${a.id} has ${mine.length} receipts`,
@@ -312,11 +327,14 @@ function replay(j) {
         !check(17, Boolean(a), "an outcome of nothing that was signed", () => `${at}: ${o.account}:${o.id} ${o.status}`)
       )
         continue;
-      if (o.status === "cancelled") cancelled.add(a);
+      // Protection alone acts between fills. checks/quotes.mjs judges the very fill after which it does.
+      if (o.status === "cancelled" && REASONS[o.reason] !== "protection") cancelled.add(a);
       if (o.status === "done" && ["cancel_all", "cancel_market", "cancel_name"].includes(a.kind)) account.sweeps.push(a);
       if (o.status === "done" && a.kind === "cancel_after" && !(account.deadMan?.id > a.id))
         account.deadMan = { id: a.id, deadline: a.deadline, height };
     }
+
+    noteAmendments(j, height, outcomes);
 
     const before = [...open];
     fills.forEach((fill, sequence) => {
@@ -325,9 +343,9 @@ function replay(j) {
         where = () => `fill ${height}/${sequence}`;
       Object.assign(fill, { height, sequence, time });
       j.figure("fills");
-      for (const [party, side, rate] of [
-        [fill.maker, 1 - fill.takerSide, "maker_fee"],
-        [fill.taker, fill.takerSide, "taker_fee"],
+      for (const [party, side, role] of [
+        [fill.maker, 1 - fill.takerSide, "maker"],
+        [fill.taker, fill.takerSide, "taker"],
       ]) {
         const account = accountOf(party.account),
           o = j.actions.get(`${party.account}:${party.order}`),
@@ -354,7 +372,8 @@ function replay(j) {
           );
         if (!check(6, o?.kind === "place" && o.market === fill.market && o.side === side, "not signed", where)) continue;
         o.fills.push(fill);
-        check(12, party.fee === share(fill.size * value, spec[rate]), "fee", where);
+        const rates = ratesOf(j, party.account, spec, height);
+        check(rates.tier ? 250 : 12, party.fee === share(fill.size * value, rates[role]), "fee", where);
         check(7, totalOf(o) <= o.size && (side ? fill.price >= o.price : fill.price <= o.price), "beyond size or limit", where);
         check(9, (o.expiry >= DEADLINE ? time : height) <= o.expiry, "after expiry", where);
         check(
@@ -433,19 +452,11 @@ function replay(j) {
       check(
         19,
         o.filled === totalOf(a) &&
-          (a.reduceOnly || (o.status === "filled") === (o.filled === BigInt(a.size))) &&
+          (a.reduceOnly || (o.status === "filled") === (o.filled === sizeAt(a, height))) &&
           (a.style !== FOK || [0n, BigInt(a.size)].includes(o.filled)),
         "false total",
         where,
       );
-      if (o.status === "cancelled" && o.reason !== 27)
-        check(
-          60,
-          j.cancelsOf(a).length > 0 ||
-            [...j.actions.values()].some((s) => s.account === a.account && /all|market/.test(s.kind) && reaches(s, a)),
-          "cancelled unasked",
-          where,
-        );
       if (a.trigger && a.armed && !a.link)
         check(
           55,

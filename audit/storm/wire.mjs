@@ -110,7 +110,8 @@ export const STOP = 1,
   ENTRY_EXIT = 2;
 
 export const MONEY = ["transfer", "open_subaccount", "withdrawal", "deposit"];
-export const isCancel = (a) => a.kind.startsWith("cancel") && a.kind !== "cancel_after";
+export const OPTION = { onlyWhatIsLeft: 1, cancelTaker: 2, cancelBoth: 4, acrossOwner: 8 };
+export const isCancel = (a) => ["cancel", "cancel_name", "cancel_market", "cancel_all", "shrink", "quote"].includes(a.kind);
 
 export function encodeAction(a) {
   switch (a.kind) {
@@ -124,6 +125,16 @@ export function encodeAction(a) {
       return uint(5);
     case "cancel_after":
       return cat(uint(6), int(a.deadline));
+    case "shrink":
+      return cat(uint(8), uint(a.order), uint(a.size));
+    case "quote":
+      return cat(uint(9), uint(a.market));
+    case "quotes_after":
+      return cat(uint(10), int(a.deadline));
+    case "protect":
+      return cat(uint(11), int(a.limit), int(a.window), int(a.pause));
+    case "options":
+      return cat(uint(15), uint(a.flags));
     case "deposit":
       return cat(uint(16), uint(a.number), hex(a.to), int(a.amount), uint(1), uint(0), a.attestation);
     case "withdrawal":
@@ -163,13 +174,29 @@ export function encodeAction(a) {
 const signed = (chainID, signer, purpose, ...content) =>
   crypto.sign(null, cat(bytes(Buffer.from(purpose)), bytes(Buffer.from(chainID)), ...content), signer.secret);
 
+// spell gives an action as an envelope has it. A mass quote, of which the storm puts one in an envelope, spells its levels as a ladder.
+function spell(action, _, actions) {
+  if (action.kind !== "quote") return action.isLevel ? NONE : encodeAction(action);
+  const levels = actions.filter((a) => a.isLevel);
+  const steps = levels.map((level, i) => cat(int(level.price - (levels[i - 1]?.price ?? 0)), uint(2 * level.size + level.side)));
+  return cat(encodeAction(action), uint(levels.length), levels.length ? uint(levels[0].expiry) : NONE, ...steps);
+}
+
 // envelope is of form 2 if the signer's `address` is not its key's own.
 export function envelope(chainID, signer, nonce, actions) {
   const encoded = actions.map(encodeAction),
     account = hex(signer.address),
     own = account.equals(addressOf(signer.key));
   const signature = signed(chainID, signer, "halyard/envelope", account, uint(nonce), uint(actions.length), root(encoded));
-  return cat(uint(own ? 1 : 2), signer.key, own ? NONE : account, uint(nonce), uint(actions.length), signature, ...encoded);
+  return cat(
+    uint(own ? 1 : 2),
+    signer.key,
+    own ? NONE : account,
+    uint(nonce),
+    uint(actions.length),
+    signature,
+    ...actions.map(spell),
+  );
 }
 
 export const attest = (chainID, custodian, { number, to, amount }) =>
@@ -403,4 +430,4 @@ export const REASONS =
   block_full order_closed replaced dead_man reserved stale_prices insufficient_funds bad_amount
   bad_leverage bad_deposit too_many_keys book_reset overloaded catching_up not_kept bad_request
   not_triggered match_limit position_closed sibling_filled entry_unfilled exit_refused open_interest_cap
-  withdrawals_paused withdrawal_limit settling cancel_only placements_shed unknown_outcome`.split(/\s+/);
+  withdrawals_paused withdrawal_limit settling cancel_only placements_shed unknown_outcome protection`.split(/\s+/);

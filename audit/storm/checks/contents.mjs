@@ -1,5 +1,5 @@
 // What blocks hold, and what nodes say that they hold, beside the fills themselves.
-import { fields, headerHash, isCancel, provenBlock, trust } from "../wire.mjs";
+import { REASONS, fields, headerHash, isCancel, provenBlock, trust } from "../wire.mjs";
 
 export function contents(j) {
   for (const step of [ledgers, statuses, sessionProofs, onlyFills, reasons]) step(j);
@@ -47,10 +47,12 @@ function sessionProofs({ record, blocks, check }) {
     }
 }
 
+const TRADING = ["place", "options", "protect", "quotes_after"];
+
 // A block's body has the signature of a request to trade if, and only if, one of its orders fills there.
 function onlyFills(j) {
   const { record } = j;
-  const trading = record.requests.filter((r) => r.actions.every((a) => a.kind === "place" || isCancel(a)));
+  const trading = record.requests.filter((r) => r.actions.every((a) => TRADING.includes(a.kind) || isCancel(a)));
   const prefix = (bytes, at) => bytes.readUIntLE(at, 6);
   const byPrefix = new Map(trading.map((r) => [prefix(r.mark, 0), r]));
   for (const { height, fills } of j.blocks) {
@@ -73,9 +75,11 @@ function onlyFills(j) {
 }
 
 // A cancelled order says what ended it: a cancel, a replacement or a dead-man switch that its account had signed.
+// Or it gives a reason that the checks of amendments and quotes have found for it.
 function reasons(j) {
   const [NONE, ORDER_CLOSED, REPLACED, DEAD_MAN] = [0, 25, 26, 27];
   const actions = [...j.actions.values()];
+  const sweeps = actions.filter((a) => a.kind === "cancel_all" || a.kind === "cancel_market");
   const withSwitch = new Set(actions.filter((a) => a.kind === "cancel_after").map((a) => a.account));
   for (const order of actions.filter((a) => a.end?.status === "cancelled")) {
     const possible = [NONE];
@@ -85,11 +89,10 @@ function reasons(j) {
     if (isNamedByWallet && !order.outcomes.some((o) => o.envelope)) possible.push(ORDER_CLOSED);
     if (withSwitch.has(order.account)) possible.push(DEAD_MAN);
     const { reason, height } = order.end;
-    j.check(
-      19,
-      possible.includes(reason),
-      "a false reason for a cancel",
-      () => `order ${order.id} in block ${height}: ${reason}`,
-    );
+    const isByDesk = order.mayEndBy.has(REASONS[reason]);
+    const isSwept = () => sweeps.some((s) => s.account === order.account && j.reaches(s, order));
+    const where = () => `order ${order.id} in block ${height}: ${reason}`;
+    if (reason !== DEAD_MAN) j.check(60, isByDesk || j.cancelsOf(order).length > 0 || isSwept(), "cancelled unasked", where);
+    j.check(19, isByDesk || possible.includes(reason), "a false reason for a cancel", where);
   }
 }

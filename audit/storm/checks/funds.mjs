@@ -1,8 +1,6 @@
 // What may leave an account is what the documents say, and no withdrawal is held back without a cause.
 import { REASONS, micros } from "../wire.mjs";
-
-const largest = (a, b) => (a > b ? a : b);
-const smallest = (a, b) => (a < b ? a : b);
+import { largest, smallest } from "./arithmetic.mjs";
 
 export function funds(j) {
   const answered = (method) => j.record.questions.filter((q) => q.method === method && q.answer);

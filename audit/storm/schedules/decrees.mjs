@@ -29,22 +29,42 @@ export async function enact(n, changes, facts = {}) {
   return Number(beginsAt);
 }
 
+async function strikeAsItBegins(n, r, height) {
+  while (n.chain.newest < height - r.pick([1, 1, 2, 3])) await sleep(10);
+  if (r.chance(0.4)) {
+    await n.kill([...n.validators, ...n.observers]);
+    n.heal();
+  } else await strike(n, r, r.draw(n.validators, n.f), ANY, 1, 6);
+  await n.ready(90_000);
+  await r.rest(3, 6);
+}
+
 export const DECREES = {
   // One bout lists a market. The next settles it, and changes the fees of the crowd's markets.
   async decrees(n, r) {
-    const count = n.record.decrees.filter((d) => !d.seat).length;
+    const count = n.record.decrees.filter((d) => /--list|--settle/.test(d.changes)).length;
     const name = `NEW${Math.floor(count / 2)}`;
     const market = count % 2 ? `--settle ${name}=2` : null;
     const names = n.record.genesis.markets.map((m) => m.name).join(",");
     const fees = `--market ${names} --taker-fee 0.000${r.pick([2, 3, 4, 5])}${count % 10} --maker-fee=${r.pick(["0", "0.0001", "0.00005"])}`;
     const listing = `--list ${name} --tick 0.001 --lot 1 --price 2 --open-interest-cap 1000`;
-    const height = await enact(n, market ? `${market} ${fees}` : listing);
-    while (n.chain.newest < height - r.pick([1, 1, 2, 3])) await sleep(10);
-    if (r.chance(0.4)) {
-      await n.kill([...n.validators, ...n.observers]);
-      n.heal();
-    } else await strike(n, r, r.draw(n.validators, n.f), ANY, 1, 6);
-    await n.ready(90_000);
-    await r.rest(3, 6);
+    await strikeAsItBegins(n, r, await enact(n, market ? `${market} ${fees}` : listing));
+  },
+
+  // Each bout sets a fee on withdrawals, and tiers through which the crowd climbs within seconds.
+  async fees(n, r) {
+    const step = r.pick([5000, 20_000, 60_000]);
+    const tiers = [
+      { volume: `${step}`, maker: "0.00008", taker: r.pick(["0.0003", "0.0009"]) },
+      { volume: `${3 * step}`, maker: "-0.00001", taker: "0.00025" },
+      { volume: `${6 * step}`, maker: "-0.0001", taker: r.pick(["0.000101", "0.0002"]) },
+    ];
+    const withdrawalFee = r.pick(["0.25", "1", "2.000001"]);
+    const words = tiers.map((t) => `${t.volume}:${t.maker}:${t.taker}`);
+    await strikeAsItBegins(
+      n,
+      r,
+      await enact(n, `--fee-tiers ${words} --withdrawal-fee ${withdrawalFee}`, { tiers, withdrawalFee }),
+    );
   },
 };

@@ -1,9 +1,10 @@
-// A schedule in which an operator replaces its validator's keys, on the same machine, and a fault comes as the new seat begins.
+// Schedules in which an operator replaces its validator's keys, on the same machine, and a fault comes as the new seat begins.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
 import { sleep } from "../network.mjs";
 import { enact } from "./decrees.mjs";
+import { ANY, strike } from "./strike.mjs";
 
 // What a home has that belongs to its keys.
 const IDENTITY = ["validator.key", "node.key", "last-signature.json"];
@@ -31,40 +32,54 @@ function route(n, v, name) {
         .slice(0, 3)
         .join("\n")}\n`,
     );
+    execFileSync("sync", [file]); // or a power cut would tear the storm's own edit
   }
 }
 
+// replaceSeat calls `atBoundary` with the other nodes, once the leaver has voted for the last time.
+async function replaceSeat(n, r, atBoundary) {
+  const honest = n.validators.filter((v) => !v.liar);
+  const count = n.record.decrees.filter((d) => d.seat).length;
+  const v = honest[count % honest.length];
+  const leaver = v.seat ?? n.record.genesis.validators[v.index];
+  const { home, seat } = enrol(n, v, `heir-${count}`);
+  const changes = path.join(home, "changes.json");
+  fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: [seat], retire: [leaver.name] } }));
+  route(n, v, seat.name);
+  const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver.key, node: v.index });
+  const operators = path.join(path.dirname(v.home), "operator-keys");
+  fs.renameSync(path.join(home, "operator.key"), path.join(operators, `${path.basename(v.home)}.key`));
+
+  while (n.chain.newest < height - 1) await sleep(10);
+  await n.kill([v], "wipe");
+  execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
+  const config = path.join(v.home, "config.toml");
+  fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
+  execFileSync("sync", [config, ...IDENTITY.map((name) => path.join(v.home, name)), v.home]);
+  await atBoundary(n.nodes.filter((other) => other !== v));
+  n.heal();
+  await n.ready(90_000);
+  await r.rest(2, 4);
+
+  // A founder's disk comes back from before every change.
+  const founders = honest.filter((other) => other !== v && !other.seat);
+  v.seat = seat;
+  fs.rmSync(`${v.home}-old`, { recursive: true, force: true }); // That copy was another validator's.
+  if (founders.length) await n.kill([founders.at(-1)], "old");
+  n.heal();
+  await n.ready(90_000);
+}
+
 export const SEATS = {
-  async seats(n, r) {
-    const honest = n.validators.filter((v) => !v.liar);
-    const count = n.record.decrees.filter((d) => d.seat).length;
-    const v = honest[count % honest.length];
-    const leaver = v.seat ?? n.record.genesis.validators[v.index];
-    const { home, seat } = enrol(n, v, `heir-${count}`);
-    const changes = path.join(home, "changes.json");
-    fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: [seat], retire: [leaver.name] } }));
-    route(n, v, seat.name);
-    const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver.key, node: v.index });
-    const operators = path.join(path.dirname(v.home), "operator-keys");
-    fs.renameSync(path.join(home, "operator.key"), path.join(operators, `${path.basename(v.home)}.key`));
+  seats: (n, r) => replaceSeat(n, r, (others) => r.chance(0.5) && n.kill(others)),
 
-    while (n.chain.newest < height - 1) await sleep(10);
-    await n.kill([v], "wipe");
-    for (const name of IDENTITY) fs.renameSync(path.join(home, name), path.join(v.home, name));
-    const config = path.join(v.home, "config.toml");
-    fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
-    const others = n.nodes.filter((other) => other !== v);
-    if (r.chance(0.5)) await n.kill(others);
-    n.heal();
-    await n.ready(90_000);
-    await r.rest(2, 4);
-
-    // A founder's disk comes back from before every change.
-    const founders = honest.filter((other) => other !== v && !other.seat);
-    v.seat = seat;
-    fs.rmSync(`${v.home}-old`, { recursive: true, force: true }); // That copy was another validator's.
-    if (founders.length) await n.kill([founders.at(-1)], "old");
-    n.heal();
-    await n.ready(90_000);
-  },
+  // The newcomer has no blocks yet, so any of these is more than f faults.
+  boundaries: (n, r) =>
+    replaceSeat(n, r, async (others) => {
+      const validators = others.filter((v) => !v.observer && !v.liar);
+      if (r.chance(0.25)) return n.kill(validators, r.pick(["reboot", "record"]));
+      if (r.chance(0.25)) return n.kill(r.draw(validators, validators.length - 1), "bookless");
+      n.start(n.validators);
+      await strike(n, r, r.draw(validators, n.f), ANY, 1, 8);
+    }),
 };
