@@ -114,7 +114,7 @@ func (s *Sent) Read(r *wire.Reader) {
 	s.Actions = make([]envelope.Action, r.Count(envelope.MaxActions))
 	for i := range s.Actions {
 		a := &s.Actions[i]
-		if a.Read(r); a.Kind == envelope.Cancel {
+		if a.Read(r); a.Kind == envelope.Cancel || a.Kind == envelope.Shrink {
 			a.Target = near(a.Target, s.At)
 		}
 	}

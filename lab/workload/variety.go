@@ -11,6 +11,8 @@ import (
 type Variety struct {
 	// Teams is how many times over each specialty is played. It is 0 unless the file asks.
 	Teams int
+	// Desks is how many more accounts use a market maker's actions.
+	Desks int
 }
 
 // A Specialty is what one of the variety's accounts does.
@@ -29,6 +31,7 @@ const (
 	Saves
 	Gambles
 	Slices
+	RunsDesk
 )
 
 // The variety's accounts repeat their scripts in rounds, and the wild market its prices.
@@ -62,7 +65,10 @@ func (w *Workload) readVariety(t *table, teams int) Variety {
 	if teams != 0 && t.keys != nil {
 		t.keys["teams"] = int64(teams)
 	}
-	v := Variety{Teams: t.integer("teams", 0, between(0, maxTeams))}
+	v := Variety{Teams: t.integer("teams", 0, between(0, maxTeams)), Desks: t.integer("desks", 0, between(0, maxTeams))}
+	if v.Desks > 0 && v.Teams == 0 {
+		t.fail("desks", "needs at least one team, whose market they trade in")
+	}
 	if v.Teams > 0 && w.Duration() < VarietyRound {
 		t.fail("teams", "needs a run of at least %v, or some order types would never be sent", VarietyRound)
 	}
@@ -92,6 +98,9 @@ func (v Variety) specialists() []Account {
 	for range v.Teams {
 		add(Slices, 100_000*USD, false)
 		add(Slices, 100_000*USD, true)
+	}
+	for range v.Desks {
+		add(RunsDesk, 1_000_000*USD, false)
 	}
 	return all
 }

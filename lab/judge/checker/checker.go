@@ -9,8 +9,8 @@
 //
 // The models cover what workloads send, natively or as EIP-712 requests, in amounts that fit
 // 64 bits: orders with triggers, exits and replacements, TWAPs, cancels by ID, deposits, withdrawals,
-// transfers, leverage, isolated margin, keys and decrees. A record in which clients sent anything else
-// is an error, never a pass.
+// transfers, leverage, isolated margin, keys, decrees and a market maker's actions. A record in which
+// clients sent anything else is an error, never a pass.
 package checker
 
 import (
@@ -90,7 +90,7 @@ func open(dir string) (*checker, error) {
 		return nil, err
 	}
 	c := &checker{
-		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
+		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0, hasDesks: run.Workload.Variety.Desks > 0}, network: network, samples: samples,
 		allMarkets: decrees.AllMarkets(run.Workload, run.Genesis), clerk: signature.KeyOf(keyring.Clerk(run.Workload.Seed)).Address(),
 		liar:     make([]bool, run.Workload.Network.Nodes()),
 		traders:  map[unit.Address]*trader{},

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,11 +47,14 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 			fair = b.Header.CancelOnly
 		case r.Reason == refusal.Settling:
 			fair = l.awaited[r.account.address] > 0
+		case r.Reason == refusal.SelfTrade && r.hasOption(envelope.CancelTaker|envelope.CancelBoth) && !r.wasOpen():
+			fair = book == nil || r.account.mayHaveStopped(r.order, b.height)
+			l.Effects[TakerStopped]++
 		case r.Reason == refusal.SelfTrade:
 			// Its owner sent an order that crossed it, or was being liquidated into it.
 			fair = l.overdue[r.account.address] > 0 || slices.ContainsFunc(own, func(taker report) bool {
 				crosses := taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
-				return crosses && !taker.isTWAP()
+				return crosses && !taker.isTWAP() && !taker.hasOption(envelope.CancelTaker)
 			})
 			hasStalePosition := l.staleValue(l.account(r.account.address)) > 0
 			metInSilence := l.sliceMayHaveMet(b, r, floor) || m.waitingTriggerMayHaveMet(r, floor, hasStalePosition)
@@ -65,6 +69,14 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 			l.broke(FairDrops, b.height, "%v was dropped for %v, which is not so", r.order, r.Reason)
 		}
 	}
+}
+
+// mayHaveStopped reports whether an order of the taker's own account was within its price at some point of this block.
+func (t *trader) mayHaveStopped(taker *order, h unit.Height) bool {
+	return slices.ContainsFunc(t.orders, func(o filed) bool {
+		restedNow := o.rested != 0 && (o.ended == h || o.ended == 0 && !taker.hasOption(envelope.CancelBoth))
+		return restedNow && o.market == taker.market && o.side != taker.side && taker.side.Accepts(taker.price, o.price)
+	})
 }
 
 // restingWith lists o and, if it may rest, the orders that must be able to fill together with it:

@@ -33,6 +33,15 @@ const (
 	WithdrawalPaid
 	CashNegative
 	SliceFilled
+
+	// The rest are those of desks.
+	ShrunkFilled
+	ShrunkAway
+	CutMoveFilled
+	QuoteReplaced
+	QuotePulled
+	QuoteSwitchedOff
+	TakerStopped
 	effectCount
 )
 
@@ -62,9 +71,24 @@ var effects = [effectCount]struct {
 	DustStripped:          {"accounts_stripped_as_dust", true},
 	WithdrawalPaid:        {"withdrawals_paid", true},
 	CashNegative:          {"samples_with_negative_cash", false},
+	ShrunkFilled:          {"fills_of_shrunk_orders", true},
+	ShrunkAway:            {"orders_shrunk_away", false},
+	CutMoveFilled:         {"fills_of_what_a_move_had_left", true},
+	QuoteReplaced:         {"quotes_ended_by_a_mass_quote", true},
+	QuotePulled:           {"quotes_pulled_by_protection", true},
+	QuoteSwitchedOff:      {"quotes_ended_by_their_switch", true},
+	TakerStopped:          {"takers_stopped_at_own_orders", true},
 }
 
 func (e Effect) String() string { return effects[e].name }
+
+// counts are those of the effects that the workload is meant to have.
+func (v *Verdict) counts() []int {
+	if v.hasDesks {
+		return v.Effects[:]
+	}
+	return v.Effects[:ShrunkFilled]
+}
 
 // Variety is the count of each effect by its name, or nil if the workload has no variety.
 func (v *Verdict) Variety() map[string]int {
@@ -72,7 +96,7 @@ func (v *Verdict) Variety() map[string]int {
 		return nil
 	}
 	counts := map[string]int{}
-	for e, count := range v.Effects {
+	for e, count := range v.counts() {
 		counts[Effect(e).String()] = count
 	}
 	return counts
@@ -81,7 +105,7 @@ func (v *Verdict) Variety() map[string]int {
 // Unexercised is an error if the workload has variety, and some of it never took effect.
 func (v *Verdict) Unexercised() error {
 	var missing []string
-	for e, count := range v.Effects {
+	for e, count := range v.counts() {
 		if v.hasVariety && effects[e].required && count == 0 {
 			missing = append(missing, Effect(e).String())
 		}
@@ -97,7 +121,7 @@ func (v *Verdict) describeEffects(b *strings.Builder) {
 		return
 	}
 	b.WriteString("\nvariety:\n")
-	for e, count := range v.Effects {
+	for e, count := range v.counts() {
 		fmt.Fprintf(b, "  %-31s %7d\n", Effect(e), count)
 	}
 }

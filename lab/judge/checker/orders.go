@@ -20,6 +20,7 @@ type orders struct {
 	previous unit.Height // of the last block that was not empty
 	before   unit.Time   // that block's time
 	root     unit.Hash   // the ledger's, after that block
+	desks    []*trader   // that have had an outcome since the last reset
 	loose
 }
 
@@ -78,6 +79,9 @@ func (s *orders) apply(b *contents) {
 	s.read(b.statements)
 	for i := range b.fills {
 		s.fill(i, &b.fills[i])
+		if i+1 == len(b.fills) || !haveOneTaker(&b.fills[i], &b.fills[i+1]) {
+			s.pullTripped()
+		}
 	}
 	inParts(func(part int) { s.readings[part].checkAgainstFills() })
 	for i := range s.readings {
@@ -86,13 +90,18 @@ func (s *orders) apply(b *contents) {
 	}
 	if s.book != nil {
 		s.checkTraded()
+		s.checkDesks()
 		s.checkBook(b.Header.Book.Orders)
 	}
 	s.previous, s.before, s.root = b.height, b.Header.Time, b.Header.Ledger
 }
 
+func haveOneTaker(a, b *block.Fill) bool {
+	return a.Taker.Account == b.Taker.Account && a.Taker.Order == b.Taker.Order && a.Market == b.Market
+}
+
 func (s *orders) reset(floor unit.ID) {
-	s.book, s.open, s.floor = newBook(), 0, floor
+	s.book, s.open, s.floor, s.desks = newBook(), 0, floor, nil
 	for _, t := range s.traders {
 		for _, o := range t.orders {
 			o.level = nil
@@ -107,7 +116,11 @@ func (s *orders) read(statements []block.Statement) {
 	for i := range statements {
 		owners[i] = s.trader(statements[i].Account)
 		byPart[owners[i].part] = append(byPart[owners[i].part], i)
+		if owners[i].desk != nil {
+			s.readDesk(owners[i], &statements[i])
+		}
 	}
+	s.fireSwitches()
 	inParts(func(part int) {
 		s.readings[part].block = s
 		for _, i := range byPart[part] {
@@ -132,7 +145,8 @@ func (s *reading) readStatement(t *trader, statement *block.Statement) {
 			if outcome.Reason == refusal.OrderClosed {
 				s.commitCancel(t.order(c[0].target))
 			}
-		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID) || t.address == s.block.clerk) {
+		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID) || t.sentDeskAction(outcome.ID) ||
+			t.address == s.block.clerk) {
 			s.broke(Outcomes, s.block.height, "%v never sent the action of outcome %+v, or it ended long ago", t.address, outcome)
 		}
 	}
@@ -163,7 +177,7 @@ func (s *reading) commitCancel(o *order) {
 }
 
 func (s *reading) readOutcome(t *trader, o *order, outcome block.Outcome) {
-	if problem := s.block.objection(o, outcome); s.fails(Outcomes, problem == "") {
+	if problem := s.block.objection(t, o, outcome); s.fails(Outcomes, problem == "") {
 		s.broke(Outcomes, s.block.height, "%v of %v is %v, but %s", o, t.address, outcome.Status, problem)
 	}
 	if o.ended != 0 {
@@ -193,14 +207,17 @@ func (s *reading) readOutcome(t *trader, o *order, outcome block.Outcome) {
 		if o.end != block.Filled {
 			s.leaving[part] = append(s.leaving[part], o)
 		}
-		if o.end == block.Cancelled {
+		if actsBetweenFills := outcome.Reason == refusal.Protection; o.end == block.Cancelled && !actsBetweenFills {
 			s.commitCancel(o)
 		}
 	}
 }
 
 // objection says why o cannot have this outcome now, if it cannot.
-func (s *orders) objection(o *order, outcome block.Outcome) string {
+func (s *orders) objection(t *trader, o *order, outcome block.Outcome) string {
+	// checkDesks judges a protection once the fills are known. While outcomes are lost, so is what a desk has ended.
+	mayBeByDesk := t.desk != nil && (outcome.Reason == refusal.Protection || s.book == nil || t.desk.hasEnded(o, outcome.Reason))
+	needsCancel := outcome.Status == block.Cancelled && !mayBeByDesk
 	switch status := outcome.Status; {
 	case o.ended != 0:
 		return fmt.Sprintf("it was %v at height %d", o.end, o.ended)
@@ -215,9 +232,9 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "it is from before a reset, or after its cancel"
 	case !status.IsOpen() && !status.Ends():
 		return "that is no outcome of an order"
-	case status == block.Cancelled && o.cancelSent == 0:
+	case needsCancel && o.cancelSent == 0:
 		return "its owner sent no cancel"
-	case status == block.Cancelled && s.seen != 0 && o.cancelSent > s.seen:
+	case needsCancel && s.seen != 0 && o.cancelSent > s.seen:
 		return "its owner sent no cancel until after the block had committed"
 	case status == block.Resting && o.lapsed(s.time):
 		return "it arrived after its expiresAfter"
@@ -245,6 +262,9 @@ func (s *orders) fill(sequence int, f *block.Fill) {
 	maker := s.fillSide(sequence, f, f.Maker, f.TakerSide.Opposite())
 	if maker == nil || s.book == nil {
 		return
+	}
+	if d := s.trader(f.Maker.Account).desk; d != nil {
+		s.fillDesk(sequence, f, d, maker)
 	}
 	if ahead := s.book.meet(maker); s.fails(Priority, ahead == nil) {
 		s.broke(Priority, s.height, "fill %d took %v, passing over %v", sequence, maker, ahead)

@@ -18,6 +18,10 @@ type terms struct {
 	replaces     unit.ID
 	signer       unit.Address // of the trading key or API wallet that signed, or zero
 	byWallet     bool
+	options      envelope.Options
+
+	cut          unit.Lots // what shrinks or a move have taken from its signed size
+	isShrunkAway bool      // a shrink has left too little of it to rest
 
 	replaced *order   // the order that it replaces, unless that had ended long before
 	bracket  *bracket // if it is in one

@@ -22,6 +22,7 @@ type trader struct {
 	orders    []filed               // by rising ID, less those that are forgotten
 	cancels   []cancel              // the same
 	transfers map[unit.ID]*transfer // every account action
+	desk      *desk                 // nil unless it has sent a market maker's action
 
 	// oldCancels has the IDs of cancels up to some time, and so of all that are forgotten.
 	// A copy of one may get an outcome however late it comes.
@@ -94,6 +95,7 @@ func (o *order) signed() envelope.Order {
 	if t := o.terms; t != nil {
 		signed.Trigger = t.trigger
 		signed.TriggerPrice = t.triggerPrice
+		signed.Size += t.cut
 		signed.Link = t.link
 		signed.Replaces = t.replaces
 	}
@@ -169,11 +171,15 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 			price: a.Order.Price, size: a.Order.Size, expiry: a.Order.Expiry,
 		}
 		t.orders = append(t.orders, filed{o.id, o})
-		if o.signed() != a.Order || key != (unit.Address{}) || o.reduceOnly && o.timeInForce.Rests() {
+		var options envelope.Options
+		if i > 0 && e.Actions[i-1].Kind == envelope.WithOptions {
+			options = e.Actions[i-1].Options
+		}
+		if o.signed() != a.Order || options != 0 || key != (unit.Address{}) || o.reduceOnly && o.timeInForce.Rests() {
 			o.terms = &terms{
 				trigger: a.Order.Trigger, triggerPrice: a.Order.TriggerPrice, link: a.Order.Link,
-				replaces: a.Order.Replaces,
-				signer:   key, byWallet: e.Wallet,
+				replaces: a.Order.Replaces, options: options,
+				signer: key, byWallet: e.Wallet,
 			}
 			t.link(o)
 			t.noteCancelSent(a.Order.Replaces, e)
@@ -188,6 +194,9 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 		t.addCancel(cancel{id: e.ID(i), target: a.Target})
 		t.noteCancelSent(a.Target, e)
 		return e.ExpiresAfter == 0
+	case envelope.Shrink, envelope.Quote, envelope.Protect, envelope.CancelQuotesAfter, envelope.WithOptions:
+		t.fileDeskAction(e.ID(i), *a)
+		return true
 	case envelope.Deposit, envelope.Withdraw, envelope.Transfer,
 		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin:
 		t.transfers[e.ID(i)] = &transfer{action: a.Append(nil), signer: cmp.Or(key, t.address)}

@@ -110,7 +110,7 @@ type Verdict struct {
 	Measures []string         // figures behind the findings, in words
 	Notes    []string         // what could not be checked, and why
 
-	hasVariety bool
+	hasVariety, hasDesks bool
 }
 
 // Violations counts those of every promise.

@@ -28,6 +28,7 @@ var scripts = map[workload.Specialty]func(*round){
 	workload.Saves:           save,
 	workload.Gambles:         gamble,
 	workload.Slices:          runTWAPs,
+	workload.RunsDesk:        runDesk,
 }
 
 // quietDiscount is how far below the index the quiet market's bid is, in percent. Its ask is at the index.

@@ -1,7 +1,7 @@
 // Package variety scripts the accounts that a workload's [variety] table adds. Between them they
 // use every order type and account action that the flow does not: triggers, exits, TWAPs, replacements,
 // isolated margin, trading keys and API wallets. One spends the shared allowance, and one trades
-// itself down to dust.
+// itself down to dust. Desks use a market maker's actions.
 //
 // Like the flow, a script never learns an outcome. Under faults some of its requests are lost or
 // late, and the rest then name orders, keys and positions that do not exist. That is part of the test.
@@ -31,9 +31,11 @@ type Step struct {
 // An item is one action of a step. It lacks what depends on when the step is sent.
 type item struct {
 	action envelope.Action
-	life   time.Duration // of an order or a grant
-	target *item         // the order that it cancels or replaces
+	life   time.Duration // of an order, a grant or a switch
+	target *item         // the order that it cancels, shrinks or replaces
 	id     unit.ID       // once it has been sent
+
+	hasDeadline bool // the order expires at a time, and not at a height
 }
 
 // Actions are the step's, if it is sent when the clock shows now. expiry gives the height at which
@@ -41,18 +43,23 @@ type item struct {
 func (s *Step) Actions(now unit.Time, expiry func(life time.Duration) unit.Height) []envelope.Action {
 	actions := make([]envelope.Action, len(s.items))
 	for i, it := range s.items {
-		a := it.action
+		a, end := it.action, now+unit.Time(it.life.Microseconds())
 		switch a.Kind {
 		case envelope.Place:
 			a.Order.Expiry = expiry(it.life)
+			if it.hasDeadline {
+				a.Order.Expiry = unit.Height(end)
+			}
 			if it.target != nil {
 				a.Order.Replaces = it.target.id
 			}
-		case envelope.Cancel:
+		case envelope.CancelQuotesAfter:
+			a.Deadline = end
+		case envelope.Cancel, envelope.Shrink:
 			a.Target = it.target.id
 		case envelope.GrantKey:
 			if it.life > 0 {
-				a.Account.Until = now + unit.Time(it.life.Microseconds())
+				a.Account.Until = end
 			}
 		}
 		actions[i] = a
