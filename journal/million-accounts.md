@@ -51,8 +51,34 @@ A checkpoint fell only in the smaller runs, and was 0.03 to 0.09 of their cores.
 `big-crash.toml` itself ran on one validator. All 200,000 outcomes a second then come down one stream, which fell over 2 s behind. Clients failed over in a loop, and the lab was 25 s late, so that run says nothing of latency.
 A quarter of its flow on four validators is [bug 445](bug-445-mass-bankruptcy-stops-trading.md).
 
+## One rule for all deadlines
+
+Expired keys and switches for quotes first had rules of their own, by which none was left to lapse. They now lapse as the dead-man switch does, in one queue and one room, which deleted three functions.
+
+Firing a deadline whenever its account is taken up would have been simpler still. But the forecast takes accounts up only for speed, so that would have let it change a result.
+
+A lapsed key hid the next one: the book watches only an account's earliest key, so the orders of a second that expired meanwhile would have been shown. A second deadline now stands in while the first waits.
+
+## What a mass liquidation adds to a match
+
+A profile from ten validators on separate machines put over half of a crash's match in liquidation. `BenchmarkBigCrash` repeats those blocks. These are single runs on eight cores of a busy machine, in ms,
+so each row compares the one phase of the same blocks that its change touches. Every block's counts of fills stayed the same.
+
+| Change | Phase | Before | After |
+|---|---|---|---|
+| The shadow uses the matcher's plan | The end of the block that plans 65,000 fills | 662 | 166 |
+| The shadow deleverages while the matcher does, from one ranking | The end of a block with 16,384 forced fills | 147 to 303 | 81 to 194 |
+| A full list remembers how much the pools that it left out can bear, so the survey is not waited for | The opening, with 60,000 pools due | 63 to 117 | 18 to 28 |
+| The planner keeps the accounts that it has, and a plan's parties are read side by side | The opening of that first block | 786 | 410 |
+| The ranking is made beside the trading | Liquidating, with 16,384 forced fills | 145 to 333 | 100 to 297 |
+
+The last is within the noise. The slowest block fell from 1.73 s to 0.95.
+Writing a plan to the ledger in runs, and not fill by fill, was guessed to save a third of a planning block. The profile gave it 60 ms in three plans, so it was not built.
+
+The gap of 15% takes 175,000 fills, and not the 70,000 that were guessed, because a minute's trading leaves many winners with tiny positions. Its plan takes three blocks, of which two have no trades.
+Planning it in one would make that block half as long again as the slowest, and was left alone.
+
 ## Not done
 
-- Keys that expire still have their accounts taken up in one block, and their waiting reviews in each later one.
 - The history index values every account in one batch, at its first block, after a jump, and every 30 ms for each account.
 - A block that deleverages ranks all the opposite positions of its markets anew.

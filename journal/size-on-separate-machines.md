@@ -9,3 +9,33 @@ It held 228 nodes of [the observers' tree](observer-tree.md), and cannot hold 1,
 2. Do 60 validators of 8 cores and 16 GiB sustain `big-venue.toml` and `big-crash.toml`?
 3. Do 150 validators of 4 cores carry the peak, also with 49 down?
 4. How late is the farthest of 850 observers behind 150 validators?
+
+## What a validator sends
+
+Each kind of message was read for how it grows with the number of validators, n.
+
+| Message | Bytes a second from one validator |
+|---|---|
+| Its lane's batches | Its share of the flow, to n peers. The seal interval grows with n, so their number is capped |
+| Adverts | At most 200 a second, of n entries each, up to 201 validators. Beyond that each peer gets one a second, which is square |
+| Votes, bulletins, anchors' signatures and questions about the height | A fixed size, to n peers |
+| A cut's request, and a block's sketch with its commit | n entries to n peers, but in one turn of n. The mean is linear. The burst is square: by arithmetic 3 MB at 150 |
+
+Under a light load, the busiest of 150 sent 2.7 MB/s in all. Sending a cut as numbers, with its hashes only on request, would save a quarter of that burst, and was not built.
+
+## Ten validators
+
+`big-crash.toml` ran whole on ten validators of 8 cores, with [bug 445](bug-445-mass-bankruptcy-stops-trading.md) fixed and before [the match was made faster](million-accounts.md#what-a-mass-liquidation-adds-to-a-match).
+The lab was at most 50 ms late, and judged 1.5 million fills in under a minute. No promise was broken, and the longest wait for a fill was 5.1 s.
+But the falls were not sustained: 65% of the messages were accepted, and 40% with faults. A match took 0.9 s, and a pool was due for up to 42.5 s.
+
+## A thousand nodes
+
+25 machines of 8 cores, five in each region, each ran 6 validators and 34 observers of the crowd. With ten hubs that is 1,010 nodes.
+
+**The first run got no further than its preload.** The Go client refused every header after the first as too large. A header carries the rota, and a limit that had been tightened that same hour left no room for that of 150.
+The test of sizes compared two constants, and now calls the client's own code.
+
+In the second, all 850 served within 19 s of the last one's start, in up to nine tiers. The latest block reached the farthest in 547 ms, and in 567 ms after 100 were killed. None ceased to serve, and no promise was broken.
+Starting 850 processes within two seconds took all the cores of the validators' machines, and no client got a fill for 8.8 s. That was before the measured time.
+Some observers had no parent in their last sample. All were on machines that finished a second or two after others, which had by then killed or stopped their own.
