@@ -49,3 +49,6 @@ What remains is the planning: a plan of over 65,536 fills can take blocks in whi
 
 The model and the thief had never met a settlement of several blocks. Both now play with a share of one to three fills.
 The model learned the new rules, and one old one: no period of the volatility margin begins meanwhile. The referee measured a winner's gain from the last state with no pool below zero, which an advance brings about too early.
+
+A longer search, of 240 games and 120 worlds, found one fault in the ledger: a report above a market's highest price counted as a drift. Its other objections were the referee's, which judged each block alone.
+A pool can be paid in one block and haircut in the next, and the margin of an isolated position that an earlier block closed can hide a deficit that a later one pays.

@@ -84,7 +84,7 @@ func (d *Draft) noteParties() {
 func (d *Draft) markDrifted() {
 	for i, reported := range d.reportedPrices() {
 		if m := &d.markets[i]; !m.spec.IsSettled() {
-			drift := max(reported-m.index, m.index-reported)
+			drift := max(min(reported, m.maxPrice)-m.index, m.index-reported)
 			m.stale = m.stale || reported == 0 || drift > m.shareOfIndex(m.spec.MaintenanceMargin)
 			m.notePeaks(d.time) // A stop that is armed meanwhile may fire at that index.
 		}

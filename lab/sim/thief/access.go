@@ -32,6 +32,13 @@ type stop struct {
 	account unit.Address
 }
 
+func (s stop) isReachedBy(index unit.Ticks) bool {
+	if s.Order.TriggersOnRise() {
+		return index >= s.Order.TriggerPrice
+	}
+	return index <= s.Order.TriggerPrice
+}
+
 func (r *referee) armedStops() []stop {
 	var stops []stop
 	for _, holder := range r.honest.holders {
@@ -56,12 +63,17 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 	reopening := result.Header.Time < r.reopened+reopeningTime
 	wereDue := r.dueSince
 	r.dueSince = map[block.Party]unit.Time{}
+	if !result.Header.CancelOnly {
+		// A stop can be due in the block that arms it. One in a bracket may have been armed after the triggers' turn.
+		for _, s := range r.armedStops() {
+			if name := (block.Party{Account: s.account, Order: s.ID}); s.Bracket == 0 && s.isReachedBy(result.State.Price(s.Order.Market)) {
+				r.dueSince[name] = cmp.Or(wereDue[name], result.Header.Time)
+			}
+		}
+	}
 	for _, s := range stops {
 		index := result.State.Price(s.Order.Market)
-		reached := index <= s.Order.TriggerPrice
-		if s.Order.TriggersOnRise() {
-			reached = index >= s.Order.TriggerPrice
-		}
+		reached := s.isReachedBy(index)
 		held := reopening
 		if reached && !s.Order.IsTWAP() && !result.Header.CancelOnly {
 			name := block.Party{Account: s.account, Order: s.ID}
@@ -109,9 +121,30 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			r.report.Seen["stop that waits after its account's share"]++
 			continue
 		}
+		if !told && result.State.Funds().Settling {
+			r.report.Seen["stop that waits for a settlement"]++
+			r.supposedParties[s.account] = true
+			continue
+		}
 		if !told || outcome.Reason == refusal.BlockFull || outcome.Reason == refusal.MatchLimit {
 			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)
 		}
+	}
+}
+
+// checkSupposedParties requires that only its parties' stops have waited for a settlement.
+func (r *referee) checkSupposedParties(result *match.Result) {
+	for _, f := range result.Fills {
+		if f.Kind == block.Deleverage {
+			delete(r.supposedParties, f.Maker.Account)
+			delete(r.supposedParties, f.Taker.Account)
+		}
+	}
+	if result.State.Funds().Settling {
+		return
+	}
+	for account := range r.supposedParties {
+		r.breach(StopsFire, "the stop of %v waited for a settlement that had nothing to do with it", account)
 	}
 }
 

@@ -112,8 +112,10 @@ func (r *referee) checkHaircuts(b *blockAccounts) {
 // checkPaymentsToPools requires that a forced close pays a pool its deficit and nothing more. So a pool that
 // is paid anything must be left with no equity, whether it was bankrupt at the index or became so by a haircut.
 func (r *referee) checkPaymentsToPools(b *blockAccounts) {
-	equity := maps.Clone(b.opening)
-	kept := map[pool]unit.Micros{} // by each pool that was paid, after its last payment and all its haircuts
+	if !r.state.Funds().Settling {
+		r.plannedEquity, r.kept = maps.Clone(b.opening), map[pool]unit.Micros{}
+	}
+	equity, kept := r.plannedEquity, r.kept
 	for _, l := range b.legs {
 		forced := l.Kind == block.Deleverage || l.Kind == block.Liquidation && !l.isMaker
 		if !forced {
@@ -127,6 +129,9 @@ func (r *referee) checkPaymentsToPools(b *blockAccounts) {
 		case wasPaid && l.isMaker:
 			kept[l.pool] -= l.fee
 		}
+	}
+	if b.State.Funds().Settling {
+		return // Haircuts may be yet to come.
 	}
 	for paid, surplus := range kept {
 		if surplus > 0 {
@@ -170,7 +175,11 @@ func (r *referee) checkGangsGain(b *blockAccounts) {
 			taken -= l.bargain + l.rebate
 		}
 	}
-	if bound := deficit(b.opening, r.inGang); taken > bound {
+	bound := deficit(b.opening, r.inGang)
+	if r.state.Funds().Settling {
+		bound = max(bound, deficit(r.plannedEquity, r.inGang))
+	}
+	if taken > bound {
 		r.breach(GangGainsNothing, "the gang took $%v, where its bankruptcies allow $%v", taken, bound)
 	}
 }

@@ -43,6 +43,12 @@ type referee struct {
 	views map[unit.Address]ledger.AccountView // as the last block left them
 	// lastSolvent is the newest state in which no pool was bankrupt, or owed an advance.
 	lastSolvent *ledger.State
+	// plannedEquity is each pool's as the present settlement counts it: without the margin that closed isolated positions have returned.
+	plannedEquity map[pool]unit.Micros
+	// kept is what each pool that the present settlement has paid holds, after its last payment and all its haircuts.
+	kept map[pool]unit.Micros
+	// supposedParties have had a stop wait for that settlement, which must therefore go on to close a position of theirs.
+	supposedParties map[unit.Address]bool
 	// indexes are those of the blocks that may still count toward a volatility margin.
 	indexes []pastIndexes
 	// reopened is the time of the last ordinary block that followed a cancel-only one, or a gap of over reopeningGap.
@@ -62,7 +68,8 @@ type referee struct {
 func newReferee(g *game) *referee {
 	return &referee{
 		game: g, prober: g.open("prober", 100_000_000_000*unit.USD),
-		testedAccounts: map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
+		supposedParties: map[unit.Address]bool{},
+		testedAccounts:  map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
 	}
 }
 
@@ -93,13 +100,14 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkCrossPools(b)
 	r.checkWithdrawals(b)
 	r.checkHaircuts(b)
+	r.checkGangsGain(b)
 	r.checkPaymentsToPools(b)
 	r.checkStaleMarkets(b)
 	r.checkAddedRisk(b)
 	r.checkGifts(b)
-	r.checkGangsGain(b)
 	r.checkBounds(b)
 	r.checkCancelOnly(result)
+	r.checkSupposedParties(result)
 	r.checkStops(e.stops, result)
 	r.checkUrgentActions(e.urgent, result)
 

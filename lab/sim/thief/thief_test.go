@@ -142,6 +142,10 @@ func TestGamesInWhichSettlementsTakeSeveralBlocks(t *testing.T) {
 	if seen := playGames(t, firstSeedWithSlowSettlements, 8); seen["trade while settling"] == 0 {
 		t.Error("no game had a trade while the exchange was settling")
 	}
+	// In the second of these, a pool is paid in one block and haircut in a later one.
+	if seen := playGames(t, firstSeedWithSlowSettlements+122, 2); seen["stop that waits for a settlement"] == 0 {
+		t.Error("no stop waited for a settlement")
+	}
 }
 
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
