@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -101,4 +102,26 @@ func TestASeekerThatHasAskedTakesTheCheckpointThoughItsBookGains(t *testing.T) {
 			t.Errorf("with a book that gains, it asks: %v; it goes on asking: %v", s.needed(), s.stillNeeded())
 		}
 	})
+}
+
+func TestABookThatHasJustBeenReadIsReplacedAtOnceOnlyIfItsReplayIsLong(t *testing.T) {
+	for _, behind := range []unit.Height{longestReplay, longestReplay + 1} {
+		bubble.Test(t, func(t *testing.T) {
+			g := testkit.Genesis(4, 1)
+			g.Rules.BlockInterval = genesis.UsualInterval
+			state := ledger.New(g)
+			book := replica.New(replica.Config{Lanes: noLanes{}}, 0, state)
+			for height := range behind {
+				book.Committed(height+1, 0, nil, state)
+			}
+			time.Sleep(2 * leapAfter)
+			s := newSeeker(Config{Node: peering.Node{Genesis: g, Replica: book}}, nil)
+			if asks := s.needed(); asks != (behind > longestReplay) {
+				t.Errorf("%d blocks behind, it asks at once: %v", behind, asks)
+			}
+			if time.Sleep(trendWindow); !s.needed() {
+				t.Errorf("%d blocks behind and stuck, it does not ask", behind)
+			}
+		})
+	}
 }

@@ -18,6 +18,9 @@ const (
 	// leapAfter is the lag beyond which a checkpoint replaces a book that is not
 	// catching up. The old book is kept until the new one is whole.
 	leapAfter = 20 * time.Second
+	// A book that is over longestReplay blocks of the usual interval behind is replaced however fast it gains.
+	// At the design peak, replaying that many takes about as long as fetching a checkpoint.
+	longestReplay = 256
 	// Every peer writes a checkpoint for whoever asks. So that a machine which cannot
 	// keep up does not drag the others behind too, a book must last for firstRest
 	// before it is replaced, and twice as long each time that it has to be.
@@ -81,7 +84,8 @@ func (s *seeker) needed() bool {
 	}
 	lag, now := s.Replica.Backlog(), time.Now()
 	s.trend.observe(lag, now)
-	return lag > leapAfter && !s.trend.catchingUp && now.After(s.rest.until)
+	replayWillDo := s.trend.catchingUp && s.Replica.BlocksBehind() <= s.Genesis.Rules.Blocks(longestReplay)
+	return lag > leapAfter && !replayWillDo && now.After(s.rest.until)
 }
 
 // stillNeeded is needed for a seeker that has asked. Its peers are writing a checkpoint by then, so it takes that even

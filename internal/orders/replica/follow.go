@@ -64,6 +64,12 @@ func (r *Replica) Backlog() time.Duration {
 	return max(r.Lag(), (newest.after.Time() - next.header.Time).Duration())
 }
 
+// BlocksBehind is how many committed blocks the book has yet to follow.
+func (r *Replica) BlocksBehind() unit.Height {
+	at := r.Position.Load().Height
+	return max(r.backlog.newest.Load(), at) - at
+}
+
 // MatchingLag is Lag without a block that the book has matched already. Following that takes no work, but
 // must wait for a match of the next block to end. A book that is so busy is as far ahead as any can be.
 func (r *Replica) MatchingLag() time.Duration {
