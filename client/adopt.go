@@ -40,6 +40,7 @@ func (c *Client) StopsOf(ctx context.Context, key unit.Address) (stops []*halyar
 
 // Adopt replaces a reduce-only stop or take-profit with the same order under a new ID, so that it is the sender's.
 // It keeps its client ID and its place in a bracket, and no fill comes between the old and the new.
+// One that has fired and rests becomes a reduce-only order with no trigger or bracket, so that it stays in the book.
 //
 // You sign these terms, so check them first. A validator may have misreported them, or a stolen key have chosen them.
 func Adopt(terms *genesis.Genesis, stop *halyardv1.OpenOrder) (envelope.Action, error) {
@@ -71,6 +72,9 @@ func Adopt(terms *genesis.Genesis, stop *halyardv1.OpenOrder) (envelope.Action, 
 	o.Price, o.TriggerPrice, o.Size = price, triggerPrice, size-filled
 	if stop.WholePosition {
 		o.Size = envelope.WholePosition
+	}
+	if hasFired := !stop.Armed && !stop.Waiting; hasFired {
+		o.Trigger, o.TriggerPrice = envelope.NoTrigger, 0
 	}
 	copy(o.ClientID[:], clientID)
 	return Place(o), nil

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -53,6 +54,9 @@ var ErrMismatch = errors.New("the history does not add up to the balance")
 func Write(ctx context.Context, c *client.Client, w io.Writer, r Request) (Summary, error) {
 	if r.To != 0 && r.To < r.From {
 		return Summary{}, refusal.Errorf(refusal.BadRequest, "the statement would end before it begins")
+	}
+	if r.Account == genesis.TreasuryAddress || r.Account == genesis.InsuranceAddress {
+		return Summary{}, refusal.Errorf(refusal.BadRequest, "the treasury and the insurance fund are no accounts, and no history has their shares of fills")
 	}
 	balance, height, err := presentBalance(ctx, c, r.Account)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 func TestAmendmentsAndSelfTrades(t *testing.T) {
@@ -59,6 +61,7 @@ func TestWatchingAndExporting(t *testing.T) {
 	u.says("statement", `(?s),trade,SOL,buy,maker,4,149,.*,closing_balance,.*adds up`)
 	u.says("statement --from 2020-01-01 --to 2020-01-01", `0 entries`)
 	u.fails("statement --from 1h --to 2h", "bad_request")
+	u.fails("statement --from 1h "+genesis.TreasuryAddress.String(), "bad_request")
 }
 
 // watch starts `halyard watch`. The function returned reads on to a line that matches.

@@ -53,6 +53,8 @@ func TestTheGuideToChangingMarkets(t *testing.T) {
 	shows(g.run("markets ETH"), "-0.005%")
 	enact("set fee tiers", "From $100000000 of volume in 14 days, a maker pays at most -0.003% and a taker 0.02%.")
 	shows(g.run("markets"), "A withdrawal costs 1 USD.")
+	g.run("withdraw 10 bank --key ana --out %s", operator.path("receipt.json"))
+	shows(g.run("statement --key ana"), ",withdrawal_fee,,,,,,,0,0,0,1,0,-1,")
 	enact("raise margins", "ETH's margins become 10% initial and 5% maintenance")
 	shows(g.run("markets ETH"), "ETH's margins become 10% initial and 5% maintenance at ")
 

@@ -131,6 +131,21 @@ func TestSubaccountsAPIKeysAndMargin(t *testing.T) {
 	u.fails("margin remove 900 SOL --account alice/1", "insufficient_funds")
 }
 
+func TestAStopThatHasFiredStaysInTheBookWhenItIsAdopted(t *testing.T) {
+	u, _ := newTraders(t)
+	u.run("keys new bot")
+	u.run("apikey grant bot")
+	u.run("order sell 0.02 BTC --price 65000 --key bob")
+	u.awaitFreshPrices()
+	u.says("order buy 0.02 BTC --price 65000", `is filled`)
+	u.run("order sell 0.02 BTC --reduce-only --stop 69000 --price 66000 --key bot --account alice")
+	u.says("book BTC", `66000`)
+
+	u.says("apikey adopt bot --yes", `STATUS\n.* resting$`)
+	u.run("apikey revoke bot")
+	u.says("order buy 0.02 BTC --price 66000 --key bob", `is filled`)
+}
+
 func TestAKeysStopsAreAdoptedOrListedAsLost(t *testing.T) {
 	u, _ := newTraders(t)
 	u.run("keys new bot")

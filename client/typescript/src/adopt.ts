@@ -26,7 +26,8 @@ export async function stopsOf(client: Client, key: Address, options?: Abortable)
 
 /**
  * Replaces a reduce-only stop or take-profit with the same order under a new ID, so that it is the sender's. It keeps its
- * client ID and its place in a bracket, and no fill comes between the old and the new.
+ * client ID and its place in a bracket, and no fill comes between the old and the new. One that has fired and rests becomes
+ * a reduce-only order with no trigger or bracket, so that it stays in the book.
  *
  * You sign these terms, so check them first. A validator may have misreported them, or a stolen key have chosen them.
  */
@@ -35,6 +36,7 @@ export function adopt(terms: Genesis, stop: OpenOrder): Order {
   if (!market) throw malformed(`there is no market ${stop.market}`);
   if (!stop.reduceOnly || (stop.trigger !== "stop" && stop.trigger !== "take_profit"))
     throw malformed(`order ${stop.id} is not a reduce-only stop or take-profit`);
+  const hasFired = !stop.armed && !stop.waiting;
   return {
     kind: "place",
     market: market.index,
@@ -44,7 +46,7 @@ export function adopt(terms: Genesis, stop: OpenOrder): Order {
     timeInForce: stop.timeInForce as TimeInForce,
     reduceOnly: true,
     expiry: Number(stop.expiry),
-    trigger: { kind: stop.trigger, price: market.parsePrice(stop.triggerPrice) },
+    trigger: hasFired ? undefined : { kind: stop.trigger, price: market.parsePrice(stop.triggerPrice) },
     replaces: Number(stop.id),
     clientId: stop.clientId || undefined,
   };
