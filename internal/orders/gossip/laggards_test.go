@@ -118,6 +118,18 @@ func TestWhileAThirdLagsALaneThatMostAreGettingIsNotHeldBack(t *testing.T) {
 	}
 }
 
+func TestOnlyALaneThatSpoilsASecondCutIsHeldBackForLong(t *testing.T) {
+	g := told(t)
+	for i, want := range []unit.Time{firstHold, withheldMemory} {
+		before := g.now()
+		g.noteWithheld([]unit.Validator{1}, slowPull)
+		if until := g.peers[1].withholdsUntil; until < before+want || until > g.now()+want {
+			t.Errorf("after cut %d it is held back for %v", i+1, (until - before).Duration())
+		}
+		g.peers[1].withholdsUntil = g.now() - unit.Second
+	}
+}
+
 // BenchmarkCarefulCutAfterAHalt is what a proposer does before it can ask for witnesses, among 60 validators whose lanes
 // have grown for 85 s. The others wait 350 ms for that and the match.
 func BenchmarkCarefulCutAfterAHalt(b *testing.B) {

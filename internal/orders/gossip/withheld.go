@@ -20,7 +20,9 @@ import (
 const (
 	// A cut whose reading waits for slowPull has put its turn in danger.
 	slowPull = 150 * unit.Millisecond
-	// withheldMemory is how long a lane is held back after it has spoiled a cut.
+	// A lane that has spoiled a cut is held back for firstHold, since the fault was most often a link's or this validator's.
+	// If it does so again, once released and within withheldMemory, it is held back for that long.
+	firstHold      = 10 * unit.Second
 	withheldMemory = 120 * unit.Second
 	// What a validator has held for spreadTime, the others have had time to hear of and to pull, and are about to insist on.
 	spreadTime = lane.LevelTolerance - 250*unit.Millisecond
@@ -41,10 +43,16 @@ func (g *Gossip) noteWithheld(pulled []unit.Validator, took unit.Time) {
 		return
 	}
 	for _, origin := range pulled {
-		if g.now() >= g.peers[origin].withholdsUntil {
-			g.cfg.Logger.Info("holding a lane back, since a cut had to wait for it", "lane", origin, "waited", took.Duration())
+		p, now, hold := &g.peers[origin], g.now(), firstHold
+		if now < p.withholdsUntil {
+			p.withholdsUntil = max(p.withholdsUntil, now+hold)
+			continue
 		}
-		g.peers[origin].withholdsUntil = g.now() + withheldMemory
+		if now-p.withholdsUntil < withheldMemory {
+			hold = withheldMemory
+		}
+		p.withholdsUntil = now + hold
+		g.cfg.Logger.Info("holding a lane back, since a cut had to wait for it", "lane", origin, "waited", took.Duration(), "for", hold.Duration())
 	}
 }
 
