@@ -6,7 +6,7 @@ With no fault, a fill at the peak took 649 ms at the median and 1,559 at p99 on 
 
 What makes the slowest 1%, and why does matching slow as a run goes on? On one machine the validators share a disk, a kernel and their
 memory, and none is a slow host, so it shows neither. Twenty validators of 4 cores are the fewest that are likely to include some slow hosts.
-The targets themselves are for 30 and 60 machines, and one is for validators of 2 cores, so those were then run too.
+Some targets are for 60 machines, and one is for validators of 2 cores, so those were then run too.
 
 Validators were built with a probe. It logged each milestone of each block, each match with its user and system time and page faults, each collection,
 and four times a second the time that the host had given to other guests (*steal*). It also took CPU profiles and execution traces.
@@ -55,6 +55,7 @@ Warm memory took the collections in a minute from 12 to 4.
 their matches took 55 and 56 ms at the median and 87 and 92 at p99, and they committed within 2 ms of each other.
 
 On 60 machines over five regions, with the probe, the peak then gave 578 / 782 from 30 to 130 s and 566 / 762 from there to 240 s, with no violation in 575,330 fills.
+**No more machines could then be had,** so the whole of `peak.toml`, `one-city.toml` on 30, `real-clients.toml` and db3998e8 on the same hosts were not run.
 
 ## Wallets
 
@@ -74,8 +75,8 @@ A match so had little more than one core, and took 150 to 230 ms where 4 cores t
 ## The command, and idle validators
 
 `halyard order` now opens its session while it fetches the index, and takes its fills from that session. That spares two round trips, but on one busy machine it still added **38 ms** to a fill, against 40.
-`halyard --version` alone takes 26 there, mostly to initialise 1,118 packages, among them libp2p, WebRTC and gRPC, which CometBFT imports. Only a second binary could avoid that. The Go client alone has 458, and the trader's commands
-import the validator's settings, so it was not made.
+`halyard --version` alone takes 26 there, mostly to initialise 1,118 packages, among them libp2p, WebRTC and gRPC, which CometBFT imports. Only a second binary could avoid that. One with nothing but the Go client started in 14 ms where
+`halyard` took 29, which would still miss the aim of 20, so it was not made.
 
 An idle validator is no cheaper. Among 24 it took 0.15 cores: 25% for consensus, of which a third checks votes, 21% in system calls, 11% in Go's scheduler and 5% for reports.
 No part is worth a rewrite, and [fewer blocks would stretch the lives of orders](fill-latency.md#idle-blocks).
