@@ -14,7 +14,7 @@ export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
     volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio"),
-    decrees: hasAny("decrees", "fees", "seats"),
+    decrees: hasAny(...Object.keys({ ...DECREES, ...SEATS })),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),
   };

@@ -15,10 +15,15 @@ import (
 // effect if it passes. It needs no book, gossip or clock, so all honest
 // validators give the same answer. It is safe on hostile blocks.
 func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
-	if err := b.Certificate.VerifyIfAny(s.charters.TermsAt(height), &b.Header); err != nil {
+	if err := s.CheckCertificate(height, b.Certificate, &b.Header); err != nil {
 		return nil, err
 	}
 	return s.CheckContents(height, b, nil)
+}
+
+// CheckCertificate is the first half of Check. It goes by the seats of that height, since no retired key may vouch for a block.
+func (s *State) CheckCertificate(height unit.Height, c block.Certificate, h *block.Header) error {
+	return c.VerifyIfAny(s.charters.TermsAt(height), h)
 }
 
 // CheckContents is all of Check but the certificate, so it can be done before there is one.

@@ -102,7 +102,7 @@ func (v *Voter) check(head Head, txs [][]byte) (*ledger.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := certificate.VerifyIfAny(head.State.Genesis(), &r.block.Header); err != nil {
+	if err := head.State.CheckCertificate(head.Height+1, certificate, &r.block.Header); err != nil {
 		return nil, err
 	}
 	return r.verdict()
@@ -114,7 +114,7 @@ func (v *Voter) checkFromBlock(head Head, txs [][]byte) (*ledger.Result, error) 
 	if b == nil {
 		return nil, err
 	}
-	if err := b.Certificate.VerifyIfAny(head.State.Genesis(), &b.Header); err != nil {
+	if err := head.State.CheckCertificate(head.Height+1, b.Certificate, &b.Header); err != nil {
 		return nil, err
 	}
 	return head.State.CheckContents(head.Height+1, b, v.Known)

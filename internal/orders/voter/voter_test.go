@@ -7,7 +7,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -85,6 +87,46 @@ func TestAWitnessChecksItsOwnMatchAsAVoterWould(t *testing.T) {
 		}
 		if _, err := v.Check(1, txs); err == nil {
 			t.Errorf("rehearsed %v: the overfill passes", rehearsed)
+		}
+	}
+}
+
+// A certificate spares a voter its own match, and is the only way to reset the book.
+func TestACertificateCountsTheSeatsOfItsHeight(t *testing.T) {
+	g := testkit.WithOperators(testkit.Genesis(4, 1))
+	founding, matcher := ledger.New(g), match.New(g)
+	now := founding.Time() + unit.Second
+	decree := testkit.Sign(testkit.Key("clerk"), unit.ID(now), testkit.Enact(testkit.Amend(founding.Charters(), testkit.Replace(0, 4))))
+	parent := matcher.Run(founding, match.Input{Height: 1, Time: now, Cut: founding.Cut(), Envelopes: []*envelope.Envelope{decree}}).State
+	matcher.Commit()
+	height := parent.Charters()[parent.Charters().Last()].Height
+	matched := matcher.Run(parent, match.Input{Height: height, Time: now + unit.Second, Cut: parent.NextCut()}).Result
+	reset := parent.Reset(height)
+
+	witnessing, consent := block.WitnessMessage(g.ChainID, matched.Header.Hash()), block.ResetMessage(g.ChainID, parent.Root())
+	for name, c := range map[string]struct {
+		made    *ledger.Result
+		message []byte
+		signers []unit.Validator
+		passes  bool
+	}{
+		"a reset with the newcomer": {reset, consent, []unit.Validator{1, 2, 4}, true},
+		"a reset with the leaver":   {reset, consent, []unit.Validator{0, 1, 2}, false},
+		"a match with the newcomer": {matched, witnessing, []unit.Validator{1, 4}, true},
+		"a match with the leaver":   {matched, witnessing, []unit.Validator{0, 1}, false},
+	} {
+		b := block.Block{Header: c.made.Header, Body: c.made.Body}
+		for _, v := range c.signers {
+			b.Certificate = append(b.Certificate, block.Endorsement{Validator: v, Signature: signature.Sign(testkit.ValidatorKey(int(v)), c.message)})
+		}
+		for _, rehearsed := range []bool{false, true} {
+			v := New(height-1, parent)
+			if rehearsed {
+				v.Rehearse(1, parent, c.made)
+			}
+			if _, err := v.Check(height, b.Txs()); (err == nil) != c.passes {
+				t.Errorf("%s, rehearsed %v: %v", name, rehearsed, err)
+			}
 		}
 	}
 }
