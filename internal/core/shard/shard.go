@@ -6,8 +6,6 @@
 package shard
 
 import (
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -28,30 +26,19 @@ type Padding [128]byte
 // A Crew is how many goroutines may work at once, the caller's included.
 type Crew int
 
-func processor() int
-
-var affine = os.Getenv("AFFINE") != ""
-
+// Each does the tasks from 0 to n-1, in any order, and returns when all are
+// done. None may write what another reads or writes.
+//
+// The caller works too, and never waits for a helper to start. So on a machine
+// with no idle core, this is hardly slower than a loop.
 func (c Crew) Each(n int, do func(task int)) {
-	lanes := 1
-	if affine {
-		lanes = min(max(int(c), 1), runtime.GOMAXPROCS(0))
-	}
-	taken := make([]atomic.Int64, lanes)
+	var taken atomic.Int64
 	var unfinished sync.WaitGroup
 	unfinished.Add(n)
 	work := func() {
-		home := processor()
-		for i := range lanes {
-			lane := (home + i) % lanes
-			for {
-				task := lane + lanes*int(taken[lane].Add(1)-1)
-				if task >= n {
-					break
-				}
-				do(task)
-				unfinished.Done()
-			}
+		for task := int(taken.Add(1)) - 1; task < n; task = int(taken.Add(1)) - 1 {
+			do(task)
+			unfinished.Done()
 		}
 	}
 	for range min(int(c), n) - 1 {
