@@ -46,12 +46,13 @@ So the two lists keep one order, one command sends the order and the decree, and
 Making each heir a node of its own would have touched every place that counts nodes. Swapping keys in place makes the heir absent at the boundary, which with f liars is one fault too many.
 So an heir runs beside its founder and then takes over its number. The storm does swap in place.
 
-All runs had 8 cores of a machine whose load was between 30 and 110, and one run each. The gap is the longest between cuts within four blocks of a change.
+All runs had 8 cores of a machine whose load was between 30 and 110, and one run each, but for the CI form's two. The gap is the longest between cuts within four blocks of a change.
 
 | Run | Validators | Messages a second | Gap at each change | Promises |
 |---|---|---|---|---|
 | `changing-network.toml` | 7, of which 2 lie | 1,200 | 0.84 to 1.45 s, but for the one at which all were killed | Kept over 2,469 heights |
-| `changing-seats.toml`, as in CI | 4, of which 1 lies | 1,200 | 0.56 to 0.88 s, likewise | Kept |
+| The same, at scale 0.02 | 10, of which 3 lie | 2,400 | 0.92 to 1.52 s, likewise, and 2.57 s with three paused | Kept |
+| `changing-seats.toml`, as in CI | 4, of which 1 lies | 1,200 | 0.56 to 1.55 s, likewise | Kept |
 | Two seats a decree, traders on 2 observers | 20, of which 6 lie | 600 | 1.13 to 1.83 s | Kept |
 | No faults, shipped clients, a change every 8 s | 7 | 1,200 | 0.67 to 1.05 s | Kept |
 
