@@ -11,7 +11,8 @@ Trading could stop for under 5 s at a change, and better not at all. [The result
 | Nothing: CometBFT's live updates | Our relay of votes, the guard, the rota and the deadlines each count among a fixed set. Each would need two at once |
 | **The engine alone, on its open stores** | 2 to 5 ms. The boundary's block came about 90 ms late, with four validators and blocks of 100 ms. Each part keeps its proof for a fixed set |
 
-A network that changes nothing pays a few comparisons a block. That is by reading: no benchmark was run.
+A network that changes nothing pays a few comparisons a block. Run side by side at a fifth of the peak, a validator used 0.45 cores before this work and 0.44 after, and the new functions were 0.2% of its profile.
+Three runs of each in turn, at 0.3 of the peak, gave 0.48 to 0.56 before and 0.54 to 0.66 after. That machine was overloaded, and their latencies varied twofold. No idle one was measured.
 
 ## How a newcomer catches up
 
