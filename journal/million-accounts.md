@@ -54,6 +54,8 @@ A quarter of its flow on four validators is [bug 445](bug-445-mass-bankruptcy-st
 ## One rule for all deadlines
 
 Expired keys and switches for quotes first had rules of their own, by which none was left to lapse. They now lapse as the dead-man switch does, in one queue and one room, which deleted three functions.
+With a million keys the slowest block fell from 2.87 s (2.69 to 3.00) to 1.20 (1.02 to 1.26), and with switches for quotes it takes 0.94 s (0.91 to 1.03). Dead-man switches took 1.01 s before (0.91 to 1.12) and 0.86 after (0.75 to 1.22).
+These ran side by side, on eight cores each, and the second commit also has other work on the match. Most of what remains is marking a million orders dead.
 
 Firing a deadline whenever its account is taken up would have been simpler still. But the forecast takes accounts up only for speed, so that would have let it change a result.
 
