@@ -1,6 +1,7 @@
 // The storm's command line. README.md describes each flag.
 import { parseArgs } from "node:util";
-import { SCHEDULES } from "./schedules.mjs";
+import { SCHEDULES, needs } from "./schedules.mjs";
+import { SEATS } from "./schedules/seats.mjs";
 
 const NUMBERS = {
   seed: Date.now() % 1e6,
@@ -43,6 +44,8 @@ function validate(flags) {
       throw new Error(`no schedule is named "${name}"; there are ${Object.keys(SCHEDULES).join(", ")}`);
     if (name === "observers" && flags.observers < 1) throw new Error("the schedule observers needs --observers");
     if (name === "store" && flags["local-blocks"] < 1) throw new Error("the schedule store needs --local-blocks");
+    if (Object.hasOwn(SEATS, name) && needs(flags).signers)
+      throw new Error(`the schedule ${name} cannot give a newcomer a signer`);
   }
   return flags;
 }
