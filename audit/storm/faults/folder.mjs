@@ -56,5 +56,7 @@ export class Folder {
     fs.writeFileSync(this.node.record, this.recordBytes);
   }
 
+  sync() {}
+
   release() {}
 }

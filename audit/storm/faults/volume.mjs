@@ -100,6 +100,11 @@ export class Volume {
   }
 
   // freeze makes every write wait for thaw. A process that waits so cannot even be killed.
+  // sync keeps a later power cut from tearing what the storm itself has written.
+  async sync() {
+    await run("sync", "--file-system", this.home);
+  }
+
   async freeze() {
     this.freezer = this.withRoot((root) => spawn("sh", ["-c", FREEZE], { stdio: ["pipe", "pipe", "inherit", root] }));
     this.thawed = once(this.freezer, "exit");

@@ -32,7 +32,6 @@ function route(n, v, name) {
         .slice(0, 3)
         .join("\n")}\n`,
     );
-    execFileSync("sync", [file]); // or a power cut would tear the storm's own edit
   }
 }
 
@@ -46,6 +45,7 @@ async function replaceSeat(n, r, atBoundary) {
   const changes = path.join(home, "changes.json");
   fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: [seat], retire: [leaver.name] } }));
   route(n, v, seat.name);
+  await Promise.all(n.validators.map(({ disk }) => disk.sync()));
   const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver.key, node: v.index });
   const operators = path.join(path.dirname(v.home), "operator-keys");
   fs.renameSync(path.join(home, "operator.key"), path.join(operators, `${path.basename(v.home)}.key`));
@@ -55,7 +55,7 @@ async function replaceSeat(n, r, atBoundary) {
   execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
   const config = path.join(v.home, "config.toml");
   fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
-  execFileSync("sync", [config, ...IDENTITY.map((name) => path.join(v.home, name)), v.home]);
+  await v.disk.sync();
   await atBoundary(n.nodes.filter((other) => other !== v));
   n.heal();
   await n.ready(90_000);
