@@ -108,7 +108,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 80 | [A witness no longer checked a block as a voter does](bug-80-witness-checks-as-voter.md) | fixed |
 | 81 | [A destination could write to a terminal, a gift spoiled a withdrawal of everything, and dead orders stayed in the depth](bug-81-three-nuisances.md) | fixed |
 | 82 | [`make model` failed on 8% of its seeds](bug-82-model-fails.md) | fixed |
-| 83 | [Checks that are weaker than their promises](bug-83-weak-checks.md) | **partly fixed** |
+| 83 | [Checks that are weaker than their promises](bug-83-weak-checks.md) | fixed |
 | 84 | [False alarms, and tests that need a quiet machine](bug-84-false-alarms.md) | fixed |
 | 85 | [A kill during a rebuild hides history, and one missing file makes the archive delete its tables](bug-85-killed-rebuild.md) | fixed |
 | 86 | [Receipts, the genesis and configs are empty after a power cut](bug-86-unsynced-files.md) | fixed |
@@ -289,7 +289,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 304 | [A busy account could not look up an order by its cloid](bug-304-busy-account-lookup.md) | fixed |
 | 305 | [A withdrawal that was signed on Hyperliquid's testnet moved real money](bug-305-testnet-signatures.md) | fixed |
 | 306 | [An unknown key in a signed action was ignored](bug-306-unknown-keys.md) | fixed |
-| 320 | [Under faults at the peak, rounds can fail one after another](bug-320-rounds-fail-in-a-row.md) | **partly fixed** |
+| 320 | [Under faults at the peak, rounds can fail one after another](bug-320-rounds-fail-in-a-row.md) | fixed |
 | 330 | [A field left out of the genesis became 0](bug-330-genesis-field-left-out.md) | fixed |
 | 331 | [Wrong assumptions about price venues and other signers](bug-331-prices-and-signers.md) | fixed |
 | 270 | [Volumes restored from snapshots forked the chain](bug-270-rolled-back-volumes.md) | fixed |

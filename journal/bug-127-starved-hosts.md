@@ -54,3 +54,5 @@ It was only read, and its tests run under the race detector. No flaw was found: 
 No run has tried it on a healthy network of 60, or with liars that force large fallbacks.
 
 A later [check of the promises](earlier-checks-of-promises.md#the-failures) met what is left with a fifth of a core for each validator, in `floods` (seed 281613). No block came for 13.7 s, and nothing could fill for 52 s.
+
+With the rota and the window, the first case was run once more. No block took over 5.2 s, so P39 was kept. But no client got a fill for 23.7 s, which still breaks P40.

@@ -1,6 +1,6 @@
 # Bug 320: under faults at the peak, rounds can fail one after another
 
-**Status: partly fixed.** On 60 machines the longest wait for a fill is now 2.4 s with 19 down and 20 lagging, but [still 10 s with stalling liars](final-runs-on-separate-machines.md).
+**Status: fixed.** On 60 machines, none of the four workloads with faults now goes 5 s without a fill. [The last causes](wasted-turns.md) were slow choices of careful cuts, and turns given to hosts that were behind.
 
 ## How it showed
 
@@ -19,4 +19,5 @@ Thirty had not shown this bug before either, so that is no proof.
 
 ## Tests
 
-The lab's `trading` check fails such a run. No test on one machine shows it.
+The lab's `trading` check fails such a run. No test on one machine shows it whole. `TestProposerThatDoesNotVoteIsNotWaitedFor`, `TestAProposerMayBeLateByTheTimeOfAMatch`,
+`TestCaughtLiarsDoNotComeAgainInLaterRounds` and `BenchmarkCarefulCutAfterAHalt` show its last causes.
