@@ -65,4 +65,8 @@ The seed then passed on two busy cores, with 8.1 s as the longest wait for a blo
 
 Seeds 810000 to 810999 all passed on 8a207e98, which has the first five rows. The later changes met 20 seeds, seven of `-row=13 -spoil` and eight of `framing`, in which liars made 411 of 1,782 blocks.
 
+Of the fourteen undone fixes, it found eleven within 100 seeds each. It did not find `2-clogged-lane` or `3-relayed-height` in 380 seeds, [as it seldom will](adversary.md), or `5-evidence-flood` in 260.
+
+Nine validators of two cores, on an idle machine, ran `down-and-lagging` on 8a207e98. They accepted all, 95.5%, 98.0% and 99.0% in its four phases, on 1.6 to 1.9 cores. What is short there is processor time.
+
 The layer did not shrink. These rules, changes of seats and the rests of slow hosts added about 480 lines, so it is about 850 shorter than db3998e8's, where the aim was 2,000.
