@@ -55,6 +55,19 @@ func (s *Service) matchLimit() time.Duration {
 	return firstMatchLimit << min(s.Head.Load().Idle, maxMatchDoublings)
 }
 
+// queueTime is how long the match of this validator's own cut has waited for that of an earlier round's. That must not
+// use up its allowance, or a proposer that crashed after a heavy cut would cost the next one its turn too.
+func (s *Service) queueTime(height unit.Height) (waited time.Duration) {
+	own := s.desks[s.Self].firstMatch.Load()
+	for _, d := range s.desks {
+		other := d.firstMatch.Load()
+		if own != nil && other != nil && other.height == height && other.began.Before(own.began) && !other.ended.IsZero() {
+			waited = max(waited, other.ended.Sub(own.began))
+		}
+	}
+	return min(waited, s.matchLimit()/2) // so that the others are still waiting
+}
+
 // withMatchTime returns a context for this validator's own turn at that height. It ends when ctx is cancelled, or when
 // both the deadline of ctx and the allowance for its match have passed.
 func (s *Service) withMatchTime(ctx context.Context, height unit.Height) (context.Context, context.CancelFunc) {
@@ -64,7 +77,7 @@ func (s *Service) withMatchTime(ctx context.Context, height unit.Height) (contex
 		return context.WithCancel(ctx)
 	}
 	timeLeft := func() time.Duration {
-		return time.Until(deadline) + min(s.desks[s.Self].matchTime(height), s.matchLimit())
+		return time.Until(deadline) + min(s.desks[s.Self].matchTime(height), s.matchLimit()+s.queueTime(height))
 	}
 	turn, end := context.WithCancelCause(live.ctx)
 	go func() {
