@@ -65,7 +65,12 @@ The seed then passed on two busy cores, with 8.1 s as the longest wait for a blo
 
 Seeds 810000 to 810999 all passed on 8a207e98, which has the first five rows. The later changes met 20 seeds, seven of `-row=13 -spoil` and eight of `framing`, in which liars made 411 of 1,782 blocks.
 
-Of the fourteen undone fixes, it found eleven within 100 seeds each. It did not find `2-clogged-lane` or `3-relayed-height` in 380 seeds, [as it seldom will](adversary.md), or `5-evidence-flood` in 260.
+Of the fourteen undone fixes, it found eleven within 100 seeds each. It did not find `2-clogged-lane` or `3-relayed-height` in 440 seeds, [as it seldom will](adversary.md), or `5-evidence-flood` in 260.
+
+Those searches met **a real failure, in seed 443.** A proposer crashed just after a cut that took 5 s to match. The next one's match queued behind it and ran out of its 8 s, so the block was empty and no cut came for 15 s.
+That wait no longer counts against a proposer, and the seed passes. Its height still takes 11 s, which is two such matches.
+
+`make faults` kept every promise on 22 busy cores, with links late by 270 ms at the median. It once went 13.1 s without a fill there, during the lies, and 10 s after them it had all of its earlier pace.
 
 Nine validators of two cores, on an idle machine, ran `down-and-lagging` on 8a207e98. They accepted all, 95.5%, 98.0% and 99.0% in its four phases, on 1.6 to 1.9 cores. What is short there is processor time.
 
