@@ -315,3 +315,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 586, 587 | [At a change of seats, a connection was left unread, and a leaver kept its traders](changing-seats.md#what-went-wrong) | fixed |
 | 630, 631 | [Adopting a stop that had fired armed it again, and the treasury had a false statement](checking-desks.md#what-went-wrong) | fixed |
 | 632 | [Voters held a certificate against the founders, whoever sat](bug-632-certificates-of-the-founders.md) | fixed |
+| 633 | [After a short stall, a TWAP's slice took quotes whose cancels were waiting](bug-633-slices-passed-cancels.md) | fixed |

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -19,6 +20,12 @@ func (h *head) NextGapMayBeSlow() bool { return h.mode.MayBeSlow(h.time) }
 
 // Reopening reports whether this block comes so soon after a halt or cancel-only blocks that makers may not have quoted again.
 func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
+
+// SlicesWait reports whether this block leaves the slices of TWAPs to the next. A cut that reads a taker must read the
+// older cancels too, but a slice goes by the clock alone.
+func (d *Draft) SlicesWait() bool {
+	return d.protocol >= genesis.Protocol2 && budget.MayLackCancels(d.charters.WithAllSeats(d.charter), d.body.Reports, d.parent.time, d.time)
+}
 
 // ReopeningLimit is the worst price at which a trigger or a slice of that side may trade while the book reopens.
 // It is half the maintenance margin from the index, so that the margin rule lets any pool that is not due reduce there.

@@ -41,6 +41,9 @@ func (m *model) dueSlices() []*modelOrder {
 
 // takeSlices takes the oldest slice of every market, then the next of every market, and so on.
 func (m *model) takeSlices() {
+	if m.draft.SlicesWait() {
+		return
+	}
 	due := m.dueSlices()
 	slices.SortStableFunc(due, func(x, y *modelOrder) int {
 		return cmp.Compare(x.sliceTime(x.slicesGone), y.sliceTime(y.slicesGone))

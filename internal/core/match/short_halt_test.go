@@ -73,3 +73,31 @@ func TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds(t *testing.T) {
 		t.Errorf("at the end of its hold, the stop is %q", got)
 	}
 }
+
+// A report follows the cancels in its lane, so a cut with a quorum's fresh reports has read theirs.
+func TestASliceWaitsForTheCancelsOfAStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap            unit.Time
+		reports, fills int
+	}{
+		"no stall":               {1500 * unit.Millisecond, 0, 1},
+		"a stall, nothing read":  {3 * unit.Second, 0, 0},
+		"a stall, two lanes":     {3 * unit.Second, 2, 0},
+		"a stall, a quorum read": {3 * unit.Second, 3, 1},
+	} {
+		v := newGuardedVenue(t)
+		twap := envelope.Order{Side: unit.Sell, Size: 50, Price: 1, Expiry: 1000}
+		twap.SetSchedule(envelope.Schedule{Slices: 5, Seconds: 1, Slippage: 20_000})
+		v.commit(v.bid(50, 99_900), v.sign("long", testkit.Place(twap)))
+		v.time = v.state.Time() + c.gap
+		r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: v.reports()[:c.reports]})
+		if len(r.Fills) != c.fills {
+			t.Errorf("%s: the block has %d fills", name, len(r.Fills))
+		}
+		v.matcher.Commit()
+		v.state, v.height = r.State, v.height+1
+		if next := v.commitAfter(v.g.Rules.BlockInterval); len(next.Fills) != 1-c.fills {
+			t.Errorf("%s: the next block has %d fills", name, len(next.Fills))
+		}
+	}
+}

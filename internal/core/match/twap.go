@@ -19,10 +19,13 @@ const maxCatchUp = 3
 // takeSlices lets the TWAPs that are due meet the book. They have steps of their own,
 // and the room for trades that the stops were made to leave.
 func (r *triggerer) takeSlices() {
+	r.capacity.keptTrades, r.capacity.keptRequests = 0, 0
+	if r.draft.SlicesWait() {
+		return
+	}
 	due := r.listDue(r.room.dueSlices, book.Scheduled)
 	stepsOfStops := r.room.triggerSteps
 	r.room.triggerSteps = r.room.sliceSteps
-	r.capacity.keptTrades, r.capacity.keptRequests = 0, 0
 	r.exits.wokenExits = nil
 	serveByShares(&r.capacity.ration, due, r.capacity.roomToFire, r.fire)
 

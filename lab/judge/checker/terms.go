@@ -135,6 +135,7 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 	r.checkHeldNearIndex(b)
 	r.markDeadExits()
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
+	slicesWait := r.slicesWait(b)
 	for _, w := range r.watched {
 		if w.id <= r.orders.floor {
 			continue // a reset has ended it, with no outcome
@@ -143,7 +144,7 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 			continue // it only waits to be swept
 		}
 		if w.isTWAP() {
-			r.checkTWAPEnds(b.height, w.order, hadRoom, reopening)
+			r.checkTWAPEnds(b.height, w.order, hadRoom && !slicesWait, reopening)
 		} else if w.hasTrigger() {
 			waitsForQuotes := w.terms.hold.maybe && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
 			mayWait := waitsForQuotes || r.staleMayHoldBack(b, w.account.address, w.order)

@@ -1,0 +1,16 @@
+# Bug 633: after a short stall, a TWAP's slice took quotes whose cancels were waiting
+
+**Status: fixed.** Two storms broke P51 alike, with seeds 693497 and 411057. An earlier check had seen it once (seed 139064), and had blamed a split of the network.
+
+Two validators of four were away for about 3 s, which is no halt. A proposer reads only what the laggards hold too, so the next cut read no order at all. Such a cut is level, since it has no taker to favour.
+But its time was fresh, and a slice goes by the clock. One took a quote whose cancel the proposer itself had held for 2.9 s. The next block read that cancel.
+
+| Option | Why not |
+|---|---|
+| Have the judge date a slice by when it fell due | P51's words allow it, but the maker loses all the same |
+| Witnesses refuse a cut that is much older than its time | A cut that reads nothing must stay valid, or nothing ends some stalls |
+| Cancel-only blocks after every gap of 1.5 s | Liars' turns in a row make such gaps, and would then drop takers' orders too |
+| No slice in a block that reads no envelope | One old envelope would undo it |
+| **No slice after a gap of over 1.5 s, unless the block has fresh reports of a settled quorum** | Chosen. A report follows the cancels in its lane, and slow blocks already use that test |
+
+It costs a slice one block after a stall, and nothing otherwise. It does not cover a second block that also reads little. `TestASliceWaitsForTheCancelsOfAStall` has the rule.
