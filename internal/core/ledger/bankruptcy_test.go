@@ -74,6 +74,51 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 	}
 }
 
+// Protocol 1 gives that settlement all of a block's fills, and lets nobody trade until it is over.
+func TestNobodyTradesWhileProtocol1Settles(t *testing.T) {
+	const others = block.MaxMatches + 99
+	g := testkit.Genesis(1, 1, "ana")
+	g.Upgrade.Height = 1000
+	g.Accounts = append(g.Accounts, holding("whale", (others+1)*2*unit.USD, -others-1))
+	g.Accounts = append(g.Accounts, holding("last", 1000*unit.USD, 1)) // the least leveraged, so last in rank
+	for i := range others {
+		winner := genesis.Account{Address: numbered(i), Collateral: 2 * unit.USD, Positions: []genesis.Position{{Size: 1}}}
+		g.Accounts = append(g.Accounts, winner)
+	}
+	last := testkit.Address("last")
+	c := newChain(t, g)
+	c.open(0, nil)
+	c.commit(c.seal())
+
+	for i, step := range []struct {
+		reported unit.Ticks
+		fills    int
+	}{{2 * start, block.MaxMatches}, {start, 100}} {
+		c.open(0, []unit.Ticks{step.reported})
+		payment := &envelope.AccountAction{Address: testkit.Address("ana"), Amount: unit.USD}
+		transfer := envelope.Action{Kind: envelope.Transfer, Account: payment}
+		if code := c.draft.Act(c.sign("last", last, transfer)); code != refusal.Settling {
+			t.Errorf("block %d: a transfer gets %q", i, code)
+		}
+		maker, taker := c.order("ana", buy(1, 2*start)), c.order("last", sell(1, 2*start))
+		if _, code := c.draft.Trade(maker, taker, 1); code != refusal.BlockFull {
+			t.Errorf("block %d: a trade gets %q", i, code)
+		}
+		fills := c.commit(c.seal()).Fills
+		if len(fills) != step.fills || c.state.Price(0) != 2*start || c.equity(testkit.Address("whale")) != 0 {
+			t.Fatalf("block %d has %d fills at an index of %d", i, len(fills), c.state.Price(0))
+		}
+	}
+	// Each lot gained $10, and the whale had $2 for each.
+	if funds := c.state.Funds(); c.equity(last) != 1002*unit.USD || funds.Settling || funds.Advanced != 0 {
+		t.Errorf("the last winner has %v, and the funds are %+v", c.equity(last), funds)
+	}
+	c.open(0, nil)
+	if c.draft.Price(0) != start || c.draft.TradeRoom() == 0 {
+		t.Error("the exchange has not reopened")
+	}
+}
+
 // Two whales go bankrupt together, and the first one's fills take up the whole block. The
 // second waits with negative equity, which is not a debt and must not be called collateral.
 func TestCollateralIsNotNegativeWhileAPoolWaitsForItsTurn(t *testing.T) {
