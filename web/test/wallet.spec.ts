@@ -1,8 +1,27 @@
 // A person's way from a wallet to a withdrawal. There are no bots and the index is pinned, so every price is known.
 
-import { expect, type Page } from "@playwright/test";
-import { type Devnet, draft, fact, rows, showTable, test } from "./devnet";
+import { expect, type Page, type Request } from "@playwright/test";
+import { type Devnet, draft, fact, rows, showTable, test as base } from "./devnet";
 import { TestWallet } from "./wallet";
+
+const test = base.extend<{ refusalsPass: undefined }>({
+  /** A validator may refuse a query only for being behind, and must come to answer it. */
+  refusalsPass: [
+    async ({ page, devnet: _stillRunning }, use) => {
+      const refused: { request: Request; answer: Promise<string | undefined> }[] = [];
+      page.on("response", (response) => {
+        if (response.status() !== 503 || !response.url().endsWith("/info")) return;
+        refused.push({ request: response.request(), answer: response.text().catch(() => undefined) }); // The page may have left.
+      });
+      await use(undefined);
+      for (const { request, answer } of refused) {
+        expect((await answer) ?? "catching_up").toContain("catching_up");
+        await expect.poll(async () => (await page.request.fetch(request)).status()).toBe(200);
+      }
+    },
+    { auto: true },
+  ],
+});
 
 test.use({ bots: false });
 

@@ -79,7 +79,7 @@ export function effects(j) {
       check(50, !["overloaded", "rate_limited"].includes(first.code), "a cancel of an open order was shed", tell);
     }
     // A cancel that a node received, and that node was never killed, must end its order within 12 blocks in which that node is well.
-    // Where 12 blocks take less than the promised time, it has that time.
+    // Where 12 blocks take less than the promised time, it has that time while they are cancel-only, and nobody can take the order.
     const receipt = r.attempts.find((t) => t.code === "received");
     if (target?.since && receipt) {
       const observer = record.nodes[receipt.node].observer,
@@ -88,7 +88,7 @@ export function effects(j) {
       const last = j.blocks
         .slice(from, from + 400)
         .filter((b) => b.header && !relied.some((v) => j.faulty(v, b.seenAt - 1000, b.seenAt)))
-        .find((b, i) => i >= 11 && b.seenAt >= receipt.doneAt + CANCEL_LEAD_MS);
+        .find((b, i) => i >= 11 && (!b.header.cancelOnly || b.seenAt >= receipt.doneAt + CANCEL_LEAD_MS));
       if (
         last &&
         !last.dark &&

@@ -138,7 +138,7 @@ func New(c Config) *Player {
 		Config:   c,
 		stream:   w.Stream(),
 		composer: newComposer(w, c.Genesis),
-		prover:   newProver(c.Genesis, c.Record),
+		prover:   newProver(c.Genesis, c.Record, len(w.Replaced()) > 0),
 		lines:    map[lineKey]*line{},
 		random:   rand.New(rand.NewPCG(uint64(w.Seed), 0)),
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -21,6 +20,8 @@ type prover struct {
 	genesis  *genesis.Genesis
 	verifier *client.Verifier
 	record   *record.Writer
+	// seatsChange says that a proof may fail for want of a handover. Otherwise it is a forgery, whatever its sender does next.
+	seatsChange bool
 
 	mu     sync.Mutex
 	proved map[client.Block]bool
@@ -28,8 +29,8 @@ type prover struct {
 	cut    unit.Time
 }
 
-func newProver(g *genesis.Genesis, w *record.Writer) *prover {
-	return &prover{genesis: g, verifier: client.NewVerifier(g), record: w, proved: map[client.Block]bool{}}
+func newProver(g *genesis.Genesis, w *record.Writer, seatsChange bool) *prover {
+	return &prover{genesis: g, verifier: client.NewVerifier(g), record: w, seatsChange: seatsChange, proved: map[client.Block]bool{}}
 }
 
 // head is the highest height proved so far, and the latest cut's time.
@@ -41,8 +42,8 @@ func (p *prover) head() (unit.Height, unit.Time) {
 
 func (p *prover) prove(from *line, height unit.Height, proof *halyardv1.BlockProof) (client.Block, error) {
 	b, err := p.verifier.Block(proof)
-	if errors.Is(err, client.ErrBadProof) { // perhaps the validators have changed
-		if failure := p.verifier.Fetch(from.ctx, from.api, height); failure != nil && connect.CodeOf(failure) != connect.CodeUnimplemented {
+	if p.seatsChange && errors.Is(err, client.ErrBadProof) {
+		if failure := p.verifier.Fetch(from.ctx, from.api, height); failure != nil {
 			return b, failure
 		}
 		b, err = p.verifier.Block(proof)
