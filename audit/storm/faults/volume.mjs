@@ -99,12 +99,12 @@ export class Volume {
     return before.reduce((lost, { file, size }) => lost + Math.max(0, size - (after.get(file) ?? 0)), 0);
   }
 
-  // freeze makes every write wait for thaw. A process that waits so cannot even be killed.
   // sync keeps a later power cut from tearing what the storm itself has written.
   async sync() {
     await run("sync", "--file-system", this.home);
   }
 
+  // freeze makes every write wait for thaw. A process that waits so cannot even be killed.
   async freeze() {
     this.freezer = this.withRoot((root) => spawn("sh", ["-c", FREEZE], { stdio: ["pipe", "pipe", "inherit", root] }));
     this.thawed = once(this.freezer, "exit");

@@ -62,8 +62,6 @@ func TestADonorChargesForTheLedgerAndMakesADebtorWait(t *testing.T) {
 	})
 }
 
-// Nineteen liars take turns to ask, so that none shares a debt. The ledger is that of
-// the design peak, and there are three blocks a second.
 func TestWhenAJumpIsNeeded(t *testing.T) {
 	const head, farBehind, none = 100, 256, 0
 	for name, test := range map[string]struct {

@@ -230,6 +230,8 @@ func TestADebtorDoesNotWaitWhileTradingHasStopped(t *testing.T) {
 	}
 }
 
+// Nineteen liars take turns to ask, so that none shares a debt. The ledger is that of
+// the design peak, and there are three blocks a second.
 func TestLiarsGetFewLedgers(t *testing.T) {
 	const liars, ledgerBytes, blocksPerHour = 19, 12 << 20, 3 * 3600
 	r := NewRation(60, 1)
