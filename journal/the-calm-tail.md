@@ -48,8 +48,17 @@ These are 20 validators in one city at the peak, with 60 measured seconds and **
 | And warm memory | 119 / 295 | 186 / 232 | 1.8% | 7,248 |
 | Admission and strain, with two spare threads | 116 / 282 | 190 / 237 | 1.6% | |
 
-**The first step is not separated from the hosts',** and the others are not much more than the difference between two runs. The mean time to admit an order fell from 14 ms to under 6, over five regions too.
+**The first step is not separated from the hosts',** and the others are not much more than the difference between two runs.
 Warm memory took the collections in a minute from 12 to 4.
+
+All four changes together were also timed in turn on one busy machine, with three validators of 4 cores at the peak and 30 measured seconds. Each run was stopped before its check.
+
+| Fill p50 / p99, ms | First pair | Second | Third | MiB |
+|---|---|---|---|---|
+| Before (afa3ad54) | 111 / 317 | 103 / 234 | 86 / 198 | 2,919 to 3,107 |
+| After (33ae9751) | 120 / 240 | 92 / 176 | 78 / 118 | 5,273 to 5,569 |
+
+The mean time to admit an order did not change there. It had seemed to fall from 14 ms to under 6 on separate machines, but that figure depends on two clocks.
 
 **Six spare threads gained nothing** over two, and are not kept. The change was one constant, `spareThreads`. Over five regions, half of 60 validators were given six and half none:
 their matches took 55 and 56 ms at the median and 87 and 92 at p99, and they committed within 2 ms of each other.
