@@ -66,7 +66,7 @@ export class Faults {
 
   losses = {
     wipe: (v) => v.wipe(),
-    old: (v) => v.restore().then(() => v.disk.sync()),
+    old: (v) => v.restore().then(() => v.disk?.sync()), // An observer has no volume.
     bookless: (v) => v.loseBook(),
     damage: (v) => this.say(`${damage(v, this.random)}: ${v.index}`),
     record: (v) => v.loseRecord(),
