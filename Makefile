@@ -5,6 +5,9 @@
 GO ?= go
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 
+# One number serves the node and the TypeScript client.
+VERSION = $(shell node -p 'require("./client/typescript/package.json").version')
+
 # The lab reads the commit from the linker's flags in a binary, since Go records none in a linked git worktree.
 COMMIT ?= $(shell git describe --always --abbrev=40 --exclude '*' --dirty=+modified 2>/dev/null)
 
@@ -42,7 +45,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: contracts test-bridge $(NETWORK_TESTS) test-long test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: release test-release contracts test-bridge $(NETWORK_TESTS) test-long test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -59,6 +62,19 @@ build: go ## Build bin/halyard, with the trading screen in it if there is Node, 
 	@if $(HAVE_NODE); then $(MAKE) --no-print-directory web; \
 	else echo "Building without the trading screen, which needs Node 20.19 or later and npm: https://nodejs.org/"; fi
 	$(GO) build -ldflags "-X main.commit=$(COMMIT)" -o bin/ ./cmd/...
+
+release: web contracts ## Build archives, Debian packages and the packed TypeScript client in dist/; needs GoReleaser 2
+	@command -v goreleaser >/dev/null || { echo "This needs GoReleaser 2: https://goreleaser.com/install/"; exit 1; }
+	@mkdir -p out && { $(GO) list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/halyard; \
+		for package in web client/typescript; do npm ls --prefix $$package --omit dev --all --parseable | sed -n 's|.*node_modules/\(.*\)|\1 &|p'; done; } | \
+		sort -u -k 1,1 | while read -r name folder; do printf '\n== %s\n\n' "$$name"; \
+			find "$$folder/" -maxdepth 1 -type f \( -iname 'licen?e*' -o -iname 'notice*' -o -iname 'copying*' \) -exec cat {} +; done >out/NOTICES
+	VERSION=$(VERSION) COMMIT=$$(git describe --always --exclude '*' --dirty=.modified) goreleaser release --snapshot --clean
+	npm pack --silent --pack-destination dist ./client/typescript
+	cd dist && rm -r halyard_*/ *.json *.yaml && shasum -a 256 *.tgz >>SHA256SUMS
+
+test-release: release ## Outside the checkout, trade with the archive, the Debian package, "go install" and the packed client
+	lab/release.sh
 
 web: $(WEB_APP) ## Build the trading screen, for the next go build to embed
 
@@ -196,7 +212,7 @@ $(TS_CLIENT): client/typescript/node_modules/.installed $(shell find client/type
 	cd client/typescript && npm run build
 
 clean: ## Remove the binaries, and the record of "make faults"
-	rm -rf bin out/faults web/dist/app client/typescript/dist contracts/out
+	rm -rf bin dist out/faults web/dist/app client/typescript/dist contracts/out
 
 go:
 	@command -v $(GO) >/dev/null || { echo "Halyard needs Go 1.21 or later: https://go.dev/dl/"; exit 1; }
