@@ -25,12 +25,12 @@ import (
 // newUserOfFirstRelease has the home folder in testdata/db3998e8 of that name.
 func newUserOfFirstRelease(t *testing.T, fixture string) *user {
 	u := newUser(t, 1)
-	u.unpack(fixture, ".")
+	u.unpack("db3998e8/"+fixture, ".")
 	return u
 }
 
 func (u *user) unpack(fixture, folder string) {
-	tar := exec.Command("tar", "--no-same-owner", "-xzf", "testdata/db3998e8/"+fixture+".tar.gz", "-C", u.home, folder)
+	tar := exec.Command("tar", "--no-same-owner", "-xzf", "testdata/"+fixture+".tar.gz", "-C", u.home, folder)
 	if out, err := tar.CombinedOutput(); err != nil {
 		u.t.Fatalf("%v: %s", err, out)
 	}
@@ -62,7 +62,7 @@ func filesIn(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// findsAllAsItWas resumes the devnet, and holds it to the first release's answers, queue and receipt.
+// findsAllAsItWas resumes the devnet, and holds it to its release's answers, queue and receipt.
 func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
 	signal = u.devnet("--no-bots --observers 1")
 	var recorded []answers.Answer
@@ -90,6 +90,12 @@ func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
 			u.t.Errorf("fill %d is not with %s: %+v", i, maker, fills)
 		}
 	}
+	u.run("receipt verify %s/receipt.json --genesis %[1]s/devnet/genesis.json", u.home)
+	return signal
+}
+
+func (u *user) findsAllUpgraded() (signal func(syscall.Signal) error) {
+	signal = u.findsAllAsItWas()
 	agreed, err := config.ReadUpgrade(filepath.Join(u.home, "devnet", config.UpgradeFile))
 	must(u.t, err)
 	for _, height := range []unit.Height{agreed.Height - 2, agreed.Height - 1} {
@@ -99,13 +105,22 @@ func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
 			u.t.Errorf("this release made block %d by protocol 1", height)
 		}
 	}
-	u.run("receipt verify %s/receipt.json --genesis %[1]s/devnet/genesis.json", u.home)
 	return signal
+}
+
+func TestDevnetsThatTheSecondReleaseLeftOpenWhole(t *testing.T) {
+	for _, name := range []string{"stopped", "killed"} {
+		t.Run(name, func(t *testing.T) {
+			u := newUser(t, 1)
+			u.unpack("0.2.0/"+name, ".")
+			u.findsAllAsItWas()
+		})
+	}
 }
 
 func TestADevnetThatTheFirstReleaseLeftByAKillUpgradesItself(t *testing.T) {
 	u := newUserOfFirstRelease(t, "killed")
-	u.findsAllAsItWas()(syscall.SIGKILL)
+	u.findsAllUpgraded()(syscall.SIGKILL)
 	u.devnet("--no-bots --observers 1") // The book is now replayed across the upgrade.
 	u.says("orders cy", "3210")
 }
@@ -167,14 +182,14 @@ func TestOperatorsUpgradeANetworkThatTheFirstReleaseLeftStopped(t *testing.T) {
 	}
 	u.run("upgrade agree --home %s %s", signer, agreed)
 	u.run("upgrade agree --home %s %s", devnet, agreed)
-	stop := u.findsAllAsItWas()
+	stop := u.findsAllUpgraded()
 	u.fails("upgrade agree --home "+first+" "+agreed, "archive")
 	must(t, stop(syscall.SIGINT))
 	u.fails("upgrade agree --home "+first+" "+strings.Join(other, " "), "wrong_upgrade")
 
 	// A validator that has signed beyond the upgrade goes back to its data from before.
 	must(t, os.RemoveAll(filepath.Join(first, "data")))
-	u.unpack("stopped", "./devnet/validator-0/data")
+	u.unpack("db3998e8/stopped", "./devnet/validator-0/data")
 	u.fails("node --home "+first, "not_upgraded")
 	u.run("upgrade agree --home %s %s", first, agreed)
 	u.run("check --home %s", first)

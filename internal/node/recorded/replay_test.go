@@ -1,4 +1,4 @@
-package protocol1
+package recorded
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -37,10 +38,17 @@ type recordedBlock struct {
 // If this fails, a rule has changed for old blocks too. Put the change behind a later
 // protocol. The chains are never recorded again: testdata/README.md says how they were made.
 func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
+	t.Run("protocol1", func(t *testing.T) { replayChains(t, genesis.Protocol1, "ordinary", "halts", "capped", "crashes") })
+	t.Run("protocol2", func(t *testing.T) {
+		replayChains(t, genesis.Protocol2, "ordinary", "halts", "capped", "crashes", "decrees")
+	})
+}
+
+func replayChains(t *testing.T, protocol genesis.Protocol, names ...string) {
 	seen := map[string]bool{}
-	for _, name := range []string{"ordinary", "halts", "capped", "crashes"} {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
-			r := &replay{T: t, seen: seen}
+			r := &replay{T: t, protocol: protocol, seen: seen}
 			for i, b := range r.open(name) {
 				r.height = unit.Height(i + 1)
 				r.apply(b)
@@ -64,6 +72,17 @@ func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
 			wanted = append(wanted, fmt.Sprintf("action %d", kind))
 		}
 	}
+	if protocol >= genesis.Protocol2 {
+		for _, kind := range []envelope.Kind{envelope.Shrink, envelope.Quote, envelope.CancelQuotesAfter, envelope.Protect, envelope.WithOptions} {
+			wanted = append(wanted, fmt.Sprintf("action %d", kind))
+		}
+		for _, kind := range []charter.Kind{
+			charter.KindListings, charter.KindMarkets, charter.KindMargins, charter.KindRules, charter.KindSettlements,
+			charter.KindPayouts, charter.KindSeats, charter.KindCustodians, charter.KindFees,
+		} {
+			wanted = append(wanted, fmt.Sprintf("term %d", kind))
+		}
+	}
 	for _, what := range wanted {
 		if !seen[what] {
 			t.Errorf("no chain has %q", what)
@@ -73,11 +92,12 @@ func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
 
 type replay struct {
 	*testing.T
-	genesis *genesis.Genesis
-	voter   *voter.Voter
-	matcher *match.Matcher
-	height  unit.Height
-	seen    map[string]bool
+	protocol genesis.Protocol
+	genesis  *genesis.Genesis
+	voter    *voter.Voter
+	matcher  *match.Matcher
+	height   unit.Height
+	seen     map[string]bool
 }
 
 func (r *replay) must(err error) {
@@ -90,7 +110,7 @@ func (r *replay) must(err error) {
 func (r *replay) state() *ledger.State { return r.voter.Head.Load().State }
 
 func (r *replay) open(name string) []recordedBlock {
-	file, err := os.ReadFile("testdata/" + name + ".gob.gz")
+	file, err := os.ReadFile(fmt.Sprintf("testdata/protocol%d/%s.gob.gz", r.protocol, name))
 	r.must(err)
 	unzipped, err := gzip.NewReader(bytes.NewReader(file))
 	r.must(err)
@@ -98,7 +118,11 @@ func (r *replay) open(name string) []recordedBlock {
 	r.must(gob.NewDecoder(unzipped).Decode(&chain))
 	r.genesis, err = genesis.Parse(chain.Genesis)
 	r.must(err)
-	r.genesis.Upgrade.Height = unit.Height(len(chain.Blocks) + 1)
+	if r.protocol == genesis.Protocol1 {
+		r.genesis.Upgrade.Height = unit.Height(len(chain.Blocks) + 1)
+	} else {
+		testkit.WithOperators(r.genesis)
+	}
 	r.voter, r.matcher = voter.New(0, ledger.New(r.genesis)), match.New(r.genesis)
 	return chain.Blocks
 }
@@ -128,13 +152,13 @@ func (r *replay) apply(b recordedBlock) {
 }
 
 func (r *replay) match(time unit.Time, raw [][]byte) *ledger.Result {
-	cut := slices.Clone(r.state().Cut())
+	cut := slices.Clone(r.state().NextCut())
 	batches := make([]lane.Checked, len(raw))
 	for i := range raw {
 		b, err := lane.Parse(raw[i])
 		r.must(err)
 		batches[i].Batch, cut[b.Origin] = b, b.Tip()
-		lane.Verify(charter.Founding(r.genesis), nil, []*lane.Checked{&batches[i]})
+		lane.Verify(r.state().Charters(), nil, []*lane.Checked{&batches[i]})
 	}
 	span := lane.Merge(batches, len(cut))
 	result := r.matcher.Run(r.state(), match.Input{
@@ -152,6 +176,10 @@ func (r *replay) noteContents(span lane.Span, result *match.Result) {
 		"impact": len(result.Body.Impacts) > 0, "withdrawal": result.Header.Withdrawals.Count > 0,
 	} {
 		r.seen[what] = r.seen[what] || has
+	}
+	charters := result.State.Charters()
+	for _, term := range charters[charters.At(r.height)].Changes {
+		r.seen[fmt.Sprintf("term %d", term.Kind)] = true
 	}
 	for _, e := range span.Envelopes {
 		if e.Request != nil {
@@ -171,7 +199,7 @@ func (r *replay) noteContents(span lane.Span, result *match.Result) {
 	}
 }
 
-// reloadBook goes on from a checkpoint, which must have the bytes that the first release wrote.
+// reloadBook goes on from a checkpoint, which must have the bytes that its release wrote.
 func (r *replay) reloadBook(want unit.Hash) {
 	var saved bytes.Buffer
 	checkpoint := r.matcher.Checkpoint()

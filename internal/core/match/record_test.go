@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/gob"
+	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/lane"
-	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -32,16 +35,21 @@ type recordedBlock struct {
 	Checkpoint, Records []byte
 }
 
+var recordInto = flag.String("record", "", "the folder for chains of the newest protocol: see internal/node/recorded")
+
 func TestRecord(t *testing.T) {
+	if *recordInto == "" {
+		t.Skip("chains are recorded once, when their protocol is released")
+	}
 	seen := map[string]int{}
-	for seed, name := range []string{"ordinary", "halts", "capped", "crashes"} {
+	for seed, name := range []string{"ordinary", "halts", "capped", "crashes", "decrees"} {
 		var file bytes.Buffer
 		z, _ := gzip.NewWriterLevel(&file, gzip.BestCompression)
 		if err := gob.NewEncoder(z).Encode(recordChain(t, uint64(seed), name, seen)); err != nil {
 			t.Fatal(err)
 		}
 		z.Close()
-		if err := os.WriteFile(name+".gob.gz", file.Bytes(), 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(*recordInto, name+".gob.gz"), file.Bytes(), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -51,10 +59,11 @@ func TestRecord(t *testing.T) {
 func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (chain recordedChain) {
 	tr := newTraffic(seed)
 	tr.addWallets()
-	tr.signed = true
+	tr.signed, tr.desks = true, true
 	g := tr.genesis
 	g.Validators = testkit.Genesis(4, 0).Validators
 	g.Rules.FundingInterval, g.Rules.WithdrawalPause = 20*unit.Second, 10*unit.Second
+	testkit.WithOperators(g).Rules.DecreeNotice, g.Rules.MarginNotice = 16, unit.Second
 	switch name {
 	case "ordinary":
 		g.Rules.MaxLifetime = 4000
@@ -91,12 +100,20 @@ func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (c
 		if n == 150 && name != "ordinary" {
 			m, result = New(g), state.Reset(tr.height)
 		} else {
-			cut, batches := tr.batches(state.Cut(), n)
+			var decree []*envelope.Envelope
+			if name == "decrees" && n%30 == 5 && n < 200 {
+				action := testkit.Enact(testkit.Amend(state.Charters(), tr.amendment(n/30)))
+				decree = append(decree, testkit.Sign(testkit.Key("clerk"), unit.ID(tr.time), action))
+			}
+			cut, batches := tr.batches(state, n, decree)
 			for _, b := range batches {
 				rec.Batches = append(rec.Batches, b.Raw)
 			}
-			s := lane.Merge(batches, 4)
-			r := m.Run(state, Input{tr.height, tr.time, cut, s.Reports, s.Envelopes, s.Origins, s.Work, s.Sound})
+			s := lane.Merge(batches, len(cut))
+			r := m.Run(state, Input{
+				Height: tr.height, Time: tr.time, Cut: cut,
+				Reports: s.Reports, Envelopes: s.Envelopes, Origins: s.Origins, Work: s.Work, Sound: s.Sound,
+			})
 			m.Commit()
 			result = r.Result
 			for _, s := range r.Statements {
@@ -128,9 +145,22 @@ func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (c
 	return chain
 }
 
-func (t *traffic) batches(from block.Cut, n int) (cut block.Cut, batches []lane.Checked) {
-	cut = slices.Clone(from)
-	var lanes [4][]*envelope.Envelope
+func (t *traffic) amendment(n int) charter.Amendment {
+	higher := genesis.Margins{From: t.time + 15*unit.Second, InitialMargin: 80_000, MaintenanceMargin: 40_000, MinMargin: unit.USD}
+	return []charter.Amendment{
+		{Fees: charter.FeeChanges{Withdrawal: new(unit.USD / 2), Tiers: &genesis.FeeTiers{{Volume: 200 * unit.USD, MakerFee: -20, TakerFee: 300}}}},
+		{Listings: testkit.Listing("NEW"), Margins: charter.MarginChanges{charter.ChangeMargins("M0", higher)}},
+		{Markets: charter.MarketChanges{{Name: "M0", MakerFee: new(unit.Decimal(9000)), TakerFee: new(unit.Decimal(9000))}}, Fees: charter.FeeChanges{Tiers: new(genesis.FeeTiers)}},
+		{Custodians: testkit.NewCustodians(), Rules: charter.RuleChanges{InsuranceShare: new(unit.Decimal(0))}},
+		{Settlements: charter.Settlements{{Name: "M1", Price: unit.Micros(t.prices[1]) * t.genesis.Markets[1].Tick}}},
+		{Payouts: charter.Payouts{{To: addressOf(0), Amount: 10 * unit.USD}}},
+		testkit.Replace(3, 4),
+	}[n]
+}
+
+func (t *traffic) batches(state *ledger.State, n int, decree []*envelope.Envelope) (cut block.Cut, batches []lane.Checked) {
+	cut = slices.Clone(state.NextCut())
+	lanes := [4][]*envelope.Envelope{decree}
 	for range t.IntN(36) {
 		e := t.envelope()
 		if t.oneIn(10) {
@@ -150,7 +180,7 @@ func (t *traffic) batches(from block.Cut, n int) (cut block.Cut, batches []lane.
 			cut[i] = block.Tip{Incarnation: cut[i].Incarnation + 1}
 		}
 		for part := range slices.Chunk(append(envelopes, nil), 8) {
-			c := &lane.Contents{Envelopes: part}
+			c := &lane.Contents{Envelopes: part, Charter: state.Charters().At(t.height)}
 			if part[len(part)-1] == nil {
 				c.Envelopes = part[:len(part)-1]
 				if n < 180 || n > 204 {
@@ -162,7 +192,7 @@ func (t *traffic) batches(from block.Cut, n int) (cut block.Cut, batches []lane.
 			}
 			h := lane.Header{Origin: unit.Validator(i), Incarnation: cut[i].Incarnation, Number: cut[i].Number + 1, Previous: cut[i].Hash, Stamp: t.time - unit.Time(t.IntN(900_000))}
 			b := lane.Checked{Batch: lane.Seal(testkit.ChainID, testkit.ValidatorKey(i), h, c)}
-			lane.Verify(t.genesis, nil, []*lane.Checked{&b})
+			lane.Verify(state.Charters(), nil, []*lane.Checked{&b})
 			cut[i], batches = b.Tip(), append(batches, b)
 		}
 	}
