@@ -21,7 +21,7 @@ None beyond those two answers.
 
 ## Tests
 
-`client/unproved_refusal_test.go`, `client/typescript/test/unproved-refusal.test.ts`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
+`client/ticket_test.go`, `client/typescript/test/unproved-refusal.test.ts`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
 
 ## Attempts to break the fix
 

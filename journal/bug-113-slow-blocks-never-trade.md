@@ -43,7 +43,7 @@ A slow block also starts no reopening, though lanes take no quotes after 5 s wit
 ## Tests
 
 - `TestSlowBlocksAreNotCancelOnlyForEver` passes. `TestOnlyAQuorumsFreshAndSettledReportsTellASlowBlockFromAHalt` shows each condition, and `TestBackedUpCancelsHoldSlowBlocksNoLongerThanPromptOnes` the allowance.
-- `internal/orders/admission/slow_blocks_test.go` has the lane's part, and `TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore` the witness's.
+- `internal/orders/admission/halts_test.go` has the lane's part, and `TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore` the witness's.
 - `make adversary ARGS=-extra=crawl` runs whole validators whose every match takes over 5 s, and requires fills in each 30 s. Six seeds passed.
 - The lab, the audit and the storm let a block trade after a long gap only if they find those reports in its body. The lab did not check such blocks at all before.
 

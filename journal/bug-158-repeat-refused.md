@@ -28,7 +28,7 @@ A first request for an action that history lacks, such as a cancel or a change o
 
 ## Tests
 
-`repeat_test.go` in `internal/serve/hlapi`. The tester's script now finds no repeat refused.
+`replay_test.go` in `internal/serve/hlapi`. The tester's script now finds no repeat refused.
 
 ## A repeat that the storm flagged
 

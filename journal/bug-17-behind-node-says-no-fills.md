@@ -33,7 +33,7 @@ so the command holds an order's fills against its proved total, and reads whole 
 `TestAValidatorThatIsCatchingUpDoesNotSayThatThereAreNoMoreFills` and `TestAListOfTheLatestFillsDoesNotPassOverAJumpInSilence` in `internal/serve/api`.
 `TestAValidatorThatIsBehindDoesNotCallItsLastBlockThePresent` and `TestAStreamWithNoCursorDoesNotReplayWhatAValidatorCatchesUpOn` in `internal/serve/hlapi`.
 `TestAWipedValidatorDoesNotSayThatThereWereNoFills` in `internal/node`. On real processes, the case `old-disk-answers` of `audit/storm/reproduce.mjs`.
-The clients' part: `cmd/halyard/short_fills_slow_test.go`, `client/present_test.go` and `client/typescript/test/short-fills.test.ts`.
+The clients' part: `cmd/halyard/short_fills_slow_test.go`, `client/query_test.go` and `client/typescript/test/short-fills.test.ts`.
 
 ## Attempts to break the fix
 

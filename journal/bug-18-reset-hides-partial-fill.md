@@ -25,7 +25,7 @@ A look-up for each of the account's fills; not measured. No change of protocol.
 
 ## Tests
 
-`cmd/halyard/reset_partial_slow_test.go`, `client/partial_fill_test.go` (with a liar too) and `client/typescript/test/partial-fill.test.ts`.
+`cmd/halyard/reset_partial_slow_test.go`, `client/ticket_test.go` (with a liar too) and `client/typescript/test/partial-fill.test.ts`.
 
 ## Attempts to break the fix
 

@@ -32,6 +32,6 @@ A cancel that ends nothing is in no block, so it now goes to every upstream once
 
 ## Attempts to break the fix
 
-Four ways were found in which a cancel never reached an honest upstream, and each has its test in `internal/serve/follow/crowded_tracker_test.go`.
+Four ways were found in which a cancel never reached an honest upstream, and each has its test in `internal/serve/follow/tracker_test.go`.
 Orders filled the tracker, a crowded tracker dropped a cancel that only the liar held, a full one still called a cancel `received`, and each copy that anyone sent put its resend off.
 Cancels now have room of their own, which costs up to 32 MiB more, and one that does not fit is answered `unknown_outcome`. A cancel is dropped for room only once two upstreams have it or none is left to try, and a copy keeps its turn.

@@ -58,7 +58,7 @@ A new network is no exception. A kill or a stop costs nothing more.
 
 ## Tests
 
-`TestRolledBackVolumesDoNotForkTheChain` and the other tests in `engine/reboot_test.go`; `signguard/reboot_test.go`, which checks both
+`TestRolledBackVolumesDoNotForkTheChain` and the other tests in `engine/signer_test.go`; `signguard/guard_test.go`, which checks both
 bounds against every set of up to 8 validators; and `signrecord/mark_test.go`.
 
 ## Attempts to break the fix

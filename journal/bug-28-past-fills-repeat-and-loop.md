@@ -23,7 +23,7 @@ A long list of busy blocks is now read from several validators in turn. Not meas
 
 ## Tests
 
-`client/past_fills_range_test.go`, `cmd/halyard/repeated_fills_test.go` and `client/typescript/test/past-fills-loop.test.ts`.
+`client/pastfills_test.go`, `cmd/halyard/repeated_fills_test.go` and `client/typescript/test/past-fills-loop.test.ts`.
 
 ## Attempts to break the fix
 

@@ -24,7 +24,7 @@ An order that ended in a lost block keeps its ticket until its expiry, unless it
 
 ## Tests
 
-`client/lost_resting_test.go`, `client/pruned_test.go` and `client/typescript/test/lost-resting.test.ts`.
+`client/ticket_test.go`, `client/start_test.go` and `client/typescript/test/lost-resting.test.ts`.
 
 ## Attempts to break the fix
 

@@ -23,7 +23,7 @@ An envelope that is posted within 5 s of connecting, or after one with a higher 
 
 ## Tests
 
-`client/post_again_test.go`.
+`client/send_test.go`.
 
 ## Attempts to break the fix
 

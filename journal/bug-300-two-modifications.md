@@ -13,7 +13,7 @@ The first modification ends the old order among the block's cancels, and its new
 ## Fix
 
 From protocol 2, a modification by cloid also counts the block's last replacement with that cloid, as one by `oid` always did. It does not if a cancel has reached that replacement, or a late modification would bring a cancelled quote back.
-The quote is now lost in 0 tries of 5. `match/modify_test.go` has every order of arrival that matters.
+The quote is now lost in 0 tries of 5. `match/replacement_test.go` has every order of arrival that matters.
 
 | Option | Why not |
 |---|---|
@@ -23,6 +23,6 @@ The quote is now lost in 0 tries of 5. `match/modify_test.go` has every order of
 ## Attempts to break the fix
 
 A reviewer who did not write it placed an order and modified it by cloid in one block, which still lost the quote. A modification now also counts the block's newest plain order with that cloid,
-if its ID is free and no cancel, noop or expiry has reached it (`match/arrivals.go`). Two tests in `match/modify_test.go` have six orders of arrival, a replay and both kinds of cancel.
+if its ID is free and no cancel, noop or expiry has reached it (`match/arrivals.go`). Two tests in `match/replacement_test.go` have six orders of arrival, a replay and both kinds of cancel.
 
 An order in a bracket is still not counted, and the guide says to wait for its answer. Its replacement would have to join a bracket that is not yet in the book, or else rest without its exits.

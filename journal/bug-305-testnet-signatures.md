@@ -16,7 +16,7 @@ With `--stock-domains`, the genesis lists the chain `Testnet`. People sign freel
 ## Fix
 
 From protocol 2 the ledger refuses a payment, a withdrawal or an approval that is signed for `Testnet`. That one rule covers old and new networks. A devnet is exempt, and so is the removal of a wallet.
-So is a genesis that lacks the network's own chain, whose accounts might have no other way to withdraw. No command writes such a genesis. `hlapi/testnet_replay_test.go` tries the gate and a liar's lane.
+So is a genesis that lacks the network's own chain, whose accounts might have no other way to withdraw. No command writes such a genesis. `hlapi/replay_test.go` tries the gate and a liar's lane.
 
 The cost is that stock clients cannot sign those three on a real network. Orders and cancels can still be replayed there, since their bytes name no venue.
 

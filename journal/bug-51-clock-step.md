@@ -36,7 +36,7 @@ its clock far ahead has seen no leap, and pruned its outcomes early: that is [bu
 
 `TestALaneTakesOrdersOnceItsClockIsRightAgain`, `TestAnEarlyCancelIsCarriedOnceTheClockIsRightAgain`, `TestAProposerGetsBlocksOnceItsClockIsRightAgain`,
 `TestOldOutcomesAreDroppedOnceTheClockIsRightAgain`, `TestALeapOfTheClockIsRememberedForAsLongAsOutcomesAreKept`, `TestAMeterMeasuresOnceItsClockIsRightAgain`,
-`TestALanesStampsFollowAClockThatIsSetBack`, and those of `client/clock_leap_test.go`.
+`TestALanesStampsFollowAClockThatIsSetBack`, and those of `client/outbox_clock_leap_test.go`.
 
 On four real processes, one clock was an hour ahead for 2 s. That validator took an order 30 s later, and it filled.
 

@@ -23,7 +23,7 @@ One more pass over each answer; not measured. A TypeScript caller that brings it
 
 ## Tests
 
-`client/answer_size_test.go` and `client/typescript/test/answer-size.test.ts`.
+`client/decode_test.go` and `client/typescript/test/answer-size.test.ts`.
 
 ## Attempts to break the fix
 

@@ -23,7 +23,7 @@ A reset in the gap is missed, so the tickets of the orders that it ended stay op
 
 ## Tests
 
-`cmd/halyard/pruned_session_slow_test.go`, `client/pruned_test.go`, and "a session goes on past pruned blocks" in `client/typescript/test/devnet.test.ts`.
+`cmd/halyard/pruned_session_slow_test.go`, `client/start_test.go`, and "a session goes on past pruned blocks" in `client/typescript/test/devnet.test.ts`.
 
 ## Attempts to break the fix
 

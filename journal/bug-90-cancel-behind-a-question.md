@@ -24,7 +24,7 @@ The snapshot of a subscription that an action has overtaken is of the moment of 
 
 ## Tests
 
-`TestACancelDoesNotWaitBehindAQuestionOnItsSocket`, and all of `internal/serve/hlapi/many_questions_test.go`.
+`TestACancelDoesNotWaitBehindAQuestionOnItsSocket`, and all of `internal/serve/hlapi/limits_test.go`.
 
 ## Attempts to break the fix
 

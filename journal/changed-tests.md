@@ -782,13 +782,13 @@ A reviewer who wrote none of them read every hunk that removed or changed a line
 | The matcher's model, for each new rule | As strict. Its `voided` now forgets nothing, which is stricter. It has no limit on noops, but a test of its own does |
 | `exits-of-a-position`, `impact`, and the funding tests of `hlapi` | The rule changed. The fills and payments are the same, in another order or block |
 | `TestARevocationBeyondTheRateIsNotRefusedAndThenCarriedOut` | The rule changed. It still forbids a refusal, and now requires the later grant to stand |
-| `target_ahead_test.go`, 17 s for 7 s, and the future `oid` in `hlapi` | As strict at the new bound. The expected failure of 198 has become four distances and both kinds of cancel |
+| `cancel_test.go`, 17 s for 7 s, and the future `oid` in `hlapi` | As strict at the new bound. The expected failure of 198 has become four distances and both kinds of cancel |
 | The expected failures of 145, 146, 228 and 252 | They pass with their assertions unchanged. That of 228 is now a case of another test |
 | Two tests of funding at the cap | The rule changed. One lost its control that a sample is ever taken, which `TestARefusalAtTheCapDoesNotHideATruePremium` supplies |
 | The expected failures of 147 and 184 | **Weaker than what they asked for,** which never held. They now require a truthful answer and a closed socket, not a carried cancel and an outcome |
 | `trial_order_test.go` | **The rule is gone.** One of the four passed: order within 5 s of a failover. That is now a stated limit. Order on one validator, and after those 5 s, is tested |
 | `TestOnlyCancelsOfOpenOrdersPassAFullQueue`, and the tests of restarts | As strict. They require doubt in more cases, so the check that one restart causes none is rightly gone |
-| `shared-room`, the test of stops that use every step, and `short_halt_test.go` | As strict once the hold is over. The lost control is replaced by a test of the hold's end |
+| `shared-room`, the test of stops that use every step, and `reopening_test.go` | As strict once the hold is over. The lost control is replaced by a test of the hold's end |
 | The checker, the thief and the storm excuse a held stop | The rule changed. The excuse ends after 5 s, and they forbid more within that time |
 | A new seed in `TestAStopMayWaitOnceASmallShareIsUsed` | Sound. The test only requires that a game has the case |
 | Three tests of `history` | Sound. Two grow their chain until it has the case, and one no longer asks beyond the newest block |

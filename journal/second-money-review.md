@@ -2,7 +2,7 @@
 
 The rules that [closed the first review's findings](attack-gains.md) were written side by side, in several parts. This review read them afresh
 as a thief with many accounts and one lying validator, and looked hardest where two parts meet. Only a failing test counted as a finding.
-The tests are in `internal/core/match/robbery_test.go` and in the ledger's scripts.
+The tests are in `internal/core/match/attacks_test.go` and in the ledger's scripts.
 
 ## What was found and fixed
 

@@ -130,3 +130,159 @@ func TestAnEntryDoesNotWaitForQuotes(t *testing.T) {
 		t.Errorf("the account has %+v, and not just its stop-loss", open)
 	}
 }
+
+// The chain pauses for 10 s, and the index falls 2% meanwhile. The maker's dead-man switch takes its bid away, and
+// validators refuse its new one until the cancel-only blocks are over. It is back one block later. A stranger has long
+// had a bid 9% under the index. The victim is long $1,000,000, with a market stop of the usual 10% slippage.
+func TestAPauseOfTheChainDoesNotHandAStopToAFarBid(t *testing.T) {
+	play := func(dollars int64, farLots unit.Lots, pause bool) (equity unit.Micros, held unit.Lots, outcome string) {
+		g := testkit.Genesis(4, 1, "maker", "stranger")
+		g.Rules.HaltGap = 5 * unit.Second
+		addAccount(g, "victim", dollars, 100_000)
+		addAccount(g, "short", 1_000_000, -100_000)
+		v := newVenue(t, g)
+		stop := v.sign("victim", testkit.Place(envelope.Order{
+			Side: unit.Sell, ReduceOnly: true, TimeInForce: envelope.IOC, Price: 89_100, Size: 100_000, Expiry: 1000,
+			Trigger: envelope.Stop, TriggerPrice: 99_000,
+		}))
+		v.commit(stop, v.bid(100_000, 97_950),
+			v.sign("maker", envelope.Action{Kind: envelope.CancelAfter, Deadline: v.time + 5*unit.Second}),
+			v.sign("stranger", testkit.Place(envelope.Order{Price: 89_200, Size: farLots, Expiry: 1000})))
+		if pause {
+			outcome = v.outcome(v.haltAndReopen(), stop)
+		}
+		v.index = 98_000
+		v.commit(v.bid(100_000, 97_950))
+		view, _ := v.state.View(testkit.Address("victim"))
+		for _, p := range view.Positions {
+			held += p.Size
+		}
+		return view.Equity, held, outcome
+	}
+
+	t.Run("a large bid takes the victim's money", func(t *testing.T) {
+		calm, held, _ := play(200_000, 100_000, false)
+		if held != 0 {
+			t.Fatalf("with no pause the victim still holds %d lots", held)
+		}
+		// A liquidation may lose the maintenance margin, which is $24,500 here. A stop should not do worse.
+		if paused, _, outcome := play(200_000, 100_000, true); paused < calm-24_500*unit.USD {
+			t.Errorf("the stop was %s in the first ordinary block, and the victim has $%v instead of $%v", outcome, paused, calm)
+		}
+	})
+	t.Run("a bid for one lot ends the stop", func(t *testing.T) {
+		if _, held, _ := play(60_000, 1, false); held != 0 {
+			t.Fatalf("with no pause the victim still holds %d lots", held)
+		}
+		if _, held, outcome := play(60_000, 1, true); held != 0 {
+			t.Errorf("the stop was %s in the first ordinary block, and the victim still holds %d lots", outcome, held)
+		}
+	})
+}
+
+// The last slice may be taken up to 60 s late, and the maker is back after a quarter of a second.
+func TestAnEmptyBookAfterCancelOnlyBlocksDoesNotEndATWAP(t *testing.T) {
+	v := newGuardedVenue(t)
+	twap := v.sign("long", testkit.Place(twapSelling(3)))
+	v.commit(v.bid(10, 100_000), twap)
+	r := v.haltAndReopen()
+	if len(v.openOrders("long")) == 0 {
+		t.Fatalf("in the first ordinary block the TWAP is %q, with %d of 30 lots filled", v.outcome(r, twap), v.state.Filled(twap.Account, twap.Nonce))
+	}
+	if got := v.finalOutcome(v.commit(v.bid(20, 98_000)), twap); got != "filled" {
+		t.Errorf("with the maker back, the TWAP is %q", got)
+	}
+}
+
+// commitAfter commits a block whose cut comes that long after the last.
+func (v *venue) commitAfter(gap unit.Time) *match.Result {
+	v.time = v.state.Time() + gap
+	return v.commit()
+}
+
+// stopAfterGaps has the index reach a stop in the last of those gaps between cuts. The maker's new bid has been shed, so the book
+// holds at most a stranger's far one. It returns the stop's outcome in that block, and in the next, for which the maker is back.
+func stopAfterGaps(t *testing.T, farBid bool, gaps ...unit.Time) (first, next string) {
+	v := newGuardedVenue(t)
+	stop := v.sign("long", testkit.Place(stopLoss(envelope.IOC, 89_100)))
+	v.commit(stop)
+	if farBid {
+		v.commit(v.bid(50, 89_200))
+	}
+	for _, gap := range gaps[:len(gaps)-1] {
+		v.commitAfter(gap)
+	}
+	v.index = 98_000
+	r := v.commitAfter(gaps[len(gaps)-1])
+	if r.Header.CancelOnly {
+		t.Fatal("so short a halt has made a block cancel-only")
+	}
+	return v.outcome(r, stop), v.outcome(v.commit(v.bid(50, 97_950)), stop)
+}
+
+// Bug 146. Validators take no orders after 1.5 s of silence, so a halt empties the book long before it makes blocks cancel-only.
+func TestAStopWaitsForQuotesAfterAShortHalt(t *testing.T) {
+	const longestOrdinaryGap = 1500 * unit.Millisecond
+	for _, gap := range []unit.Time{250 * unit.Millisecond, longestOrdinaryGap, longestOrdinaryGap + 1, 3500 * unit.Millisecond, 5 * unit.Second} {
+		for _, farBid := range []bool{false, true} {
+			if first, next := stopAfterGaps(t, farBid, gap); next != "filled" {
+				t.Errorf("after %v, where a far bid is %v, the stop is %q before the maker is back", gap.Duration(), farBid, first)
+			}
+		}
+	}
+}
+
+// A proposer that is still running can date a cut in the middle of a halt. No header then shows how long the halt was.
+func TestAStopWaitsForQuotesAfterAHaltThatFallsAcrossTwoGaps(t *testing.T) {
+	if first, next := stopAfterGaps(t, true, 1151*unit.Millisecond, 666*unit.Millisecond); next != "filled" {
+		t.Errorf("the stop is %q before the maker is back", first)
+	}
+}
+
+// The book is restored before each block, so the time since which the stop has been due must be in its checkpoint.
+func TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds(t *testing.T) {
+	v := newGuardedVenue(t)
+	stop := v.sign("long", testkit.Place(stopLoss(envelope.IOC, 89_100)))
+	v.commit(stop, v.bid(50, 89_200))
+	v.index = 98_000
+	v.commit()
+	v.index = 100_000 // The stop is no longer due, so its time will begin again.
+	v.commit()
+	v.index = 98_000
+	for end := v.time + 5*unit.Second; v.time < end; {
+		if got := v.outcome(v.commitBesideARestart(nil, nil), stop); got != "none" {
+			t.Fatalf("%v before the end of its hold, the stop is %q", (end - v.state.Time()).Duration(), got)
+		}
+	}
+	if got := v.outcome(v.commitBesideARestart(nil, nil), stop); got != "filled" {
+		t.Errorf("at the end of its hold, the stop is %q", got)
+	}
+}
+
+// A report follows the cancels in its lane, so a cut with a quorum's fresh reports has read theirs.
+func TestASliceWaitsForTheCancelsOfAStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap            unit.Time
+		reports, fills int
+	}{
+		"no stall":               {1500 * unit.Millisecond, 0, 1},
+		"a stall, nothing read":  {3 * unit.Second, 0, 0},
+		"a stall, two lanes":     {3 * unit.Second, 2, 0},
+		"a stall, a quorum read": {3 * unit.Second, 3, 1},
+	} {
+		v := newGuardedVenue(t)
+		twap := envelope.Order{Side: unit.Sell, Size: 50, Price: 1, Expiry: 1000}
+		twap.SetSchedule(envelope.Schedule{Slices: 5, Seconds: 1, Slippage: 20_000})
+		v.commit(v.bid(50, 99_900), v.sign("long", testkit.Place(twap)))
+		v.time = v.state.Time() + c.gap
+		r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: v.reports()[:c.reports]})
+		if len(r.Fills) != c.fills {
+			t.Errorf("%s: the block has %d fills", name, len(r.Fills))
+		}
+		v.matcher.Commit()
+		v.state, v.height = r.State, v.height+1
+		if next := v.commitAfter(v.g.Rules.BlockInterval); len(next.Fills) != 1-c.fills {
+			t.Errorf("%s: the next block has %d fills", name, len(next.Fills))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -146,4 +148,125 @@ func TestAnIndexThatHasLostItsMarkerIsKeptAndBuiltAgain(t *testing.T) {
 	if kept := must(v.disk.List("history" + AsideSuffix + "1")); len(kept) != len(files) {
 		t.Errorf("of the files %v, only %v are kept", files, kept)
 	}
+}
+
+var errKilledWhileRemoving = errors.New("the process was killed")
+
+// killedWhileRemoving is a disk whose process is killed during RemoveAll, which takes a folder's files one by one, in
+// the order that the file system lists them. By then it has come to those whose names have one of these in them.
+type killedWhileRemoving struct {
+	vfs.FS
+	reached []string
+}
+
+func (d killedWhileRemoving) RemoveAll(dir string) error {
+	names, err := d.List(dir)
+	if err != nil || len(names) == 0 {
+		return d.FS.RemoveAll(dir)
+	}
+	for _, name := range names {
+		if slices.ContainsFunc(d.reached, func(part string) bool { return strings.Contains(name, part) }) {
+			err = errors.Join(err, d.Remove(d.PathJoin(dir, name)))
+		}
+	}
+	return errors.Join(err, errKilledWhileRemoving)
+}
+
+func TestAKillDuringARebuildLeavesNoSilentHole(t *testing.T) {
+	for name, reached := range map[string][]string{
+		"control: nothing has gone":       nil,
+		"control: the tables have gone":   {".sst"},
+		"control: both markers have gone": {"marker."},
+		"the manifest's marker has gone":  {"marker.manifest"},
+		"it and the tables have gone":     {"marker.manifest", ".sst"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, 11, 2*minute)
+			v := c.validator(forever).run()
+			for range 8 { // The older entries are then in tables, and the newer in Pebble's log, as in any index of some age.
+				c.grow(10)
+				v.check(v.follow().db.Flush())
+			}
+			c.grow(10)
+			v.follow().stopAll()
+
+			a, options := must(archive.Open("archive", archive.Options{FS: v.archiveDisk})), forever
+			options.FS = killedWhileRemoving{v.disk, reached}
+			if err := Rebuild(context.Background(), "history", c.genesis, a, options); !errors.Is(err, errKilledWhileRemoving) {
+				v.check(err)
+			}
+			options.FS = v.disk
+			x, err := Open("history", c.genesis, a, options)
+			if err != nil {
+				t.Fatalf("the validator cannot start: %v", errors.Join(err, a.Close()))
+			}
+			v.check(errors.Join(x.Close(), a.Close()))
+
+			v.boot(forever)
+			c.grow(5)
+			v.run().follow()
+			trades, gaps := all(t, v.Trades, 1, Page{})
+			if truth := c.trades(1); !slices.Equal(trades, truth) && len(gaps) == 0 {
+				t.Fatalf("it lists %d of the market's %d trades, and names no gap", len(trades), len(truth))
+			}
+			v.whole(Page{})
+		})
+	}
+}
+
+func (v *validator) hasEveryTradeAndOrder() {
+	t := v.chain.t
+	t.Helper()
+	trades, gaps := all(t, v.Trades, 1, Page{})
+	same(t, "trades", trades, v.chain.trades(1))
+	same(t, "their gaps", gaps, nil)
+	orders, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	same(t, "orders", orders, v.chain.orders(ana, block.Status.Ends))
+	same(t, "their gaps", gaps, nil)
+}
+
+// After a long stop the validator gets its new blocks faster than the index reads the old ones again.
+func TestARebuildThatWasCutShortLosesNothingToPruning(t *testing.T) {
+	c := newChain(t, 11, 2*minute)
+	v := c.validator(forever)
+	c.grow(40)
+	v.run().follow().stopAll()
+
+	a, options := must(archive.Open("archive", archive.Options{FS: v.archiveDisk})), forever
+	options.FS = v.disk
+	interrupted, interrupt := context.WithCancel(t.Context())
+	x := must(Open("history", c.genesis, a, options))
+	interrupt()
+	if err := errors.Join(x.reindex(interrupted), x.Close(), a.Close()); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the rebuild ended with %v", err)
+	}
+
+	v.keepBlocks = 40
+	v.boot(forever)
+	v.apply(c.grow(30), true)
+	v.run().follow().hasEveryTradeAndOrder()
+
+	v.apply(c.grow(16), true)
+	if _, err := v.archive.Block(1); !notKept(err) {
+		t.Errorf("the index has caught up, and the first block is not pruned: %v", err)
+	}
+}
+
+// The archive was set aside and the index was not. The new archive's book followed the first blocks, and skipped the next.
+func TestARebuildKeepsTheOrdersOfBlocksThatTheBookSkipped(t *testing.T) {
+	c := newChain(t, 11, 2*minute)
+	v := c.validator(forever)
+	c.grow(60)
+	v.run().follow().stopAll()
+
+	v.archiveDisk = vfs.NewMem()
+	v.boot(forever)
+	v.apply(3, true)
+	v.apply(30, false)
+	v.apply(c.height(), true)
+	v.stopAll()
+
+	v.rebuild()
+	v.boot(forever)
+	v.run().follow().hasEveryTradeAndOrder()
 }

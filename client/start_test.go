@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A replayClaimer answers every request for a block with the refusal replayed.
+type replayClaimer struct {
+	halyardv1connect.UnimplementedExchangeHandler
+}
+
+func (replayClaimer) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	err := connect.NewError(connect.CodeFailedPrecondition, nil)
+	detail, _ := connect.NewErrorDetail(&pb.Refusal{Code: "replayed"}) // a Refusal always marshals
+	err.AddDetail(detail)
+	return nil, err
+}
+
+// A client reads a block before it first sends. To a custodian, a deposit that fails with replayed has been credited.
+func TestALiarsRefusalOfABlockIsNotGivenAsThatOfAnAction(t *testing.T) {
+	_, handler := halyardv1connect.NewExchangeHandler(replayClaimer{})
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(func() { _ = server.Config.Close() })
+	c, err := New(Config{Genesis: testkit.Genesis(1, 1), Endpoints: []string{server.URL}, Key: testkit.Key("ana")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+
+	_, err = c.Send(deadline(t), Deposit(7, unit.Address{1}, unit.USD))
+	if refusal.CodeOf(err) != refusal.None || !errors.Is(err, ErrUnreachable) {
+		t.Errorf("nothing was sent, but the deposit fails with %v", err)
+	}
+}
+
+// pruned is a validator that has nothing of the blocks from 2 up to keptFrom.
+func pruned(chain *chain, keptFrom uint64) *validator {
+	return &validator{chain: chain, keptFrom: keptFrom, tamper: forgetting(2, keptFrom)}
+}
+
+func TestASessionGoesOnPastPrunedBlocks(t *testing.T) {
+	chain := ordinaryChain()
+	c := connectTo(t, patient, pruned(chain, 4), pruned(chain, 4))
+	missed, heard := send(t, c, Transfer(low, 1)), send(t, c, Transfer(low, 2))
+	chain.commit(contents{statements: among(missed.opening(block.Outcome{Status: block.Done}))})
+	chain.commit(contents{})
+	chain.commit(contents{})
+	chain.commit(contents{ahead: time.Minute, statements: among(heard.opening(block.Outcome{Status: block.Done}))})
+
+	expect(t, heard.Wait, ending{height: 5, status: block.Done})
+	if r, err := missed.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
+		t.Errorf("a transfer that was done in a pruned block: %+v, %v", r, err)
+	}
+}
+
+func TestAStreamSaysWhenItsNextBlockIsPruned(t *testing.T) {
+	chain, _ := tradingChain()
+	_, err := collect(t, 2, connectTo(t, patient, pruned(chain, 5), pruned(chain, 4)).Fills(deadline(t), mine))
+	if gone, ok := errors.AsType[*NotKeptError](err); !ok || gone.KeptFrom != 4 {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The three honest validators are down for a while. That may cost time, but not an outcome.
+func TestOneLiarOfFourCannotHaveOutcomesMarkedLostWhileTheOthersAreDown(t *testing.T) {
+	chain := ordinaryChain()
+	var areBack atomic.Bool
+	down := func(context.Context, *showing) error {
+		if areBack.Load() {
+			return nil
+		}
+		return errors.New("down")
+	}
+	liar := &validator{chain: chain, tamper: forgetting(2, 1000)}
+	c := connectTo(t, patient, liar, &validator{chain: chain, tamper: down}, &validator{chain: chain, tamper: down}, &validator{chain: chain, tamper: down})
+	payment := send(t, c, Transfer(low, 1))
+	chain.commit(contents{statements: among(payment.opening(block.Outcome{Status: block.Done}))})
+	chain.commit(contents{ahead: time.Minute})
+	for ctx := deadline(t); liar.sessions.Load() <= 2*roundsBeforeLost && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	areBack.Store(true)
+	expect(t, payment.Wait, ending{height: 2, status: block.Done})
+}
