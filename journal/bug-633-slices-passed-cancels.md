@@ -11,6 +11,7 @@ But its time was fresh, and a slice goes by the clock. One took a quote whose ca
 | Witnesses refuse a cut that is much older than its time | A cut that reads nothing must stay valid, or nothing ends some stalls |
 | Cancel-only blocks after every gap of 1.5 s | Liars' turns in a row make such gaps, and would then drop takers' orders too |
 | No slice in a block that reads no envelope | One old envelope would undo it |
-| **No slice after a gap of over 1.5 s, unless the block has fresh reports of a settled quorum** | Chosen. A report follows the cancels in its lane, and slow blocks already use that test |
+| No slice in the one block after a gap, unless it has a quorum's fresh reports | Tried in 97a4f508. Both seeds passed, but a new one (205941) failed: after a failed turn the second cut is careful, and may read nothing too |
+| **While the book reopens, no slice until a third of the power has reports from the last second** | Chosen. A cut that reads a fresh batch must be level, so it has read the old cancels |
 
-It costs a slice one block after a stall, and nothing otherwise. It does not cover a second block that also reads little. `TestASliceWaitsForTheCancelsOfAStall` has the rule.
+It costs a slice a block or two after a stall, and nothing otherwise. `TestASliceWaitsForTheCancelsOfAStall` has the rule.

@@ -134,12 +134,6 @@ func (m Mode) MayBeSlow(gapBegins unit.Time) bool {
 	return m.lastGap != 0 && gapBegins-m.lastGap <= maxSpell
 }
 
-// MayLackCancels reports whether a cut follows a stall, and does not show that it has read the cancels of that time.
-// A proposer reads only what the laggards hold too, which just then may be nothing.
-func MayLackCancels(g *genesis.Genesis, carried []block.Report, last, now unit.Time) bool {
-	return g.Rules.HaltGap > 0 && now-last > MaxSilence && !cancelsHaveFlowed(g, carried, now)
-}
-
 // cancelsHaveFlowed reports whether a cut of the time now has read a quorum's lanes up to its last moments, and
 // those validators had been running and in touch for a while. A report follows the cancels that entered its
 // lane before it, and says whether others are backed up. So such a cut has what the cancel-only blocks after

@@ -21,10 +21,24 @@ func (h *head) NextGapMayBeSlow() bool { return h.mode.MayBeSlow(h.time) }
 // Reopening reports whether this block comes so soon after a halt or cancel-only blocks that makers may not have quoted again.
 func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
 
-// SlicesWait reports whether this block leaves the slices of TWAPs to the next. A cut that reads a taker must read the
-// older cancels too, but a slice goes by the clock alone.
+// sliceReportAge is how old the reports may be that let a reopening block take slices.
+const sliceReportAge = unit.Second
+
+// SlicesWait reports whether this block leaves the slices of TWAPs to a later one.
+//
+// The first cuts after a stall may read none of its cancels. No taker can pass those, since a cut that reads a fresh batch
+// must read the old ones too. A slice goes by the clock alone, so it waits for a fresh report that is surely honest.
 func (d *Draft) SlicesWait() bool {
-	return d.protocol >= genesis.Protocol2 && budget.MayLackCancels(d.charters.WithAllSeats(d.charter), d.body.Reports, d.parent.time, d.time)
+	if d.protocol < genesis.Protocol2 || !d.Reopening() {
+		return false
+	}
+	var power int64
+	for _, p := range d.reports.Range(nil) {
+		if p.Time >= d.time-sliceReportAge {
+			power += d.genesis.Validators.PowerOf(p.Validator)
+		}
+	}
+	return power < d.genesis.Validators.OneHonest()
 }
 
 // ReopeningLimit is the worst price at which a trigger or a slice of that side may trade while the book reopens.

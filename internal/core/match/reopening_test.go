@@ -259,30 +259,28 @@ func TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds(t *testing.T) {
 	}
 }
 
-// A report follows the cancels in its lane, so a cut with a quorum's fresh reports has read theirs.
 func TestASliceWaitsForTheCancelsOfAStall(t *testing.T) {
-	for name, c := range map[string]struct {
+	v := newGuardedVenue(t)
+	twap := envelope.Order{Side: unit.Sell, Size: 100, Price: 1, Expiry: 1000}
+	twap.SetSchedule(envelope.Schedule{Slices: 10, Seconds: 1, Slippage: 20_000})
+	v.commit(v.bid(100, 99_900), v.sign("long", testkit.Place(twap)))
+	for _, b := range []struct {
+		name           string
 		gap            unit.Time
 		reports, fills int
 	}{
-		"no stall":               {1500 * unit.Millisecond, 0, 1},
-		"a stall, nothing read":  {3 * unit.Second, 0, 0},
-		"a stall, two lanes":     {3 * unit.Second, 2, 0},
-		"a stall, a quorum read": {3 * unit.Second, 3, 1},
+		{"no stall", 1500 * unit.Millisecond, 0, 1},
+		{"the first cut after a stall reads nothing", 3 * unit.Second, 0, 0},
+		{"nor does the second", v.g.Rules.BlockInterval, 0, 0},
+		{"one report may be a liar's", v.g.Rules.BlockInterval, 1, 0},
+		{"one of two is honest", v.g.Rules.BlockInterval, 2, 1},
 	} {
-		v := newGuardedVenue(t)
-		twap := envelope.Order{Side: unit.Sell, Size: 50, Price: 1, Expiry: 1000}
-		twap.SetSchedule(envelope.Schedule{Slices: 5, Seconds: 1, Slippage: 20_000})
-		v.commit(v.bid(50, 99_900), v.sign("long", testkit.Place(twap)))
-		v.time = v.state.Time() + c.gap
-		r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: v.reports()[:c.reports]})
-		if len(r.Fills) != c.fills {
-			t.Errorf("%s: the block has %d fills", name, len(r.Fills))
-		}
+		v.time = v.state.Time() + b.gap
+		r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Reports: v.reports()[:b.reports]})
 		v.matcher.Commit()
 		v.state, v.height = r.State, v.height+1
-		if next := v.commitAfter(v.g.Rules.BlockInterval); len(next.Fills) != 1-c.fills {
-			t.Errorf("%s: the next block has %d fills", name, len(next.Fills))
+		if len(r.Fills) != b.fills {
+			t.Errorf("%s: the block has %d fills", b.name, len(r.Fills))
 		}
 	}
 }

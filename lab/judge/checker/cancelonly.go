@@ -55,29 +55,30 @@ func (r *replay) checkLongGap(b *block.Block, validators genesis.Validators) {
 	if haltGap == 0 || t.lastCut == 0 || b.Header.Time-t.lastCut <= haltGap {
 		return
 	}
+	var settled int64
+	for _, report := range b.Body.Reports {
+		isFresh := b.Header.Time-report.Time <= min(freshReportAge, haltGap/2)
+		if isFresh && !report.Load.Unsettled {
+			settled += validators.PowerOf(report.Validator)
+		}
+	}
 	isInSeries := t.lastGap != 0 && t.lastCut-t.lastGap <= longestRespite
-	t.isSlow = isInSeries && b.Header.Time-t.lastCut <= longestSlowGap && r.cancelsHaveFlowed(b, validators)
+	t.isSlow = isInSeries && b.Header.Time-t.lastCut <= longestSlowGap && settled >= validators.Quorum()
 	t.lastGap = b.Header.Time
 	r.expect(CancelsFirst, t.isSlow || b.Header.CancelOnly || b.Header.Reset, b.Header.Height,
 		"it follows a halt of %v, and is not cancel-only", (b.Header.Time - t.lastCut).Duration())
 }
 
-func (r *replay) cancelsHaveFlowed(b *block.Block, validators genesis.Validators) bool {
-	var settled int64
-	for _, report := range b.Body.Reports {
-		isFresh := b.Header.Time-report.Time <= min(freshReportAge, r.Genesis.Rules.HaltGap/2)
-		if isFresh && !report.Load.Unsettled {
-			settled += validators.PowerOf(report.Validator)
+// lacksFreshReports reports whether a block, if the book is reopening, must leave the slices of TWAPs to a later one.
+func (r *replay) lacksFreshReports(b *contents) bool {
+	validators := r.money.charters.TermsAt(b.height).Validators
+	var power int64
+	for v, report := range r.money.reports {
+		if b.Header.Time-report.Time <= unit.Second {
+			power += validators.PowerOf(unit.Validator(v))
 		}
 	}
-	return settled >= validators.Quorum()
-}
-
-// slicesWait reports whether a block must leave the slices of TWAPs to the next. It must come before checkCancelOnly.
-func (r *replay) slicesWait(b *contents) bool {
-	last, terms := r.cancelOnly.lastCut, r.money.charters.TermsAt(b.height)
-	followsGap := r.Genesis.Rules.HaltGap > 0 && last != 0 && b.Header.Time-last > reopeningGap
-	return followsGap && !r.cancelsHaveFlowed(b.Block, terms.Validators)
+	return power < validators.OneHonest()
 }
 
 // checkCancelOnly takes the header of each block that has a cut, in order.

@@ -135,7 +135,7 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 	r.checkHeldNearIndex(b)
 	r.markDeadExits()
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
-	slicesWait := r.slicesWait(b)
+	slicesWait := reopening && r.lacksFreshReports(b)
 	for _, w := range r.watched {
 		if w.id <= r.orders.floor {
 			continue // a reset has ended it, with no outcome
