@@ -896,3 +896,41 @@ A reviewer who wrote none of them read every changed test, checker, model and ri
 
 After that check, the test of history's power cut also got the rule that the reviewer asked for: at most one minute's blocks are unstored. The matcher's model now ends an emptied account's
 protection and switch for quotes, as the matcher does, which the same reviewer found by reading. Nobody else has read those two changes.
+
+## Seats, fee tiers, settlements, feeds and the split of recovery
+
+A reviewer who wrote none of them read every test, checker, model, workload and planted patch that was changed or deleted after bdc37a1c, and the two changes just above.
+No test was lost in the moves and merges of files. No seed changed.
+
+### Weaker
+
+| Test | What was lost | What was done |
+|---|---|---|
+| `TestNobodyEscapesWhileBankruptciesTakeTwoBlocks` | It followed the new rule, and left protocol 1's settlement of two blocks with no test | **Restored** as `TestNobodyTradesWhileProtocol1Settles`. It passes |
+| The lab's clients (not declared) | A bad proof was no forgery if its sender then failed to list the handovers | **Restored** for every workload that keeps its seats. The others still have that excuse |
+| The storm's 12 blocks for a cancel | It also had P51's 1.25 s, after two runs with blocks of 50 ms had failed. No document promises 12 blocks, so the count was wrong at that pace | **Narrowed** to cancel-only blocks, as in both failures. The record of seed 621386 keeps P51 by that rule |
+| `wallet.spec.ts` | It excused any 503 from `/info`, however long it lasted | **Narrowed** to `catching_up`, from a validator that then answers. It passes, and fails on a forced `overloaded`. A brief `catching_up` without cause would pass |
+| `TestASecondPowerCutDuringTheReplayLosesNothing` | The replay stalls after 10 reads, not 20, so the second cut comes earlier in it | **Left.** Books are saved twice as often, so replays are half as long. Its condition and assertions are the same |
+| The thief's games with decrees | Every change of fees now sets tiers too, so old seeds have new games | **Left.** The ledger's model still has new fees without tiers |
+| `TestAnAnchorIsSyncedAsItIsWritten` | Its successor has the same 8 MiB, but tests `durable.Draft` alone | **Left.** Anchors are written through that, which no test requires |
+| P47 | The lab's check rose from half of the usual pace to three quarters. But the promise fell to that figure, which is what closed bug 83 | The test is stricter, and the promise weaker |
+
+### These stand
+
+| Test | Verdict |
+|---|---|
+| The checker's and the model's settlements | They follow the new rule. Trades must be among others than the parties, and come after the plan. A record lacks the upgrade's height, so the lab never takes the checker's branches for protocol 1. Given that height by hand, the old cases of 65,536 fills pass |
+| The thief's settlements and held stops | A surplus is judged at the settlement's end, and a stop that waited must turn out to be a party's. A hold runs from the block in which the stop falls due, as documented |
+| The adversary's pardoned rows | Pardoned liars are waited for, which is harder. Unpardoned as before, 7 seeds of `-row=10` pass too |
+| The adversary's `framing` | Its old liars are now mute. As they were, they made no block in two seeds of four, which therefore showed nothing. The other two passed |
+| The storm's syncs, and its wait for a decree's risk | They keep the storm's own writes from being torn. Only decrees on seats or protocols have a risk |
+| Desks, tiers and seats in the storm, the checkers and the adversary | With fixed seats and no desk, they judge as before. A desk's excuses come from a replay of its actions |
+| The ledger's model, for withdrawals and its probe | The model was wrong: a settled market is not stale, and the probe's draft is a block later |
+| `TestASliceWaitsForTheCancelsOfAStall` and the checker's slices | They follow bug 633's second rule, which asks for fewer reports but for longer. The storm's check that found the bug is unchanged |
+| `changing-network` | The old faults keep their times. Its second decree now sets fee tiers too (not declared) |
+| The split of recovery | The same limits and messages. Its four plants are caught, at seeds 2, 18, 514 and 852. So is the lab's `invented-order` |
+| The adversary's seven refreshed patches (read, not run) | The same defects |
+| The switch for quotes, the timing of cuts, the pinned rota, a disarmed switch, Hyperliquid's types and `l4Book` | They follow new rules or a newer client, and are as exact |
+| History's power cut; an emptied account in the matcher's model | The first is stricter, as was asked. The second follows a documented rule that has a script of its own |
+
+Nobody else has checked that reviewer's four changes.
