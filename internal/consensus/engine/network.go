@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -13,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/p2p/pex"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/version"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 )
 
 const (
@@ -136,8 +139,17 @@ func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strange
 	p2p.MultiplexTransportMaxIncomingConnections(e.cfg.contacts.room - 1 + spareConnections)(transport)
 	strangers.port = address.Port
 	p2p.MultiplexTransportConnFilters(strangers.enter)(transport)
-	return transport, transport.Listen(*p2p.NewNetAddress(info.DefaultNodeID, address))
+	for deadline := time.Now().Add(portPatience); ; {
+		err := transport.Listen(*p2p.NewNetAddress(info.DefaultNodeID, address))
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || watch.Sleep(e.ctx, reunionDial) != nil {
+			return transport, err
+		}
+	}
 }
+
+// portPatience is how long an engine waits for the last one's port. A child that this process
+// has just forked holds a copy of every socket, even a closed one, until it runs its own program.
+const portPatience = 3 * time.Second
 
 // keepDialling resolves the address afresh each time, since a replaced machine
 // may keep its name and not its IP address.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +106,13 @@ func TestAValidatorLandsOnEachHeightAroundAChangeOfSeats(t *testing.T) {
 	w.succeed(jumper)
 	stops[1]() // so that every block needs its vote
 	w.reach(w.apps[2].height()+5, 2, jumper, 4)
+}
+
+func TestAnEngineWaitsForItsPortToBeFreed(t *testing.T) {
+	w := newNetwork(t, 1)
+	holder, err := net.Listen("tcp", w.configs[0].Listen)
+	require.NoError(t, err)
+	time.AfterFunc(time.Second, func() { _ = holder.Close() })
+	w.start(0)
+	w.reach(1, 0)
 }

@@ -158,7 +158,11 @@ func TestARoundLastsWhileOverAThirdIsMatchingItsCut(t *testing.T) {
 	w.apps[order[0]].onPropose = func(int32) { time.Sleep(3 * time.Second) }
 	w.configs[order[1]].Monitor, w.configs[order[2]].Monitor = matching{}, matching{}
 	w.start(order...)
-	w.requireFirstRounds(1, order)
+	const secondTurn = 5 // In its first, a proposer rightly declines if its peers take over the timeout to start.
+	w.reach(secondTurn, order...)
+	if d, _ := w.apps[0].block(secondTurn); d.Round != 0 || d.Proposer != order[0] {
+		t.Errorf("validator %d made the block, in round %d", d.Proposer, d.Round)
+	}
 }
 
 // noticeFilter drops notices while it is deaf.
