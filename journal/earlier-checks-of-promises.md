@@ -1,6 +1,6 @@
 # The earlier checks of the promises
 
-This is the report of the check of 60404ae7 as it was written, with what the checks before it had found. [audit/results.md](../audit/results.md) has the latest.
+This is the report of the check of 60404ae7 as it was written, with what the checks before it had found. Later ones follow it. [audit/results.md](../audit/results.md) has the latest.
 Its verdicts are of that commit. The [list of bugs](README.md#the-numbered-bugs) says which have been fixed since.
 
 **Of the 105 [promises](../audit/promises.md), 83 were kept, 21 are broken, and one was not exercised.** Runs showed seven of those broken, and open bugs break the other 14.
@@ -327,3 +327,186 @@ The journal has [that of bf98cf0 and fadff42](fault-audit.md#the-check-of-bf98cf
 
 Before those, the audit found that a due stop stayed armed when a *trigger* had filled its entry (seeds 60202 and 60303). The matcher listed the due triggers once a block, and now makes further passes.
 The history of `audit/results.md` has the runs and alarms of all these checks but that of 4b0581d1.
+
+## The check of 268dfa33 to ad0b7635
+
+**No run forked the chain, lost a fill or a payment, gave a wrong answer or had a book drift.** Eight of the 60 runs failed. One of them lost resting orders, on a devnet that
+pruned. One missed a promise of time on starved cores, and one showed two promises in conflict. Five more come from the rigs or their judges, though one of those shows a real exposure. Three open bugs break promises too, and some promises were not exercised.
+
+This is the project's own check, by someone who wrote none of the code that was checked. It is not a third party's. Each seed was drawn at random and run once; a run that traced a failure is told with it.
+Seven runs at a time shared 14 cores and one disk with other work, and a validator got about a third of a core. The records are not in the repository.
+The code moved during the check, so each run names its commit: A 268dfa33, B d443be26, C ad2862cd, D 63e557d9, E f69f4f88, F 31d9715f, G ecbf01da, H ad0b7635. Later commits are not checked here.
+
+### The runs
+
+**[The storm](../audit/storm/README.md):** `make storm ARGS='--schedule … --seed SEED'`. These runs had 92,216 fills and 87 power cuts, each of one validator or more.
+
+| Schedule and flags | Seed | Commit | Result |
+|---|---|---|---|
+| `rollback,snapshot,reboot --volumes --seconds 110 --delay 10` | 975327 | A | Passed |
+| `damage,eio,hang --seconds 110 --delay 5 --sync-after 32` | 198889 | A | Passed |
+| `frenzy,power,beyond --observers 1 --seconds 110 --delay 20 --sync-after 32` | 543445 | A | Passed |
+| `lies,power --seconds 110 --delay 10` | 546658 | A | Failure 1 |
+| `power,power,term --observers 1 --seconds 110 --delay 10 --funding` | 293577 | A | Passed |
+| `flicker,power,within --round-trip 2ms --seconds 100` | 983958 | B | Passed |
+| `rolling,survivor,records --seconds 110 --delay 10 --sync-after 32 --keep-blocks 64` | 367599 | B | Failure 2 |
+| `flicker --local-blocks 64 --observers 1 --seconds 120 --delay 5` | 197623 | B | Failure 3 |
+| `rolling,damage,power,within --local-blocks 64 --seconds 130 --delay 10 --sync-after 32` | 306575 | B | Passed |
+| `observers,halts,splits --observers 3 --seconds 110 --delay 20` | 865954 | B | Passed |
+| `forgeries --seconds 60 --delay 10` | 235971 | C | Passed |
+| `blackout,bookless,books --observers 1 --seconds 110 --delay 10` | 133778 | C | Passed |
+| `full,crashloop,signers --seconds 110 --delay 10` | 927370 | C | Passed |
+| `ports,flap,stutter,lag,links --seconds 110 --delay 20` | 139064 | C | Failure 4 |
+| `rollback,snapshot --seconds 100 --delay 10` | 250235 | C | Passed |
+| `store --local-blocks 64 --seconds 130 --delay 10 --sync-after 32` | 761383 | C | Passed |
+| `lies,rollback,flicker --validators 7 --seconds 110 --delay 10` | 734057 | C | Passed |
+| `hasty,within,long --observers 1 --seconds 100 --delay 20 --sync-after 32` | 946717 | C | Passed |
+| `decrees,power,within --observers 1 --seconds 130 --delay 10 --sync-after 32` | 427770 | E | Passed |
+| `power,hang,eio,frenzy --round-trip 2ms --local-blocks 64 --seconds 120 --funding` | 720600 | E | Passed |
+| `lies,hasty,rolling --validators 7 --observers 1 --seconds 120 --delay 20 --sync-after 32` | 175404 | E | Passed |
+| `damage,store,full --local-blocks 64 --seconds 120 --delay 5` | 258566 | E | Passed |
+| `power,rollback,survivor --observers 1 --seconds 120 --delay 30 --sync-after 32` | 280747 | E | Passed |
+| `forgeries,power --validators 7 --seconds 70 --delay 10` | 677169 | E | Passed |
+| `power,power,beyond,rolling --observers 1 --seconds 130 --delay 10 --sync-after 32` | 599304 | F | Passed |
+| `damage,eio,crashloop,lies --seconds 130 --delay 10 --keep-blocks 64` | 265646 | F | Passed |
+| `power,survivor,halts --round-trip 2ms --seconds 120 --local-blocks 64` | 193876 | F | Failure 5 |
+| `rollback,reboot,records,decrees --volumes --seconds 120 --delay 20` | 535977 | F | Passed |
+| `power,rollback,store --local-blocks 64 --seconds 120 --delay 10` | 919682 | G | Passed |
+| `power,frenzy,books,lies --observers 1 --seconds 120 --delay 20 --sync-after 32` | 425059 | G | Passed |
+| `survivor,hasty,power --validators 7 --seconds 110 --delay 10 --sync-after 32` | 451471 | H | Passed |
+| `power,store,rolling,damage --local-blocks 64 --seconds 120 --delay 10` | 482672 | H | Passed |
+| `power,rollback,lies,beyond --observers 1 --seconds 120 --delay 20` | 267813 | H | Failure 8 |
+
+**[The lab](../docs/internals/lab.md):** `halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+
+| Workload | N | S | V | Seed | Commit | Result |
+|---|---|---|---|---|---|---|
+| `crash-day` | 4 | 0.02 | 4 | 278441 | A | Passed |
+| `audit/all-crash` | 7 | 0.005 | 2 | 362268 | B | Passed |
+| `audit/drawn-4` | 4 | 0.02 | 2 | 480160 | B | Passed |
+| `lies/wasted-turns` | 7 | 0.005 | 2 | 717824 | C | Passed |
+| `observer-faults` | 4 | 0.01 | 2 | 821995 | C | Passed |
+| `lies/false-fills` | 7 | 0.004 | 1 | 908686 | D | Passed |
+| `price-jump` | 4 | 0.03 | 4 | 476630 | D | Passed |
+| `audit/restarts-in-a-crash` | 4 | 1 | 2 | 208132 | D | Failure 6 |
+| `changing-network` | 7 | 0.01 | 2 | 599739 | E | Passed |
+| `disasters/restored-quorum` | 4 | 0.01 | 2 | 219177 | F | Failure 7 |
+| `lies/false-order` | 7 | 0.004 | 1 | 184160 | F | Passed |
+| `audit/drawn-7` | 7 | 0.005 | 2 | 315634 | F | Passed |
+| `audit/one-book-left` | 4 | 0.01 | 0 | 402211 | G | Passed |
+
+**The others** all passed.
+
+| Command | Seeds | Commit |
+|---|---|---|
+| `make upgrade ARGS='-trials …'`, from db3998e8's own binary: `killed,stopped`; `killed,founded`; `stopped,killed` | None | A; D; F |
+| `make tree ARGS='-observers 16 -hubs 3 -kill 0.25 -seed SEED'` | 199931 | D |
+| `node audit/storm/probe.mjs CASE SEED`: `overtaken`, `held-stops`, `requotes`, `exit-status` | 16112, 164090, 15531, 856747 | D |
+| The same: `dead-orders`, `mainnet`, `late-cancels`, `crumbs` | 996381, 582362, 595395, 66203 | G |
+| `node audit/storm/reproduce.mjs CASE`: `too-few-books`, `old-disks` | None | D |
+
+### The failures
+
+No check was loosened for any of these, so the same seeds may fail again.
+
+1. **P43: a liar did not come back.** A power cut emptied the file in which the lab's liar keeps its plot. It now syncs that file, and the same seed passed.
+2. **P92, P39 and P40, on a devnet that keeps 64 blocks.** Twice, three validators of four lost everything. The fourth had the book, but had pruned the blocks since its anchor, so it could make no copy and **the book was reset**.
+   No block came for 12 s, and no fill for 18 s. The same seed passed without `--keep-blocks`. Any other network must keep a day of blocks, and a devnet keeps all by default. [It is not fixed](../docs/internals/book-recovery.md#too-few-books).
+3. **P53: blocks were cancel-only for over 24 s.** All validators lost power five times in 23 s. P52 requires cancel-only blocks after each halt, so both cannot hold through halts in a row. No block had a trade.
+4. **P51: a TWAP's slice took a quote 1.8 s after its cancel was received.** The network was split two and two at that moment, and the validator's gossip still trailed when the block was made, 1.4 s after the links were back.
+   P51 assumes that it stays connected, but the judge counts only one side of such a split as faulty. The exposure is real: a split of under 5 s is no halt, so no cancel-only block follows it.
+5. **P51: a cancel took 14 blocks,** where the judge allows 12. Those were blocks of 50 ms, so it took 0.7 s, and all were cancel-only. The judge's count does not follow the pace.
+6. **P40: no trading for 20 s with at most f faulty.** All four validators were killed in a liquidation of 24,700 pools. On about a third of a core each they took that long to open their stores, match those blocks again and make one of 33,068 fills.
+   Every row of safety was kept, but 74% of the last phase's fills were stale by the lab's target. The same seed passed on cores of its own, with at most 6.5 s between fills, outages included.
+   That fits [bug 127](bug-127-starved-hosts.md) and [bug 445](bug-445-mass-bankruptcy-stops-trading.md).
+7. **No violation,** but the lab fails a run in which some kind of its variety never occurs, and this one lasts 30 s.
+8. **P81: three cancels that an observer had received were lost.** Its only upstream was the liar, which was dropping orders. P81 assumes a healthy one, but the judge only waits for the lie to end.
+
+Three starts of the lab gave no verdict: two for slips in a new workload, and one for lack of disk. Some runs of the lab missed [its targets](../docs/internals/lab-report.md#targets), which are not promises, and were not traced. `drawn-4` had 0.24% stale fills in one phase, `all-crash` refused 1,396 useful cancels, and several ended with a p99 of 2 to 4 s.
+
+**Found by reading, and fixed:**
+
+- [Bug 485](bug-485-sweep-misses-a-moving-reference.md): a sweep could delete a volume of outcomes that was still in use.
+- Without `--volumes`, the storm's snapshots no longer took back the record of signatures, which is now written in place. So it passed the validator of `make storm-undone` (seed 428719). It now finds that fork (seed 659723).
+
+### The promises
+
+"Kept" speaks only for these runs. A bound that [the list](../audit/promises.md) states is part of its promise. Several were added since db3998e8, and each makes its promise narrower than it was.
+
+| Promises | Verdict | Seen |
+|---|---|---|
+| P1 to P18: the chain and its fills | Kept | 44,158 checks for forks, 184,432 sides of fills, 234,693 balances and 26,329 books. The lab judged 224,546 more sides |
+| P19 to P29, P31 to P38: outcomes, refusals, exactly once | Kept | 1,027,141 outcomes, and the lab's 3,401,451 |
+| P30, P92: the book is kept | **Broken on a devnet that prunes** (failure 2). Otherwise kept | Through every power cut. Only 4 resets were judged |
+| P39, P40, P49, P53: progress | **Broken** on slow hosts by bugs 127 and [320](bug-320-rounds-fail-in-a-row.md), and in a mass bankruptcy by bug 445. See failures 2, 3 and 6 | Kept in the storm's other runs. No run was of an overload |
+| P41 to P45, P47, P48, P96, P97, P118 to P121: coming back | Kept | 670 returns, on intact, old, damaged, full and empty disks |
+| P50, P51, P52, P54 to P60, P114 to P117: cancels and stops | Kept, but see failures 4 and 5 | 84,176 cancels, and the probes |
+| P61 to P78, P91, P95: answers, streams and history | Kept | 77,227 answers about the present, and 45,514 pages of fills |
+| P79 to P82, P155: observers | Kept, but see failure 8. None lied | 23,494 answers, and a tree of 16 |
+| P83 to P90: Hyperliquid's API | Kept | 55,202 replies |
+| P99 to P104 | Kept | The probes, and the lab's `only_fills` and `cancels_first` |
+| P106 to P108, P110: the upgrade | Kept, as far as `make upgrade` checks | Five upgrades under load |
+| P111, P112, P160 to P166: decrees | Kept, as far as the two rigs check | `decrees` twice, and `changing-network` |
+| P145: a mass liquidation | Kept | 11,030 pools due at once, through restarts |
+| P150 to P152, P182: a cold store, and blocks of 50 ms | Kept | The runs with `--local-blocks` and `--round-trip`. The store was a folder |
+| P46, P93, P94, P98, P122 to P125, P130, P146, P180, P181 | Met in passing or not at all, with no count of their own | |
+| P105, P109, P113, P131, P153, P154, P170 to P173, P183 to P187 | **Not exercised.** Only the project's other tests check them | |
+
+No run had over seven validators, over 3,700 messages a second, or lasted ten minutes. So nothing here bears on 60 validators or on the peak. Nor were there wrong clocks, the bridge, a bucket, the TypeScript client
+of this release or the trading screen. [The storm's page](../audit/storm/README.md#what-it-cannot-see) lists what else it cannot see.
+
+## The runs before the check of ee92d890
+
+These came while the code still moved, on an overloaded machine, and while the storm and the lab were learning [a market maker's actions](checking-desks.md). A seed comes again only after a fix of the system or the rig.
+A lab's three numbers are its validators, scale and variety.
+
+| Commit | Run | Seed | Result |
+|---|---|---|---|
+| 4bd6a67d | `storm --schedule seats,power,rolling --observers 1 --seconds 130 --delay 10 --sync-after 32` | 491330 | No verdict: the storm could not move keys into a volume |
+| 4bd6a67d | `storm --schedule fees --seconds 30` | 453875 | P8: [the new check's own mistake](checking-desks.md#what-went-wrong) |
+| 4bd6a67d | `storm --schedule flicker,damage,frenzy,crashloop --seconds 130 --delay 10 --sync-after 32` | 873327 | Passed |
+| 4bd6a67d | `storm --schedule fees,frenzy,bookless,rolling --seconds 130 --delay 10 --sync-after 32 --funding` | 966147 | Passed |
+| 4bd6a67d | `storm --schedule seats,fees,power,within --observers 1 --seconds 130 --delay 10 --sync-after 32` | 939709 | P43: a power cut tore the storm's unsynced edit of a config. The node said so, and did not start |
+| 4bd6a67d | `storm --schedule seats,fees,power,within --observers 1 --seconds 130 --delay 10 --sync-after 32` | 939709 | No verdict: the rig was half edited |
+| 4bd6a67d | `storm --schedule seats,survivor,bookless,rollback --seconds 150 --delay 10 --sync-after 32` | 855262 | No verdict: the rig was half edited |
+| 4bd6a67d | `lab audit/desks 4 0.01 2` | 563328 | Passed |
+| 4bd6a67d | `storm --schedule boundaries --observers 2 --seconds 150 --delay 10 --sync-after 32` | 640325 | No verdict: the rig was half edited |
+| 5d591f57 | `lab audit/restarts-in-a-settlement 4 1 2` | 531025 | No verdict: the rig was half edited |
+| 5d591f57 | `storm --schedule boundaries --observers 2 --seconds 150 --delay 10 --sync-after 32` | 640325 | No verdict: the rig was half edited |
+| 5d591f57 | `storm --schedule seats,survivor,bookless,rollback --seconds 150 --delay 10 --sync-after 32` | 855262 | No verdict: the rig was half edited |
+| 5d591f57 | `storm --schedule seats,fees,power,within --observers 1 --seconds 130 --delay 10 --sync-after 32` | 939709 | No verdict: the rig was half edited |
+| 5d591f57 | `storm --schedule boundaries,lies,fees --validators 7 --seconds 130 --delay 10` | 612632 | No verdict: the rig was half edited |
+| 5d591f57 | `storm --schedule flicker,power,boundaries --round-trip 2ms --seconds 120` | 680840 | No verdict: the rig was half edited |
+| a50cd718 | `storm --schedule seats,fees,power,within --observers 1 --seconds 130 --delay 10 --sync-after 32` | 939709 | Passed |
+| a50cd718 | `storm --schedule seats,survivor,bookless,rollback --seconds 150 --delay 10 --sync-after 32` | 855262 | **[Bug 632](bug-632-certificates-of-the-founders.md)** |
+| a50cd718 | `lab audit/restarts-in-a-settlement 4 1 2` | 935578 | Passed |
+| a50cd718 | `storm --schedule boundaries --observers 2 --seconds 150 --delay 10 --sync-after 32` | 640325 | P160: the new schedule had not set the notice that the judge reads |
+| a50cd718 | `storm --schedule flicker,power,boundaries --round-trip 2ms --seconds 120` | 621386 | The same. And a cancel took 15 cancel-only blocks of 50 ms, where the judge [allowed 12](changed-tests.md) |
+| a50cd718 | `storm --schedule boundaries,lies,fees --validators 7 --seconds 130 --delay 10` | 768798 | Passed |
+| c9b0e365 | `storm --schedule seats,survivor,bookless,rollback --seconds 150 --delay 10 --sync-after 32` | 855262 | Passed |
+| c9b0e365 | `storm --schedule boundaries --observers 2 --seconds 150 --delay 10 --sync-after 32` | 538169 | Passed |
+| c9b0e365 | `storm --schedule seats,damage,store,records --local-blocks 64 --seconds 150 --delay 10 --sync-after 32` | 693497 | **[Bug 633](bug-633-slices-passed-cancels.md)** |
+| c9b0e365 | `storm --schedule seats,seats,observers,rolling --observers 3 --seconds 150 --delay 10 --sync-after 32` | 652412 | Passed |
+| c9b0e365 | `storm --schedule seats,seats,survivor --seconds 170 --delay 10 --sync-after 32` | 969823 | Passed |
+| c9b0e365 | `storm --schedule seats,forgeries,crashloop --validators 7 --seconds 130 --delay 10` | 105706 | Passed |
+| c9b0e365 | `storm --schedule seats,signers,frenzy --seconds 130 --delay 10` | 849001 | P43: the storm gave the newcomer no signer. It now refuses that pair of schedules |
+| c9b0e365 | `storm --schedule seats,seats,rolling,books,term --keep-blocks 64 --seconds 150 --delay 10 --sync-after 32` | 424749 | Passed |
+| c9b0e365 | `storm --schedule boundaries,decrees,halts,full --observers 1 --seconds 150 --delay 20` | 774657 | Passed |
+| 5487d8fa | `storm --schedule calm --seconds 40` | 889883 | Passed |
+| 5487d8fa | `lab audit/desks 7 0.004 2` | 473704 | Passed |
+| 5487d8fa | `storm --schedule flicker,power,boundaries --round-trip 2ms --seconds 120` | 425929 | P53, through halts in a row. And P45: a power cut tore the storm's unsynced copy of an old disk |
+| 5487d8fa | `storm --schedule boundaries,boundaries,bookless,lies --observers 1 --seconds 150 --delay 20 --sync-after 32` | 379446 | Passed |
+| 5487d8fa | `storm --schedule boundaries --validators 7 --seconds 140 --delay 30` | 386871 | Passed |
+| 5487d8fa | `storm --schedule hang,eio,power,snapshot,fees --seconds 150 --delay 10 --funding` | 204038 | Passed |
+| 5487d8fa | `storm --schedule ports,flap,stutter,lag,links,seats --seconds 150 --delay 20` | 411057 | **Bug 633** |
+| add470a7 | `lab lies/wasted-turns 7 0.004 2` | 363536 | Passed |
+| add470a7 | `storm --schedule flicker,power,boundaries --round-trip 2ms --seconds 120` | 425929 | P53, through halts in a row |
+| add470a7 | `make adversary SEEDS=24 ARGS='-extra=seats -first SEED'` | 602113 | Passed |
+| add470a7 | `lab crash-day 4 0.02 4` | 131126 | Passed |
+| 97a4f508 | `storm --schedule flap,frenzy,hasty --observers 1 --seconds 150 --delay 20` | 487870 | No verdict: a slip in the storm |
+| 97a4f508 | `storm --schedule seats,damage,store,records --local-blocks 64 --seconds 150 --delay 10 --sync-after 32` | 693497 | Passed |
+| 97a4f508 | `storm --schedule flap,records,flap,splits --seconds 150 --delay 20` | 205941 | **Bug 633**, past its first fix |
+| 97a4f508 | `storm --schedule ports,flap,stutter,lag,links,seats --seconds 150 --delay 20` | 411057 | Passed |
+| 3968a0d4 and the fix of ee92d890 | `storm --schedule flap,records,flap,splits --seconds 150 --delay 20` | 205941 | Passed |
+| 3968a0d4 and the fix of ee92d890 | `storm --schedule flap,frenzy,hasty --observers 1 --seconds 150 --delay 20` | 487870 | Passed |
+| 3968a0d4 and the fix of ee92d890 | `storm --schedule flap --seconds 150 --delay 20` | 340568 | Passed |
