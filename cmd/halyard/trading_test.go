@@ -46,7 +46,8 @@ type trading struct {
 	stopping         atomic.Bool
 	crossing, others sync.WaitGroup
 	turns            atomic.Int64
-	traded           unit.Lots // by each side, as its orders' outcomes say
+	pauses           chan chan struct{} // between two turns, until the inner one is closed
+	traded           unit.Lots          // by each side, as its orders' outcomes say
 
 	mu     sync.Mutex
 	fills  []client.Fill // as they were streamed
@@ -57,7 +58,7 @@ type trading struct {
 func startTrading(u *user, network string, custodian ed25519.PrivateKey) *trading {
 	t := u.t
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	l := &trading{user: u, ctx: ctx}
+	l := &trading{user: u, ctx: ctx, pauses: make(chan chan struct{})}
 	t.Cleanup(func() { cancel(); l.crossing.Wait(); l.others.Wait() })
 	var directory config.Directory
 	must(t, json.Unmarshal([]byte(read(t, filepath.Join(network, "network.json"))), &directory))
@@ -112,6 +113,11 @@ func (l *trading) background(group *sync.WaitGroup, work func() error) {
 func (l *trading) cross() error {
 	const size = 100
 	for ; !l.stopping.Load(); l.turns.Add(1) {
+		select {
+		case resumed := <-l.pauses:
+			<-resumed
+		default:
+		}
 		var tickets []*client.Ticket
 		for side, c := range l.traders {
 			order := client.Place(envelope.Order{Side: unit.Side(side), Price: l.genesis.Markets[0].StartPrice(), Size: size})
@@ -174,6 +180,28 @@ func (l *trading) through(what string, do func()) {
 	if turn("after"); l.t.Failed() {
 		l.t.FailNow()
 	}
+}
+
+// aroundAHalt is through for something that loses the quorum. Orders may then rightly be shed or dropped, so none
+// is sent until blocks trade again. The resting order and the limit on the gap between blocks are still held to.
+func (l *trading) aroundAHalt(what string, do func()) {
+	l.t.Helper()
+	l.through(what, func() {
+		resumed := make(chan struct{})
+		defer close(resumed)
+		select {
+		case l.pauses <- resumed:
+		case <-l.ctx.Done():
+			l.t.Fatal("the last turn before ", what, " never ended")
+		}
+		do()
+		settled := unit.TimeOf(time.Now()) + 2*unit.Second
+		l.await("blocks that trade after "+what, func() bool {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return !l.newest.Empty && !l.newest.Header.CancelOnly && l.newest.Time > settled
+		})
+	})
 }
 
 // finish stops the load, and holds every validator to what the clients were told.
