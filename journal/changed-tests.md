@@ -933,4 +933,18 @@ No test was lost in the moves and merges of files. No seed changed.
 | The switch for quotes, the timing of cuts, the pinned rota, a disarmed switch, Hyperliquid's types and `l4Book` | They follow new rules or a newer client, and are as exact |
 | History's power cut; an emptied account in the matcher's model | The first is stricter, as was asked. The second follows a documented rule that has a script of its own |
 
-Nobody else has checked that reviewer's four changes.
+## Those four changes, and the last before the release
+
+A reviewer who wrote none of them read the four changes above, and those that followed up to c4fc2ba4. It ran one planted defect, and did not see the failures that led to the changes.
+
+| Test | Verdict |
+|---|---|
+| `TestTheGuideToChangingValidators` | The old test was wrong: two of four moving at once is a halt, after which orders may be dropped, and it required each to fill. **The new one is weaker:** no order or cancel is in flight during the two moves or the third validator's stop. One as strict would go on sending, and excuse only a halt's documented refusals. The three changes of seats keep their load. The 10 s between blocks, the resting order, trading with the third stopped and the final audit are the same |
+| `TestARoundLastsWhileOverAThirdIsMatchingItsCut` | The old test was wrong: a proposer declines its first turn if its peers do not answer within the timeout. As strict, with the same 1 s and 3 s, and it now names the proposer. It fails if the wait ignores who is matching. It no longer judges height 1 |
+| `TestNobodyTradesWhileProtocol1Settles` | Sound. It requires both refusals and the exact fills in each block, and the reopening |
+| The lab's clients; the storm's 12 blocks; `wallet.spec.ts` | Each excuses less than just before, and still more than at first, as their rows above say. Two small excuses are not listed there: where seats change, a sender that answers `unimplemented` for the handovers; and a 503 whose body the page left unread |
+| The filing of tests by subject (163e5ed6) | Compared line by line, sorted. Only package clauses, imports, one alias and one comment differ |
+| The recorded chains and homes; the storm's restored observer | The same checks, now for protocol 2 too. An observer has no volume to sync |
+
+It also read the fixes of bugs 630 to 633 and the wait for the consensus port, and searched the product for other uses of the founding validators. It found no defect.
+Bug 633's rule has a cost that nobody has measured: while gaps of over 1.5 s keep coming, and the reports that cuts read are over 1 s old, slices go on waiting though other orders trade.
