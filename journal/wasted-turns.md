@@ -65,6 +65,9 @@ The seed then passed on two busy cores, with 8.1 s as the longest wait for a blo
 
 Seeds 810000 to 810999 all passed on 8a207e98, which has the first five rows. The later changes met 20 seeds, seven of `-row=13 -spoil` and eight of `framing`, in which liars made 411 of 1,782 blocks.
 
+Seeds 910000 to 910999 ran on 163e5ed6, which has all of these changes, and 999 passed. In 910897 a wiped validator never voted again, since its link to one peer carried nothing but pings. We first suspected the sign guard, and then CometBFT's queues.
+The fault was in the adversary's own wiretap, which went on routing packets to a connection that had closed. With only that mended, the seed runs the same until the link is made, and then passes. The other seeds were not run again.
+
 Of the fourteen undone fixes, it found eleven within 100 seeds each. It did not find `2-clogged-lane` or `3-relayed-height` in 440 seeds, [as it seldom will](adversary.md), or `5-evidence-flood` in 260.
 
 Those searches met **a real failure, in seed 443.** A proposer crashed just after a cut that took 5 s to match. The next one's match queued behind it and ran out of its 8 s, so the block was empty and no cut came for 15 s.

@@ -66,7 +66,7 @@ type machine struct {
 	// amnesiac is set from any loss of its disk until the validator has come back.
 	amnesiac bool
 
-	consensus map[*machine]*tappedEnd // its newest consensus connection to each peer
+	consensus map[*machine][]*tappedEnd // its open consensus connections to each peer, newest last
 }
 
 // A process is one run of a validator, from its start to its crash.
@@ -89,7 +89,7 @@ type process struct {
 func newMachine(w *world, id unit.Validator, distance time.Duration) *machine {
 	m := &machine{
 		world: w, id: id, key: testkit.ValidatorKey(int(id)), power: w.genesis.Validators.PowerOf(id),
-		ip: netip.AddrFrom4([4]byte{10, 0, 0, byte(id + 1)}), distance: distance, consensus: map[*machine]*tappedEnd{},
+		ip: netip.AddrFrom4([4]byte{10, 0, 0, byte(id + 1)}), distance: distance, consensus: map[*machine][]*tappedEnd{},
 	}
 	m.disk = m.newFolder()
 	if err := signrecord.Create(recordOn(m.disk)); err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"net"
+	"slices"
 	"time"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
@@ -40,8 +41,8 @@ func (w *world) pass(from, to *machine, packet forge.Packet, blocks *forge.Assem
 // transmit puts a packet on the wire. It is lost if there is no connection.
 func (m *machine) transmit(to *machine, packet forge.Packet) {
 	if packet.Link == forge.Consensus {
-		if end := m.consensus[to]; end != nil {
-			end.write(packet.ID, packet.Data)
+		if ends := m.consensus[to]; len(ends) > 0 {
+			ends[len(ends)-1].write(packet.ID, packet.Data)
 		}
 	} else if m.process != nil && m.process.meshes[packet.Link] != nil {
 		m.process.meshes[packet.Link].Send(int(to.id), mesh.Kind(packet.ID), packet.Data)
@@ -172,7 +173,11 @@ func (w *world) carry(from *machine, source *tappedEnd, to *machine, target *tap
 		}
 	}
 	_, _ = writer.WriteMsg(&greeting) // here and below, the other direction notices a closed connection
-	from.consensus[to] = target
+	// After a stall, the greeting of a connection that was given up can come later than that of its successor.
+	from.consensus[to] = append(from.consensus[to], target)
+	defer func() {
+		from.consensus[to] = slices.DeleteFunc(from.consensus[to], func(end *tappedEnd) bool { return end == target })
+	}()
 
 	var unfinished [256][]byte // by channel
 	var blocks forge.Assembler
