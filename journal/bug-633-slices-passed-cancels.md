@@ -15,3 +15,5 @@ But its time was fresh, and a slice goes by the clock. One took a quote whose ca
 | **While the book reopens, no slice until a third of the power has reports from the last second** | Chosen. A cut that reads a fresh batch must be level, so it has read the old cancels |
 
 It costs a slice a block or two after a stall, and nothing otherwise. `TestASliceWaitsForTheCancelsOfAStall` has the rule.
+
+A later review found a further cost, which was not measured. Slices go on waiting, though other orders trade, for as long as gaps of over 1.5 s recur and the reports that cuts read are over 1 s old.

@@ -948,3 +948,19 @@ A reviewer who wrote none of them read the four changes above, and those that fo
 
 It also read the fixes of bugs 630 to 633 and the wait for the consensus port, and searched the product for other uses of the founding validators. It found no defect.
 Bug 633's rule has a cost that nobody has measured: while gaps of over 1.5 s keep coming, and the reports that cuts read are over 1 s old, slices go on waiting though other orders trade.
+
+## Two rigs, mended last
+
+Another of the project's reviewers read both, and ran neither.
+
+| Change | Verdict |
+|---|---|
+| The adversary's wiretap routes only over open connections | The rig was wrong, and is as strict now |
+| The lab pardons one liar for each lie, if the liars have crashed earlier | The rig was wrong: it assumed turns that the rota does not promise. It is stricter on lies, but **weaker in one way** |
+
+`make faults` failed once on 1e470ee6, with no violation, because its liars lied in only six turns and one of seven lies was never told. With the change they lied in 22, in the one run since.
+But a pardon must be known to all, so the 41 honest validators of that test now run the node inside `halyard-lab`, and not the shipped binary. Small networks with liars already did.
+`faults-at-peak.toml` is affected too, so measure it with `--rest-liars`. With a fault order that is chosen late, the wrong validators would be pardoned.
+
+We first blamed rests for missed commits, which had been tried and set aside. The likely cause is the rest for strain: a book that replays its blocks is fully busy, which by
+the formula earns the longest rest, of two minutes. That was worked out and not traced. A validator that has caught up should probably not rest for so long.
