@@ -5,12 +5,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A validator whose strain is n above the median rests for n² times strainRest. So one that is a little slower than
-// the others soon has turns again, and one that is half as fast rests for half a minute.
-const strainRest = 2 * unit.Second
+// A validator whose strain is n above the median rests for n² times strainRest, up to longestStrainRest. Each block
+// renews the rest while the strain lasts. So it need only bridge the lulls of a slow spell, and a book that was busy
+// catching up soon has turns again.
+const (
+	strainRest        = 2 * unit.Second
+	longestStrainRest = 8 * unit.Second
+)
 
 // restForStrain rests the validators that say that they match more slowly than most, before a turn has to show it.
-// A liar gains nothing by it: these rests are no longer than those for slow turns, and have the same limit on places.
+// A liar gains nothing by it: these rests are shorter than those for slow turns, and have the same limit on places.
 func (r *Rota) restForStrain(reports []*block.Report) {
 	strainOf := func(v int) int {
 		if v >= len(reports) || reports[v] == nil {
@@ -21,6 +25,6 @@ func (r *Rota) restForStrain(reports []*block.Report) {
 	usual := medianOfReady(r, strainOf)
 	for _, v := range r.those(r.isReady) {
 		excess := unit.Time(max(strainOf(v)-usual, 0))
-		r.seats[v].rest = max(r.seats[v].rest, min(excess*excess*strainRest, longestSlowRest))
+		r.seats[v].rest = max(r.seats[v].rest, min(excess*excess*strainRest, longestStrainRest))
 	}
 }

@@ -3,6 +3,9 @@ package rota
 import (
 	"slices"
 	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestStrainedValidatorsRestBeforeATurnShowsIt(t *testing.T) {
@@ -35,5 +38,19 @@ func TestStrainedValidatorsRestBeforeATurnShowsIt(t *testing.T) {
 				t.Errorf("%s: validator %d made a block: %v, and has %d strikes", step.name, v, got[v], c.Strikes(v))
 			}
 		}
+	}
+}
+
+func TestABookThatWasBusyCatchingUpSoonHasTurnsAgain(t *testing.T) {
+	const returned = 7
+	r := First(sixty(t).network, 1)
+	reports := make([]*block.Report, 60)
+	reports[returned] = &block.Report{Validator: returned, Load: block.Load{Capacity: 1000}}
+	reports[returned].Load.SetStrain(block.MaxStrain)
+	if r.restForStrain(reports); r.eligible()[returned] {
+		t.Error("it has turns while it does nothing but match")
+	}
+	if r.passTime(10 * unit.Second); !r.eligible()[returned] {
+		t.Error("it still rests 10 s later")
 	}
 }
