@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,29 +8,28 @@ import (
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
-// pardonFile in a validator's home lists those of its network that never rest.
-const pardonFile = "pardoned.json"
+// pardonFile in a validator's home says that nobody in its network ever rests.
+const pardonFile = "nobody-rests"
 
-// TurnsFor is how many turns to propose it takes to tell all those lies.
-func TurnsFor(behaviours []workload.Behaviour) (turns int) {
+// NeedMoreTurns reports whether so few liars cannot be sure to tell all those lies. Each may get only one turn to
+// propose before it must rest, and some may be resting already.
+func NeedMoreTurns(liars int, behaviours []workload.Behaviour) bool {
+	turns := 0
 	for _, b := range behaviours {
 		if slices.ContainsFunc(moves, func(m move) bool { return m.behaviour == b }) {
 			turns++
 		}
 	}
-	return turns
+	return liars > 0 && liars <= 2*turns
 }
 
-// Pardon has the validator of that home let none of those rest. Every validator of the network must be told so before its
+// PardonAll has the validator of that home let nobody rest. Every validator of the network must be told so before its
 // first start, and must be run by Run, or they would disagree on the proposers.
-func Pardon(home string, validators []int) error {
-	list, _ := json.Marshal(validators) // Numbers cannot fail.
-	return os.WriteFile(filepath.Join(home, pardonFile), list, 0o600)
-}
+func PardonAll(home string) error { return os.WriteFile(filepath.Join(home, pardonFile), nil, 0o600) }
 
-func (l *liar) pardoned() (validators []int) {
-	if list, err := os.ReadFile(filepath.Join(l.home.Dir, pardonFile)); err == nil {
-		_ = json.Unmarshal(list, &validators) // Pardon wrote it.
+func (l *liar) pardoned() []int {
+	if _, err := os.Stat(filepath.Join(l.home.Dir, pardonFile)); err != nil {
+		return nil
 	}
-	return slices.DeleteFunc(validators, func(v int) bool { return v >= len(l.genesis.Founding().Validators) })
+	return l.genesis.Turns()
 }

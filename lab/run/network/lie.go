@@ -27,27 +27,12 @@ func mayLie(w *workload.Workload, v int) bool {
 	return slices.Contains(all, v) || len(all) > 0 && w.Network.OrdersFaultsLate() && !w.Network.IsObserver(v)
 }
 
-// pardoned lists the validators that keep their turns to propose, whatever they do with them.
-//
-// A liar may get only one turn before it must rest. So if there are few liars for their lies, nobody rests. Many liars
-// may all be resting too, if they have lately been down. Then one of them is pardoned for each lie.
-func (n *Network) pardoned() (validators []int) {
+// pardonsLiars reports whether the liars keep their turns to propose whatever they do with them.
+func (n *Network) pardonsLiars() bool {
 	w := n.Workload
-	order := w.FaultOrder(nil)
-	for _, f := range w.Faults {
-		liars, turns := f.Slice(order), liar.TurnsFor(f.Behaviours)
-		struckThem := func(earlier workload.Fault) bool {
-			return earlier.Kind == workload.Crash && earlier.At < f.At && slices.Equal(earlier.Slice(order), liars)
-		}
-		switch {
-		case n.RestLiars || f.Kind != workload.Lie || len(liars) == 0:
-		case len(liars) <= 2*turns:
-			return order
-		case slices.ContainsFunc(w.Faults, struckThem):
-			validators = append(validators, liars[:turns]...)
-		}
-	}
-	return validators
+	return !n.RestLiars && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
+		return f.Kind == workload.Lie && liar.NeedMoreTurns(len(f.Slice(w.FaultOrder(nil))), f.Behaviours)
+	})
 }
 
 func overrun(w *workload.Workload) bool { return len(liars(w, w.FaultOrder(nil))) > w.Network.F() }
@@ -86,8 +71,8 @@ func seatsOf(w *workload.Workload, nodes []int) []int {
 // brief tells each liar when it is to lie, how, and with whom.
 func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error {
 	w := n.Workload
-	if len(n.pardoned()) > 0 {
-		n.Say("some or all proposers never rest in this run, so that every lie can be told; pass --rest-liars to measure what lies really cost")
+	if n.pardonsLiars() {
+		n.Say("no proposer rests in this run, so that a few liars can tell many lies; pass --rest-liars to measure what lies really cost")
 	}
 	plot := &liar.Plot{Seed: w.Seed}
 	for _, f := range w.Faults {

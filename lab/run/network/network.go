@@ -195,9 +195,9 @@ func (n *Network) newValidator(i, seat int) *validator {
 		index: i, seat: seat, home: config.Home{Dir: home},
 		launch: func() (*process, error) {
 			command := []string{n.Node, "node"}
-			isPardoning := len(n.pardoned()) > 0 && !n.Workload.Network.IsObserver(i)
+			isPardoning := n.pardonsLiars() && !n.Workload.Network.IsObserver(i)
 			if isPardoning {
-				if err := liar.Pardon(home, n.pardoned()); err != nil {
+				if err := liar.PardonAll(home); err != nil {
 					return nil, err
 				}
 			}
