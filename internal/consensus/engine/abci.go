@@ -48,10 +48,11 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 		a.engine.signer.declined.Store(&at)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
-	ctx, stop := a.engine.untilDeserted(ctx, at)
+	ctx, stop := a.engine.untilLost(ctx, at)
 	defer stop()
 	txs := a.app.Propose(ctx, uint64(req.Height), round)
-	if len(txs) == 0 && a.engine.isDeserted(at) {
+	isLost := errors.Is(context.Cause(ctx), errTurnLost) || a.engine.isDeserted(at)
+	if len(txs) == 0 && isLost {
 		a.engine.signer.declined.Store(&at)
 	}
 	if size(txs) > cfg.MaxBlockBytes || len(txs) > intake.MaxTxs || types.ToTxs(txs).Validate(req.MaxTxBytes) != nil {

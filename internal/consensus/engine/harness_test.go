@@ -25,12 +25,13 @@ const lastSignatureFile = signrecord.FileName
 
 // chainApp hashes the blocks it is given into a chain.
 type chainApp struct {
-	blockBytes int
-	pace       time.Duration
-	onApply    func(Decided) error
-	onCheck    func(height uint64) error
-	onCommit   func()
-	onPropose  func(round int32)
+	makesNoBlock bool
+	blockBytes   int
+	pace         time.Duration
+	onApply      func(Decided) error
+	onCheck      func(height uint64) error
+	onCommit     func()
+	onPropose    func(round int32)
 
 	mu      sync.Mutex
 	roots   [][32]byte // after each applied block
@@ -59,6 +60,9 @@ func (a *chainApp) Propose(ctx context.Context, height uint64, round int32) [][]
 	select {
 	case <-ctx.Done():
 	case <-time.After(a.pace):
+	}
+	if a.makesNoBlock {
+		return nil
 	}
 	return [][]byte{fmt.Append(nil, height, round, time.Now().UnixNano()), make([]byte, a.blockBytes)}
 }

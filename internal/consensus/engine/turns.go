@@ -8,6 +8,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -228,18 +229,25 @@ func (e *Engine) noBlockCanWin(votes *types.VoteSet) bool {
 	return 3*against >= e.validators.TotalVotingPower()
 }
 
-// untilDeserted returns a context that ends once so many have left the round at p that no block can win it.
-func (e *Engine) untilDeserted(ctx context.Context, p position) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
+// errTurnLost ends the making of a block that would be of no use.
+var errTurnLost = errors.New("the turn is lost")
+
+// untilLost returns a context for this validator's turn at p. It ends with errTurnLost once so many have left the round
+// that no block can win it, or once the app finds that it must decline after all.
+//
+// A proposer whose gossip has just begun to lag learns that only as it waits for its book. If it kept silent, the
+// others would need their timeout and their notices to give the round up, and with f down its own vote after that.
+func (e *Engine) untilLost(ctx context.Context, p position) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		defer cancel()
 		for watch.Sleep(ctx, proposalPoll) == nil {
-			if e.isDeserted(p) {
-				return
+			isStuck := e.cfg.Monitor.Activity(e.self) == rota.Unable && e.leavesTurn(p)
+			if isStuck || e.isDeserted(p) {
+				cancel(errTurnLost)
 			}
 		}
 	}()
-	return ctx, cancel
+	return ctx, func() { cancel(nil) }
 }
 
 func (e *Engine) isDeserted(p position) bool {

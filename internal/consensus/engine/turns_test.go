@@ -361,6 +361,33 @@ func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+// fallingBehind is a validator that finds that it cannot witness once lags is set.
+type fallingBehind struct {
+	trusting
+	lags *atomic.Bool
+}
+
+func (fallingBehind) Activity(int) rota.Activity { return rota.Unable }
+func (f fallingBehind) Declines() bool           { return f.lags.Load() }
+
+// No clock runs here, so only the proposer can end its round.
+func TestProposerThatFallsBehindInItsTurnDeclinesAtOnce(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	for v := range w.configs {
+		w.configs[v].ProposeTimeout, w.configs[v].Monitor = time.Hour, matching{}
+	}
+	laggard, lags := w.rotation()[3], new(atomic.Bool)
+	w.configs[laggard].Monitor = fallingBehind{lags: lags}
+	app := w.apps[laggard]
+	app.pace, app.makesNoBlock, app.onPropose = time.Hour, true, func(int32) { lags.Store(true) }
+	w.start(w.all()...)
+	w.reach(4, w.all()...)
+	if d, _ := w.apps[0].block(4); d.Proposer == laggard {
+		t.Error("it proposed all the same")
+	}
+}
+
 // No clock runs here, so only the rule on mute proposers can end the round.
 func TestProposerThatDoesNotVoteIsNotWaitedFor(t *testing.T) {
 	w := newNetwork(t, 4)
