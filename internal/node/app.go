@@ -51,7 +51,7 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	}
 	began := time.Now()
 	txs, err := a.witness.Propose(ctx)
-	if err != nil && !errors.Is(err, context.Canceled) {
+	if err != nil && !errors.Is(errors.Join(err, ctx.Err()), context.Canceled) {
 		a.Logger.Warn("proposing an empty block", "height", height, "round", round, "why", err)
 		// Empty blocks carry no time, so only their proposers keep them to the pace.
 		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration()-time.Since(began))
@@ -60,14 +60,12 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	return txs
 }
 
-// givesUpOnCuts reports whether a proposer offers an empty block, which needs no witness and has no date. It does once
-// a height has long failed, and liars cannot be all that is wrong; or else once every validator has had a round.
+// givesUpOnCuts reports whether a proposer offers an empty block, which needs no witness and has no date. It does if
+// cuts seem to be why the height fails, or else once every validator has had a round.
 func (a *app) givesUpOnCuts(height unit.Height, round int32) bool {
-	const longFailure, spareRounds = 3 * time.Second, 4
-	outlook := monitor{a.node}.outlook(height)
+	const spareRounds = 4
 	sinceLastBlock := time.Since(a.started) - time.Duration(a.lastApplied.Load())
-	hasLongFailed := outlook.FailedRounds > 0 && sinceLastBlock >= longFailure
-	return hasLongFailed && !outlook.MayBeUnderAttack || int(round) >= a.sitting().Sitting()+spareRounds
+	return monitor{a.node}.outlook(height).CutsSeemToFail(sinceLastBlock) || int(round) >= a.sitting().Sitting()+spareRounds
 }
 
 func (a *app) Check(height uint64, txs [][]byte) error {

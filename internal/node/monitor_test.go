@@ -5,21 +5,39 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func TestGossipHurriesOnlyBeforeACarefulCut(t *testing.T) {
-	const n = 7
+func hostedMonitor(t *testing.T, n int) monitor {
+	t.Helper()
 	links := meshtest.New(t, n)
 	v, err := Host(localNetwork(t, n)[0], 0, links.Listen(0), links.Listen(1), links.Listen(2), vfs.NewMem())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer v.Close()
-	m := monitor{v.node}
+	t.Cleanup(func() { v.Close() })
+	return monitor{v.node}
+}
+
+func TestRoundsOfCaughtLiarsAreNotBlamedOnCuts(t *testing.T) {
+	m := hostedMonitor(t, 7)
+	r := m.turn().Rota
+	m.Expect(engine.Turn{Rota: r, Height: 1, Round: 3, Excused: 1})
+	for round, want := range []int{2, 2, 1} {
+		if o := m.outlook(1); o.Unexplained != want || !o.MustBeCareful {
+			t.Errorf("with %d proposers caught, the outlook is %+v", round, o)
+		}
+		m.Caught(conduct.Lie{Validator: unit.Validator(r.Proposer(int32(round)))})
+	}
+}
+
+func TestGossipHurriesOnlyBeforeACarefulCut(t *testing.T) {
+	const n = 7
+	m := hostedMonitor(t, n)
 	r := m.turn().Rota
 	if m.wary() || m.outlook(1).MustBeCareful {
 		t.Error("it takes care while all is well")

@@ -24,7 +24,21 @@ const (
 	// A cut waits for laggards for at most firstLagLimit. Each empty block in a row doubles the limit.
 	firstLagLimit   = 4 * time.Second
 	maxLagDoublings = 4
+
+	// A height gets an empty block after longFailure if several rounds have failed unexplained, and after twice that if one has.
+	longFailure = 3 * time.Second
 )
+
+// CutsSeemToFail reports whether another cut would probably fail too, so long after the last block.
+//
+// An empty block keeps the chain going, but it spends an honest turn and trades nothing. On slow hosts a few liars' rounds
+// take seconds, so time alone must not call for one: every honest turn would then follow such rounds, and be empty.
+func (o Outlook) CutsSeemToFail(sinceLastBlock time.Duration) bool {
+	if o.MayBeUnderAttack || o.Unexplained == 0 {
+		return false
+	}
+	return sinceLastBlock >= 2*longFailure || o.Unexplained > 1 && sinceLastBlock >= longFailure
+}
 
 // isDueForRenewal reports whether an honest proposer may follow head with a cut that reads nothing.
 func isDueForRenewal(head voter.Head) bool {

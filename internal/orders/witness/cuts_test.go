@@ -40,3 +40,22 @@ func TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyUnexplainedFailuresCallForAnEmptyBlock(t *testing.T) {
+	for name, c := range map[string]struct {
+		outlook Outlook
+		after   time.Duration
+		want    bool
+	}{
+		"caught liars have failed three slow rounds": {Outlook{FailedRounds: 3}, 9 * time.Second, false},
+		"and so has one other":                       {Outlook{FailedRounds: 4, Unexplained: 1}, 5 * time.Second, false},
+		"one round has failed very slowly":           {Outlook{FailedRounds: 1, Unexplained: 1}, 6 * time.Second, true},
+		"two have failed quickly":                    {Outlook{FailedRounds: 2, Unexplained: 2}, 2 * time.Second, false},
+		"two have failed slowly":                     {Outlook{FailedRounds: 2, Unexplained: 2}, 3 * time.Second, true},
+		"liars may be all that is wrong":             {Outlook{FailedRounds: 9, Unexplained: 9, MayBeUnderAttack: true}, time.Minute, false},
+	} {
+		if got := c.outlook.CutsSeemToFail(c.after); got != c.want {
+			t.Errorf("if %s, that cuts seem to fail is %v", name, got)
+		}
+	}
+}

@@ -65,6 +65,8 @@ type Turns interface {
 type Outlook struct {
 	// FailedRounds counts the height's rounds so far, but for those whose proposers were down or declined.
 	FailedRounds int
+	// Unexplained is FailedRounds without those of proposers that have been caught lying.
+	Unexplained int
 	// MayBeUnderAttack says that turns have just been wasted, and that liars may be all that is wrong.
 	MayBeUnderAttack bool
 	// MustBeCareful says that this validator's cut must be one that liars cannot spoil.

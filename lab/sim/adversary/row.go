@@ -94,20 +94,26 @@ func (w *world) runRow(seed uint64) {
 		w.row.spoilers.spoilFrom(first - dice.OneOf(1, 2, int(w.f())))
 	}
 
-	var longest time.Duration
-	var readAt unit.Height
 	lastHeight := unit.Height(first + len(liars) + rota.Lookahead)
-	for read, lastRead := w.honestTips(), time.Now(); readAt <= lastHeight; time.Sleep(10 * time.Millisecond) {
-		longest = max(longest, time.Since(lastRead))
-		if longest > checker.LongestStall {
-			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), tactic, checker.LongestStall)
-		}
-		if tips := w.honestTips(); !slices.Equal(tips, read) {
-			read, lastRead = tips, time.Now()
-			readAt = w.judge.Height()
-		}
+	longest := w.longestStall(func() bool { return w.judge.Height() > lastHeight })
+	if longest > checker.LongestStall {
+		w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), tactic, checker.LongestStall)
 	}
 	w.counts["milliseconds of stall, if liars in a row "+tactic] = int(longest.Milliseconds())
+}
+
+// longestStall times the gaps between blocks that read an honest lane. It returns once isOver is true after such a
+// block, or a gap is longer than the checker allows.
+func (w *world) longestStall(isOver func() bool) (longest time.Duration) {
+	for read, lastRead := w.honestTips(), time.Now(); longest <= checker.LongestStall; time.Sleep(10 * time.Millisecond) {
+		longest = max(longest, time.Since(lastRead))
+		if tips := w.honestTips(); !slices.Equal(tips, read) {
+			if read, lastRead = tips, time.Now(); isOver() {
+				break
+			}
+		}
+	}
+	return longest
 }
 
 // honestTips is how far blocks have read the honest lanes.
@@ -145,7 +151,7 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	switch {
 	case r.spoilers != nil && r.spoilers.withholds(to, m):
 		return true
-	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
+	case to.liar || r.waste == falsify || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
 	case r.waste == framing:
 		isPrecommit := m.Vote() != nil && m.Vote().Type == cmtproto.PrecommitType // Without those they would lose their turns.
@@ -180,6 +186,9 @@ func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs []
 		return a.App.Propose(ctx, height, round)
 	}
 	a.count("turns, if liars in a row " + string(a.waste))
+	if a.waste == falsify {
+		return append(a.App.Propose(ctx, height, round), []byte("one transaction too many"))
+	}
 	const margin = 30 * time.Millisecond // The block travels while the others' notices do.
 	restoreClock := useClock(nil)
 	due := latest(time.Now(), a.parts.Head.Load().Earliest().Clock())

@@ -112,6 +112,11 @@ func (t meshTap) Handle(kind mesh.Kind, handle func(from int, data []byte)) {
 		if sender := p.machines[from]; p.liar && !sender.liar {
 			p.plot.hearing(p.machine, sender, t.identify(kind, bytes.Clone(data)), nil)
 		}
+		if t.link == forge.Orders && p.lags() {
+			held := bytes.Clone(data)
+			time.AfterFunc(gossipLag, func() { handle(from, held) })
+			return
+		}
 		handle(from, data)
 	})
 }

@@ -37,10 +37,11 @@ type world struct {
 	machines  []*machine
 	processes map[*uint64]*process // by meter
 	plot      *plot
-	turn      engine.Turn     // the latest that any validator has come to
-	drip      *drip           // or nil
-	row       *row            // or nil
-	slowness  slowness        // or nil
+	turn      engine.Turn // the latest that any validator has come to
+	drip      *drip       // or nil
+	row       *row        // or nil
+	slowness  slowness    // or nil
+	laggards  []*machine
 	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
 	traders   *traders.Traders
@@ -139,7 +140,7 @@ var lineup = []scenario{
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
 	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats,
-	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse,
+	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
 }
 
 func scenarioOf(seed uint64) scenario {
