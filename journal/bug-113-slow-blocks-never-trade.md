@@ -53,3 +53,9 @@ Four ways to trade too early after a further gap were shown and closed, and the 
 and a gap that cost more than was left traded at once, although all said that cancels were backed up (`TestAFurtherGapDoesNotTradeWhileAllSayThatCancelsAreBackedUp`, `TestAVeryLongGapIsAlwaysAHalt`).
 A real halt passed for a slow block if its first cut came 3 s after the quorum was back (`TestAValidatorIsUnsettledUntilACutHasEndedTheHalt`), or if clocks had been stepped back ([bug 133](bug-133-silence-after-a-clock-step.md)).
 Reading found no way for replay or a jump to give another mode, which rests only on the state and the block's body.
+
+## Halts in a row, and P53
+
+The storm's `flicker` cuts the power of every validator five times in 23 s, and its check of P53 failed there on every build. P53 has always assumed at most f faults, but that check did not.
+We considered ending the period after 20 s whatever happens. That would break P52 after the last halt, and fill quotes whose cancels were still queued, so the rule stays.
+The check now counts from the last halt in which no quorum could vote, as the lab's checker does from any halt. Long gaps that liars or slow hosts cause still count as one stretch.

@@ -12,7 +12,7 @@ import { fees, ratesOf, volumes, withdrawalFeeAt } from "./checks/fees.mjs";
 import { funds } from "./checks/funds.mjs";
 import { lies } from "./checks/lies.mjs";
 import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
-import { progress } from "./checks/progress.mjs";
+import { lackedQuorum, progress } from "./checks/progress.mjs";
 import { quotes } from "./checks/quotes.mjs";
 import { receipts } from "./checks/receipts.mjs";
 import { spells } from "./checks/spells.mjs";
@@ -235,7 +235,8 @@ function replay(j) {
       );
     const followsGap = lastTime && time - lastTime > rules.halt_gap_us;
     if (header.cancelOnly) {
-      cancelOnlySince ||= time;
+      // P53 assumes at most f faults. A halt for want of a quorum is owed cancel-only blocks of its own (P52).
+      if (!cancelOnlySince || (followsGap && lackedQuorum(j, lastTime / 1000, time / 1000))) cancelOnlySince = time;
       check(
         53,
         fills.every((f) => f.kind === 2) && time - cancelOnlySince < LONGEST_CANCEL_ONLY_US,

@@ -26,6 +26,9 @@ function phases(j) {
   return list;
 }
 
+// lackedQuorum says whether there was a time, between the two, at which no quorum could vote.
+export const lackedQuorum = (j, from, to) => phases(j).some((p) => p.halted && p.from < to && p.to > from);
+
 // longestWait gives the length and the start of the longest time in a phase with none of those blocks.
 function longestWait({ from, to }, blocks) {
   const times = [from, ...blocks.map((b) => b.seenAt).filter((t) => t > from && t < to), to];
