@@ -43,6 +43,20 @@ cores, on a machine whose load average reached 200. That is far too little CPU, 
 The last won, and takes nothing from the validators but the relays' own work. It relies on Linux's autogroups, so it does nothing where the
 CPU is shared by cgroup instead, as in most containers. It does not help the clients either, which is why the report gives both latenesses.
 
+### Many small relays
+
+`make faults` failed in CI on bcc6ed08 with links late by 69 ms at the median, where they were 2 ms late here, even on 16 cores. We had guessed at a slower machine. It is more likely that relays get no priority there, which we could not confirm.
+Each of the four wanted two thirds of a core, which is more than one thread's share of a full machine. We took their priority away, and ran `make faults` on 16 cores, once each:
+
+| Connections to a relay | Late p50 / p99, ms | Relays' core-seconds | Longest time without a fill | Promises |
+|---|---|---|---|---|
+| 2,500 | 202 / 1,062 | 266 | 14.0 s | One broken |
+| 400 | 5 / 54 | 444 | 2.6 s | Kept |
+| 2,500, with priority | 2 / 13 | 371 | 8.1 s | Kept |
+
+We chose 400. No limit, workload or seed changed, but the test is easier on such a machine, since links are no longer late by accident.
+The late links had also shown a defect of the validators, which gave empty blocks in a row. That was fixed separately, and the adversary's `starved` networks test it.
+
 ## Ports
 
 A relay for each dialler, target and port would need 67,050 ports at 150 validators. Distinct loopback addresses would solve that on

@@ -15,8 +15,9 @@ import (
 	"time"
 )
 
-// maxShardConnections keeps one relay process well under one core.
-const maxShardConnections = 2500
+// maxShardConnections keeps a relay process to about a tenth of a core. That is less than
+// one thread's fair share of a full machine, so it is on time even where it has no priority.
+const maxShardConnections = 400
 
 // relayNiceness gives a relay about 28 times the weight of a validator's thread.
 const relayNiceness = -15
