@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/rawio"
 )
 
 const (
@@ -34,7 +36,7 @@ func (m *Mesh) accept() {
 			continue
 		}
 		seat := m.lobby.enter(conn)
-		m.running.Go(func() { m.serve(tls.Server(conn, config), seat) })
+		m.running.Go(func() { m.serve(tls.Server(rawio.Wrap(conn), config), seat) })
 	}
 }
 

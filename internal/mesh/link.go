@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/rawio"
 )
 
 const (
@@ -117,15 +119,18 @@ func (l *link) connect(ctx context.Context, address string) {
 }
 
 func (l *link) dial(ctx context.Context, address string) (*tls.Conn, error) {
-	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: handshakeTimeout},
-		Config:    l.mesh.identity.dialling(l.peer),
-	}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return conn.(*tls.Conn), nil
+	conn := tls.Client(rawio.Wrap(socket), l.mesh.identity.dialling(l.peer))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // adopt makes s the link's session, unless the dial that made it was abandoned.

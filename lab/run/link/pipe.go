@@ -29,6 +29,16 @@ type pipe struct {
 
 const closedFD = -1
 
+// dropFirst forgets a chunk that has been delivered. Most pipes hold one at a time, and keep its place for the next.
+func (p *pipe) dropFirst() {
+	p.queue[0] = chunk{}
+	if len(p.queue) == 1 {
+		p.queue = p.queue[:0]
+	} else {
+		p.queue = p.queue[1:]
+	}
+}
+
 // A chunk is the bytes of one read. With none it is the end of the connection.
 type chunk struct {
 	data   []byte

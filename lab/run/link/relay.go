@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halyard-exchange/halyard/internal/base/rawio"
 )
 
 const (
@@ -151,7 +153,7 @@ func (r *relay) join(fd int, route *route) error {
 }
 
 func (r *relay) read(p *pipe, lastLooked time.Duration) {
-	n, err := unix.Read(p.fd, r.scratch)
+	n, err := rawio.Read(p.fd, r.scratch)
 	if notYet(err) {
 		return
 	}
@@ -200,14 +202,14 @@ func (r *relay) deliver(p *pipe, now time.Duration) error {
 			p.wake = now + min(max(tick/2, (now-p.blocked)/4), maxRetryWait)
 			break
 		}
-		*c, p.queue = chunk{}, p.queue[1:]
+		p.dropFirst()
 	}
 	return r.watch(p)
 }
 
 // write reports whether it is done with c.
 func (r *relay) write(p *pipe, c *chunk, now time.Duration) bool {
-	n, err := unix.Write(p.reverse.fd, c.data)
+	n, err := rawio.Write(p.reverse.fd, c.data)
 	if err != nil && !notYet(err) {
 		n = len(c.data) // the receiver has gone, and the reverse pipe will bring the news
 	}
