@@ -13,6 +13,9 @@ import (
 // Branch returns the committed tip of a lane, and the last batch of the store's branch. They are equal if that is empty.
 func (s *Store) Branch(origin unit.Validator) (committed, tip block.Tip) {
 	l := s.lanes[origin]
+	if l.head.Incarnation == l.committed.Incarnation {
+		return l.committed, l.head // The usual case needs no look at any batch.
+	}
 	first := l.successor(l.committed)
 	if first == nil || first.Incarnation == l.head.Incarnation {
 		return l.committed, l.head

@@ -40,6 +40,8 @@ type lane struct {
 
 	loose     []*entry // all that are not settled, and some that have settled since the last sweep
 	looseWork Work
+	// uncommittedWork is that of the loose batches beyond the committed tip. Admission asks for it at every tick.
+	uncommittedWork Work
 
 	committed   block.Tip
 	head        block.Tip // the end of the gapless chain from committed
@@ -99,6 +101,7 @@ func (l *lane) insert(e *entry) {
 	l.byTip[e.Tip()] = e
 	l.loose = append(l.loose, e)
 	l.looseWork += e.Work()
+	l.countIfUncommitted(e)
 	if rival := l.byParent[e.Parent()]; rival != nil {
 		l.noteFork(&Fork{rival.SignedHeader(), e.SignedHeader()})
 		return
@@ -108,6 +111,12 @@ func (l *lane) insert(e *entry) {
 		l.insertStart(e)
 	}
 	l.advanceHead(e.touched, e.arrived)
+}
+
+func (l *lane) countIfUncommitted(e *entry) {
+	if l.committed.Before(e.Tip()) {
+		l.uncommittedWork += e.Work()
+	}
 }
 
 func (l *lane) insertStart(e *entry) {

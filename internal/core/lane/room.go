@@ -78,7 +78,7 @@ func (s *Store) makeRoom(l *lane) bool {
 	return readWork < maxReadWork
 }
 
-// evict drops the loose batches that unwanted picks.
+// evict drops the loose batches that unwanted picks, and counts the uncommitted work afresh.
 func (l *lane) evict(unwanted func(*entry) bool) {
 	l.loose = slices.DeleteFunc(l.loose, func(e *entry) bool {
 		if e.settled {
@@ -92,4 +92,8 @@ func (l *lane) evict(unwanted func(*entry) bool) {
 		return true
 	})
 	l.sweepStarts()
+	l.uncommittedWork = 0
+	for _, e := range l.loose {
+		l.countIfUncommitted(e)
+	}
 }

@@ -125,14 +125,7 @@ func (s *Store) LooseWork() (total Work) {
 
 // UncommittedWork is the work held of a lane beyond the committed cut. It leaves out the batches
 // of committed blocks, which stay loose for as long as a later batch of their block is missing.
-func (s *Store) UncommittedWork(origin unit.Validator) (work Work) {
-	for _, e := range s.lanes[origin].loose {
-		if s.IsUncommitted(e.Batch) {
-			work += e.Work()
-		}
-	}
-	return work
-}
+func (s *Store) UncommittedWork(origin unit.Validator) Work { return s.lanes[origin].uncommittedWork }
 
 // IsUncommitted reports whether no block has reached the place of b in its lane.
 func (s *Store) IsUncommitted(b *Batch) bool { return s.lanes[b.Origin].committed.Before(b.Tip()) }

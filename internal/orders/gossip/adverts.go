@@ -98,6 +98,7 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	if previousIsOldEnough := g.now()-p.advertised > behindAfter; p.earlier == nil || previousIsOldEnough {
 		p.earlier = p.previous
 	}
+	p.earlierIsHeld = false
 	p.advert, p.advertised = *a, g.now()
 	if p.ripening == nil {
 		p.ripening, p.ripeningSince = a.heads, p.advertised

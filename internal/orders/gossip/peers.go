@@ -18,8 +18,10 @@ type peer struct {
 	advertised unit.Time
 	previous   []place // the heads in its advert before that
 	earlier    []place // the heads in the one before that, or the same if adverts come seldom
+	// earlierIsHeld says that all of those have been found here, so that Behind need not compare them again.
+	earlierIsHeld bool
 
-	// A claim is ripe once what it names has had time to arrive unasked.
+	// A claim is ripe once what it names has had time to arrive unasked. It is dropped once all of that is here.
 	ripe, ripening []place
 	ripeningSince  unit.Time
 
@@ -71,6 +73,14 @@ func (g *Gossip) Behind() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	validators, now := g.seats(), g.now()
+	var leading []int
+	for i := range g.peers {
+		p := &g.peers[i]
+		p.earlierIsHeld = p.earlierIsHeld || g.holdsAll(p.earlier)
+		if !p.earlierIsHeld && now-p.advertised <= advertLife {
+			leading = append(leading, i)
+		}
+	}
 	enough, lacking := validators.OneHonest(), int64(0)
 	for origin := range unit.Validator(len(g.peers)) {
 		head, room := g.store.Head(origin)
@@ -78,8 +88,8 @@ func (g *Gossip) Behind() bool {
 			continue
 		}
 		var ahead int64
-		for i := range g.peers {
-			if p := &g.peers[i]; p.earlier != nil && now-p.advertised <= advertLife && head.Before(p.earlier[origin].tip()) {
+		for _, i := range leading {
+			if head.Before(g.peers[i].earlier[origin].tip()) {
 				ahead += validators[i].Power
 			}
 		}
@@ -88,6 +98,16 @@ func (g *Gossip) Behind() bool {
 		}
 	}
 	return lacking >= enough
+}
+
+// holdsAll reports whether every lane has come as far as a peer has claimed to hold it.
+func (g *Gossip) holdsAll(claimed []place) bool {
+	for origin, claim := range claimed {
+		if head, _ := g.store.Head(unit.Validator(origin)); head.Before(claim.tip()) {
+			return false
+		}
+	}
+	return true
 }
 
 // BookHeight is the height of the book that peer last advertised, or 0.

@@ -160,6 +160,9 @@ func (r *round) leaders() (leaders []unit.Validator) {
 		if p.ripening != nil && r.now-p.ripeningSince >= leadGrace+r.latency {
 			p.ripen()
 		}
+		if r.holdsAll(p.ripe) {
+			p.ripe = nil
+		}
 		switch {
 		case p.ripe == nil || r.now < p.shunnedUntil || p.book > ledger+r.cfg.Genesis.Rules.Blocks(farAhead) || !r.audible(unit.Validator(i)):
 		case r.now < p.mistrustedUntil:
