@@ -51,6 +51,12 @@ func (n *hostileNetwork) Broadcast(_ mesh.Kind, question []byte) {
 	}
 }
 
+// Send has every peer answer a repeated poll, whether it was asked or not.
+func (n *hostileNetwork) Send(_ int, kind mesh.Kind, question []byte) bool {
+	n.Broadcast(kind, question)
+	return true
+}
+
 func TestNoOrderOfAnswersGivesAnIndexBelowACommittedBlock(t *testing.T) {
 	for seed := range uint64(10) {
 		bubble.Test(t, func(t *testing.T) {

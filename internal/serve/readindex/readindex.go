@@ -37,7 +37,7 @@ const (
 	// Polls begin at least gapPerValidator apart for each validator, and all questions that arrive meanwhile share
 	// the next. So polls cost a validator at most a thousand answers a second, however large the network is.
 	gapPerValidator = time.Millisecond
-	// A question that has no read index after askAgainAfter has the validators asked again, since messages can be lost.
+	// A question that has no read index after askAgainAfter has the silent validators asked again, since messages can be lost.
 	// Each further wait is twice as long, since the answers may only be slow, and more polls would make them slower.
 	askAgainAfter = 250 * time.Millisecond
 
@@ -69,6 +69,8 @@ type Poller struct {
 	mu   sync.Mutex
 	next *poll   // the one that has not been sent yet
 	sent []*poll // oldest first, for as long as a question may wait for them
+	// repeated is the newest poll whose missing answers the next must ask for, or nil.
+	repeated *poll
 }
 
 // A poll is one asking of all validators.
@@ -78,6 +80,9 @@ type poll struct {
 	heights     []unit.Height             // by validator
 	index       *watch.Value[unit.Height] // it may rise again only when the validators change
 	weighedFrom unit.Height               // the first height of those that gave the index
+
+	// A poll for which no question waits only repeats an earlier one, to the validators that have not answered that.
+	isAwaited bool
 }
 
 // New must be called before the mesh starts.
@@ -160,7 +165,7 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 			}
 		case <-again.C:
 			if !p.isFinal(mine) {
-				p.request()
+				p.repeat(mine)
 			}
 			wait *= 2
 			again.Reset(wait)
@@ -204,11 +209,27 @@ func (p *Poller) hearsQuorum() bool {
 func (p *Poller) request() *poll {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.next.isAwaited = true
+	p.wakeRun()
+	return p.next
+}
+
+// repeat has the next poll ask at least the validators that have not answered an earlier one.
+// Those that owe an answer to any poll also owe one to each later poll, so only the newest matters.
+func (p *Poller) repeat(earlier *poll) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.repeated == nil || p.repeated.number < earlier.number {
+		p.repeated = earlier
+	}
+	p.wakeRun()
+}
+
+func (p *Poller) wakeRun() {
 	select {
 	case p.wake <- struct{}{}:
 	default:
 	}
-	return p.next
 }
 
 // Run sends the polls that questions wait for, until ctx ends. It sends none while there is no question.
@@ -227,22 +248,37 @@ func (p *Poller) Run(ctx context.Context) error {
 	}
 }
 
-// begin closes the next poll to further questions, and returns its number.
-func (p *Poller) begin() uint64 {
+// begin closes the next poll to further questions. If it only repeats another, owing is the validators that it must ask.
+func (p *Poller) begin() (begun *poll, owing []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	begun := p.next
+	begun = p.next
 	begun.began = time.Now()
 	p.next = p.newPoll(begun.number + 1)
 	p.sent = slices.DeleteFunc(p.sent, func(old *poll) bool { return time.Since(old.began) > Patience })
 	p.sent = append(p.sent, begun)
-	return begun.number
+	if p.repeated != nil {
+		for v, height := range p.repeated.heights {
+			if height == unknown && v != int(p.cfg.Self) {
+				owing = append(owing, v)
+			}
+		}
+		p.repeated = nil
+	}
+	return begun, owing
 }
 
-func (p *Poller) send(number uint64) {
-	p.cfg.Control.Broadcast(mesh.KindAskPrecommitted, wire.AppendUint(nil, number))
+func (p *Poller) send(begun *poll, owing []int) {
+	question := wire.AppendUint(nil, begun.number)
+	if begun.isAwaited {
+		p.cfg.Control.Broadcast(mesh.KindAskPrecommitted, question)
+	} else {
+		for _, v := range owing {
+			p.cfg.Control.Send(v, mesh.KindAskPrecommitted, question)
+		}
+	}
 	if height, known := p.cfg.Precommitted(); known {
-		p.hear(p.cfg.Self, &answer{number, height})
+		p.hear(p.cfg.Self, &answer{begun.number, height})
 	}
 }
 

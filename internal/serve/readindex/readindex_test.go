@@ -25,10 +25,12 @@ const (
 type rig struct {
 	mesh.Network
 	*Poller
-	head     *watch.Value[voter.Head]
-	onAnswer func(from int, msg []byte)
-	peers    []atomic.Uint64
-	polls    atomic.Int32
+	head      *watch.Value[voter.Head]
+	onAnswer  func(from int, msg []byte)
+	peers     []atomic.Uint64
+	polls     atomic.Int32
+	lastPoll  atomic.Uint64
+	questions atomic.Int32 // one for each peer that a poll has asked
 	// lastHeard is when the peers fell silent, or zero if they have not.
 	lastHeard time.Time
 }
@@ -59,14 +61,22 @@ func (r *rig) LastHeard(int) time.Time {
 	return r.lastHeard
 }
 
-func (r *rig) Broadcast(_ mesh.Kind, question []byte) {
-	r.polls.Add(1)
+func (r *rig) Broadcast(kind mesh.Kind, question []byte) {
 	for i := range r.peers {
-		reply := answer{wire.Uint[uint64](wire.NewReader(question)), unit.Height(r.peers[i].Load())}
-		if reply.height != silent {
-			time.AfterFunc(roundTrip, func() { r.onAnswer(1+i, reply.Append(nil)) })
-		}
+		r.Send(1+i, kind, question)
 	}
+}
+
+func (r *rig) Send(to int, _ mesh.Kind, question []byte) bool {
+	reply := answer{wire.Uint[uint64](wire.NewReader(question)), unit.Height(r.peers[to-1].Load())}
+	r.questions.Add(1)
+	if r.lastPoll.Swap(reply.number) != reply.number {
+		r.polls.Add(1)
+	}
+	if reply.height != silent {
+		time.AfterFunc(roundTrip, func() { r.onAnswer(to, reply.Append(nil)) })
+	}
+	return true
 }
 
 func TestAHeightIsConfirmedOnlyByAQuorumThatIsNoFurtherOn(t *testing.T) {
@@ -111,6 +121,16 @@ func TestALostPollIsRepeated(t *testing.T) {
 		time.AfterFunc(roundTrip, func() { r.peers[1].Store(9) })
 		if _, err := r.Confirm(t.Context()); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAPollIsRepeatedOnlyToThoseWhoHaveNotAnswered(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 9, 9, 9, silent, silent, silent)
+		time.AfterFunc(roundTrip, func() { r.peers[3].Store(9) })
+		if _, err := r.Confirm(t.Context()); err != nil || r.questions.Load() != 6+3 {
+			t.Errorf("it took %d questions: %v", r.questions.Load(), err)
 		}
 	})
 }
