@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	// advertTicks is how often a next proposer gets an advert, and every peer does among up to 61 validators.
+	// advertTicks is how often a next proposer gets an advert, and every peer does among up to 31 validators.
 	advertTicks = 6
-	// The peers take turns at advertsPerTick, but none waits for over mostAdvertTicks, which is that of 201 validators.
+	// The peers take turns at advertsPerTick, but none waits for over mostAdvertTicks, which is that of 101 validators.
 	// The times after which a peer counts as lagging, or a batch as rare, rest on that.
-	advertsPerTick  = 10
+	advertsPerTick  = 5
 	mostAdvertTicks = 20
 	// advertLife is how long a silent peer's advert is believed.
 	advertLife = 5 * unit.Second
-	// behindAfter is a little over two of the shortest intervals between adverts; see Behind.
-	behindAfter = 700 * unit.Millisecond
+	// behindAfter is a little under two of the shortest intervals between adverts; see Behind.
+	behindAfter = 550 * unit.Millisecond
 )
 
 // An advertSchedule says which peers get an advert in each tick.

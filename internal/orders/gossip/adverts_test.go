@@ -8,7 +8,7 @@ import (
 
 func TestAdvertsASecondDoNotGrowWithTheValidatorsAndReachEveryPeer(t *testing.T) {
 	const ticks = 600
-	for validators, longestWait := range map[int]int{2: 6, 4: 6, 60: 6, 150: 15, 200: 20} {
+	for validators, longestWait := range map[int]int{2: 6, 4: 6, 30: 6, 60: 12, 100: 20, 200: 20} {
 		s := advertSchedule{self: 1, validators: validators, proposers: []unit.Validator{0, 1, 3}}
 		sent := 0
 		for peer := range unit.Validator(validators) {
@@ -27,7 +27,8 @@ func TestAdvertsASecondDoNotGrowWithTheValidatorsAndReachEveryPeer(t *testing.T)
 				}
 			}
 		}
-		if most := ticks*advertsPerTick + 2*ticks/advertTicks; sent > most {
+		perTick := max(advertsPerTick, validators/mostAdvertTicks)
+		if most := ticks*perTick + 2*ticks/advertTicks; sent > most {
 			t.Errorf("one of %d validators sent %d adverts, and %d is the most", validators, sent, most)
 		}
 	}
