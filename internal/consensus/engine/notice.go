@@ -19,8 +19,10 @@ import (
 const NoticeChannel = byte(0x2d)
 
 const (
-	// noticeInterval is how often a notice is repeated while its height stays open.
+	// While its height stays open, a notice is repeated after noticeInterval, and then once in every noticeRepeats of those.
+	// A notice is lost only with its connection or a full queue, and hosts that are merely slow gain nothing from copies.
 	noticeInterval = 250 * time.Millisecond
+	noticeRepeats  = 4
 	// maxNoticeBytes has room for a position.
 	maxNoticeBytes = 64
 )
@@ -95,14 +97,19 @@ func (d *direct) sendNotice(at position) {
 // validator that got the block, in case its prevote is lost. While heights pass quickly it sends nothing.
 func (e *Engine) repeatNotices(ctx context.Context) {
 	var before position
+	stalled := 0 // the intervals that have passed at that position
 	for watch.Sleep(ctx, noticeInterval) == nil {
 		if voted := e.signer.voted.Load(); voted != nil {
 			e.done.advance(*voted)
 		}
 		at := e.done.position()
-		if at == before && at.height == e.schedule.position().height {
+		if at != before {
+			before, stalled = at, 0
+			continue
+		}
+		if stalled%noticeRepeats == 0 && at.height == e.schedule.position().height {
 			e.direct.sendNotice(at)
 		}
-		before = at
+		stalled++
 	}
 }
