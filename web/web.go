@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
 )
 
 //go:embed all:dist
@@ -100,12 +101,14 @@ func (s Site) page(app fs.FS) http.HandlerFunc {
 var socketOrigins = strings.NewReplacer("http://", "ws://", "https://", "wss://")
 
 // origin admits nothing that has a meaning in HTML or in the policy: each
-// validator chooses its own URL, and may be a liar.
-var origin = regexp.MustCompile(`^(https?://[a-zA-Z0-9.-]{1,253}(:[0-9]{1,5})?)/?$`)
+// validator chooses its own URL, and may be a liar. It is slow to compile, and most commands never need it.
+var origin = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(https?://[a-zA-Z0-9.-]{1,253}(:[0-9]{1,5})?)/?$`)
+})
 
 func (s Site) origins() (origins []string) {
 	for _, address := range s.Validators() {
-		if match := origin.FindStringSubmatch(address); match != nil {
+		if match := origin().FindStringSubmatch(address); match != nil {
 			origins = append(origins, match[1])
 		}
 	}

@@ -1,6 +1,9 @@
 // Command halyard runs a validator, and trades on a network of them.
 package main
 
-import "github.com/halyard-exchange/halyard/internal/cli"
+import (
+	_ "github.com/halyard-exchange/halyard/internal/base/quickstart"
+	"github.com/halyard-exchange/halyard/internal/cli"
+)
 
 func main() { cli.Main() }
