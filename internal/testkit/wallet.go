@@ -15,6 +15,7 @@ func Wallet(name string) *signature.WalletKey {
 }
 
 // Request signs actions as hyperliquid.Sign does. If change is not nil, it may first edit the message.
+// A key that signs for another account is taken for that account's only API wallet.
 func Request(g *genesis.Genesis, key *signature.WalletKey, account unit.Address, nonce unit.ID, change func(*eip712.Message), actions ...envelope.Action) *envelope.Envelope {
 	m, err := hyperliquid.MessageOf(g, nonce, actions...)
 	if err != nil {
@@ -24,6 +25,9 @@ func Request(g *genesis.Genesis, key *signature.WalletKey, account unit.Address,
 		change(m)
 	}
 	e, err := envelope.Wrap(g, m, key.Sign(m.Digest()), key.Address(), account)
+	if err == nil && e.Signer != account {
+		e, err = e.InSlot(envelope.FirstSlot)
+	}
 	if err != nil {
 		panic(err)
 	}

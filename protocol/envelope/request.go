@@ -1,7 +1,6 @@
 package envelope
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/eip712"
@@ -16,10 +15,11 @@ import (
 //
 // The actions are not encoded: they follow from the message and the terms. Each
 // other part is bound too, so that one signature makes one envelope. The terms
-// must be the genesis's, and the first ID the one that the digest gives. Only
-// the account is left open, where the message names none; the ledger binds that.
+// must be the genesis's, and the first ID the one that the digest gives. Only the
+// slot is left open, and the account where the message names none; the ledger binds those.
 type Request struct {
 	eip712.Message
+	Slot      Slot
 	terms     terms
 	signature signature.Recoverable
 	actions   []Action
@@ -30,13 +30,6 @@ type Request struct {
 // because its signature can cost much more to check. That of a known wallet does not, but a
 // liar can use a new key for each request. journal/wallet-batches.md has the measurements.
 const RequestWeight = 4
-
-// A millisecond has a thousand IDs. Cancels take the last of them, so that they
-// come after any order with the same nonce.
-const (
-	idsPerNonce   = 1000
-	firstCancelID = 700
-)
 
 // terms are the parts of the genesis that give a message its meaning. An envelope
 // repeats them so that it can be decoded alone.
@@ -98,7 +91,7 @@ func (t *terms) read(r *wire.Reader, m *eip712.Message) {
 	}
 }
 
-// Wrap makes the envelope in which signer's message acts for account. It does not
+// Wrap makes the envelope in which signer's message acts for account, in no slot. It does not
 // check the signature. Its errors are refusals.
 func Wrap(g *genesis.Genesis, m *eip712.Message, sig signature.Recoverable, signer, account unit.Address) (*Envelope, error) {
 	t, err := termsOf(g, m)
@@ -109,20 +102,14 @@ func Wrap(g *genesis.Genesis, m *eip712.Message, sig signature.Recoverable, sign
 	if err != nil {
 		return nil, err
 	}
-	raw := append(append(append(make([]byte, 0, 192+32*len(actions)), eip712Request), signer[:]...), account[:]...)
-	raw = wire.AppendUint(append(raw, sig[:]...), offset(m.Type, len(actions), m.Digest(), signer))
-	return Decode(t.append(m.Append(raw)))
+	q := Request{Message: *m, terms: t, signature: sig, actions: actions}
+	return Decode(q.encode(signer, account))
 }
 
-// offset places a request's IDs within its millisecond. It is as good as random,
-// so that two requests with one nonce seldom share an ID.
-func offset(t eip712.Type, count int, digest [32]byte, signer unit.Address) uint64 {
-	first, end := 0, firstCancelID
-	if t.Cancels() {
-		first, end = firstCancelID, idsPerNonce
-	}
-	draw := binary.BigEndian.Uint32(digest[:]) ^ binary.BigEndian.Uint32(signer[:])
-	return uint64(first) + uint64(draw)%uint64(end-first-count+1)
+func (q *Request) encode(signer, account unit.Address) []byte {
+	raw := append(append(append(make([]byte, 0, 192+32*len(q.actions)), eip712Request), signer[:]...), account[:]...)
+	raw = wire.AppendUint(q.appendSignatureAndSlot(raw), q.offset(q.Digest(), signer))
+	return q.terms.append(q.Append(raw))
 }
 
 // readRequest reads the rest of an envelope, whose bytes begin with whole.
@@ -136,6 +123,7 @@ func (s *Seal) readRequest(r *wire.Reader, whole []byte) {
 	if q.terms.read(r, &q.Message); r.Err() != nil {
 		return
 	}
+	q.separateSlot()
 	if account, named := q.Names(s.Signer); named && account != s.Account {
 		r.Fail("the request is for another account")
 		return
@@ -158,7 +146,7 @@ func (s *Seal) RequestDigest(g *genesis.Genesis) (digest [32]byte, valid bool) {
 		return digest, false
 	}
 	digest = q.Digest()
-	return digest, uint64(s.Nonce)%idsPerNonce == offset(q.Type, len(q.actions), digest, s.Signer)
+	return digest, uint64(s.Nonce)%idsPerNonce == q.offset(digest, s.Signer)
 }
 
 func (s *Seal) enlistRequest(batch *signature.Batch, g *genesis.Genesis) {

@@ -142,11 +142,21 @@ func TestAWriterSealsNothingThatItsCharterMakesVoid(t *testing.T) {
 }
 
 func TestAnActionOfProtocol2IsSoundOnlyUnderIt(t *testing.T) {
-	g := testkit.Genesis(4, 1)
 	shrink := testkit.Sign(testkit.Key("ana"), 2, envelope.Action{Kind: envelope.Shrink, Target: 1, Order: envelope.Order{Size: 1}})
-	unmarked := *shrink
+	requireSoundOnlyUnderProtocol2(t, testkit.Genesis(4, 1), shrink)
+}
+
+func TestARequestInASlotIsSoundOnlyUnderProtocol2(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	nonce, order := unit.ID(unit.TimeOf(testkit.Start)), testkit.Place(envelope.Order{Price: 1, Size: 1})
+	requireSoundOnlyUnderProtocol2(t, g, testkit.Request(g, testkit.Wallet("bot"), testkit.Wallet("ana").Address(), nonce, nil, order))
+}
+
+func requireSoundOnlyUnderProtocol2(t *testing.T, g *genesis.Genesis, marked *envelope.Envelope) {
+	t.Helper()
+	unmarked := *marked
 	unmarked.NeedsProtocol2 = false // so that the Writer stays at the genesis's charter, as a liar's could
-	for e, want := range map[*envelope.Envelope]lane.Verdict{shrink: lane.Sound, &unmarked: lane.Void} {
+	for e, want := range map[*envelope.Envelope]lane.Verdict{marked: lane.Sound, &unmarked: lane.Void} {
 		w := lane.NewWriter(g, 0, testkit.ValidatorKey(0), unit.Second)
 		w.Add(e)
 		b, err := lane.Parse(w.Seal(unit.Second).Raw)

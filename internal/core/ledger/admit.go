@@ -36,6 +36,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 			"sign %s with the hyperliquidChain %q, as the trading screen does"
 		return refusal.Errorf(refusal.BadRequest, text, e.Request.Type, genesis.OwnDomain(s.genesis.ChainID))
 	}
+	if err := s.admitSlot(e); err != nil {
+		return err
+	}
 	account, _ := s.Account(e.Account)
 	for i := range e.Actions {
 		if kind := e.Actions[i].Kind; kind.IsCancel() {

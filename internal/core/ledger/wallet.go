@@ -28,17 +28,32 @@ type binding struct {
 	since   unit.ID   // what the key signed before the approval was not meant for this account
 	retired unit.Time // or 0. The binding lasts until all that it let in is too old to replay.
 	used    bool      // a block has read something that the wallet signed for the account
+
+	slot      envelope.Slot // none for a wallet that protocol 1 approved
+	slotSince unit.ID       // the start of the first millisecond for which it has that slot
 }
 
 func (w binding) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(append(b, w.account[:]...), w.since)
-	return wire.AppendBool(wire.AppendInt(b, w.retired), w.used)
+	slotAndUse := uint8(w.slot) << 1
+	if w.used {
+		slotAndUse |= 1
+	}
+	b = wire.AppendUint(wire.AppendInt(b, w.retired), slotAndUse)
+	if w.slot != envelope.NoSlot {
+		b = wire.AppendUint(b, w.slotSince)
+	}
+	return b
 }
 
 func readBinding(r *wire.Reader) (w binding) {
 	r.Fill(w.account[:])
 	w.since, w.retired = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
-	w.used = r.Bool()
+	slotAndUse := wire.UpTo[uint8](r, envelope.Slots<<1|1)
+	w.slot, w.used = envelope.Slot(slotAndUse>>1), slotAndUse&1 != 0
+	if w.slot != envelope.NoSlot {
+		w.slotSince = wire.Uint[unit.ID](r)
+	}
 	return w
 }
 
@@ -53,10 +68,14 @@ func isFor(seal *envelope.Seal, account *Account, wallets bindings) bool {
 		return true
 	}
 	signer := seal.Signer // a copy, so that only a request puts it on the heap
-	if _, named := seal.Request.Names(signer); named {
+	_, named := seal.Request.Names(signer)
+	w, bound := wallets.Get(signer[:])
+	switch {
+	case !w.hasInSlot(seal):
+		return false
+	case named:
 		return true
-	}
-	if w, bound := wallets.Get(signer[:]); bound {
+	case bound:
 		return w.account == seal.Account && seal.Nonce >= w.since
 	}
 	return seal.Account == signer && (account == nil || seal.Nonce >= account.ownSince)
@@ -208,7 +227,11 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 	if bound && w.retired == d.time {
 		since = w.since // it was removed in this block, so the book still has its orders, and they must be able to fill
 	}
-	d.wallets.Set(a.Address[:], binding{account: t.address, since: since, used: w.used})
+	w.account, w.since, w.retired = t.address, since, 0
+	if !bound {
+		w = d.withSlot(t, w)
+	}
+	d.wallets.Set(a.Address[:], w)
 	return refusal.None
 }
 

@@ -78,7 +78,11 @@ func (c walletChain) fill(e *envelope.Envelope) refusal.Code {
 func (c walletChain) relabel(e *envelope.Envelope, account string) *envelope.Envelope {
 	raw := bytes.Clone(e.Raw)
 	copy(raw[1+len(e.Signer):], new(wallet(account))[:])
-	return must(envelope.Decode(raw))
+	slot := envelope.FirstSlot
+	if wallet(account) == e.Signer {
+		slot = envelope.NoSlot
+	}
+	return must(must(envelope.Decode(raw)).InSlot(slot))
 }
 
 func (c walletChain) want(what string, got, want refusal.Code) {
@@ -130,7 +134,7 @@ func TestAWalletThatMovesLeavesItsOrdersBehind(t *testing.T) {
 	old := c.quote("bot", "eve")
 	c.want("a new wallet of that name", c.approve("eve", wallet("heir"), "quoter"), refusal.None)
 	c.want("the old wallet's order", c.fill(old), refusal.KeyNotAllowed)
-	c.want("the other wallet's", c.fill(c.quote("other", "eve")), refusal.None)
+	c.want("the other wallet's", c.fill(must(c.quote("other", "eve").InSlot(2))), refusal.None)
 
 	c.next(c.g.Rules.NonceBehind + c.g.Rules.NonceAhead)
 	c.want("an approval while old orders can be replayed", c.approve("mal", wallet("bot"), ""), refusal.KeyNotAllowed)

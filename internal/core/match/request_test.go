@@ -42,6 +42,11 @@ func (t *traffic) addWallets() {
 	}
 }
 
+// hasSlot guesses whether the API wallet that signs m has one. After an upgrade it may still be one that protocol 1 approved.
+func (t *traffic) hasSlot(m *eip712.Message) bool {
+	return !t.genesis.IsProtocol1(1) || !t.genesis.IsProtocol1(t.height) && m.Nonce%2 == 0
+}
+
 // request draws until it has something that a request can say.
 func (t *traffic) request() *envelope.Envelope {
 	for {
@@ -68,6 +73,9 @@ func (t *traffic) request() *envelope.Envelope {
 			sig = by.key.Sign(m.Digest())
 		}
 		e, err := envelope.Wrap(t.genesis, m, sig, by.address, account)
+		if err == nil && by.address != account && t.hasSlot(m) {
+			e, err = e.InSlot(envelope.FirstSlot)
+		}
 		if err != nil {
 			continue
 		}

@@ -220,6 +220,9 @@ func (v walletVenue) unsigned(signer, account unit.Address, serial int, action e
 		v.t.Fatal(err)
 	}
 	e, err := envelope.Wrap(v.g, m, signature.Recoverable{}, signer, account)
+	if err == nil {
+		e, err = e.InSlot(v.state.SlotOf(signer, account))
+	}
 	if err != nil {
 		v.t.Fatal(err)
 	}

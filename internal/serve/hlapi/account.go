@@ -160,7 +160,9 @@ func extraAgents(p present, user unit.Address) []object {
 	view, _ := p.state.View(user)
 	agents := []object{}
 	for _, key := range view.Keys {
-		agents = append(agents, object{"address": key.Address, "name": key.Name, "validUntil": millis(key.Until)})
+		agents = append(agents, object{
+			"address": key.Address, "name": key.Name, "validUntil": millis(key.Until), "slot": p.state.SlotOf(key.Address, user),
+		})
 	}
 	return agents
 }

@@ -146,6 +146,9 @@ func (s *Server) admit(
 	ruling := s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
 		state, _ := s.Node.Ledger()
 		e, err = r.Envelope(state.Terms(), signers.recording(state))
+		if err == nil {
+			e, err = e.InSlot(state.SlotOf(e.Signer, e.Account))
+		}
 		if err != nil {
 			return e, err
 		}

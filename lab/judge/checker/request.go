@@ -152,12 +152,20 @@ func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 		return nil, err
 	}
 	draw := binary.BigEndian.Uint32(digest) ^ binary.BigEndian.Uint32(r.signer[:])
+	slot := uint64(signature[64] / 16)
+	signature[64] %= 16
+	wanted := uint64(draw) % uint64(701-len(r.actions))
+	if slot > 0 {
+		wanted = 70*(slot-1) + uint64(draw)%uint64(71-len(r.actions))
+	}
 	switch {
+	case slot > 1 || slot == 1 && r.signer == r.account: // No workload's account has two API wallets at once.
+		return nil, errors.New("its slot is not its signer's")
 	case !signedBy(r.signer, digest, signature):
 		return nil, errors.New("its signature is not its signer's")
 	case r.signer != r.account && (kind == withdrawalType || kind == approvalType):
 		return nil, errors.New("only its account may sign it")
-	case offset != uint64(draw)%uint64(701-len(r.actions)):
+	case offset != wanted:
 		return nil, errors.New("its IDs are not those that its digest gives")
 	}
 	return &r.request, nil

@@ -53,11 +53,11 @@ func (c *composer) express(d *draft, r workload.Request) {
 
 // wrap may be called from any goroutine.
 func (c *composer) wrap(d *draft, sig signature.Recoverable) *envelope.Envelope {
-	signer := d.account.address
-	if d.key != 0 {
-		signer = keyring.DelegateAddress(c.seed, d.account.Number, d.key, true)
+	signer, slot := d.account.address, envelope.NoSlot
+	if d.key != 0 { // An account has one API wallet at a time.
+		signer, slot = keyring.DelegateAddress(c.seed, d.account.Number, d.key, true), envelope.FirstSlot
 	}
-	return must(envelope.Wrap(c.genesis, d.message, sig, signer, d.account.address))
+	return must(must(envelope.Wrap(c.genesis, d.message, sig, signer, d.account.address)).InSlot(slot))
 }
 
 func (d *draft) expiresAfter() unit.Time {

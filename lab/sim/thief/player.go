@@ -80,6 +80,9 @@ func (o *outbox) nextWalletNonce() unit.ID {
 func (o *outbox) sendRequest(from player, message *eip712.Message) unit.ID {
 	signed := hyperliquid.SignMessage(from.wallet, message)
 	request, err := envelope.Wrap(o.genesis, message, signed.Signature, from.wallet.Address(), from.address)
+	if err == nil && from.address != request.Signer && from.address != request.Signer.Subaccount(0) {
+		request, err = request.InSlot(envelope.FirstSlot) // An account has one API wallet at a time.
+	}
 	if err != nil {
 		return 0
 	}
