@@ -34,7 +34,7 @@ While a large exchange is still listing a payment's holders, equity is ahead of 
 ## Hyperliquid's clients
 
 The sources were `@nktkas/hyperliquid` 0.33.3, ccxt 4.5.92, the types of that venue's Rust SDK and order book server, and excerpts of reports in the trackers of ccxt, Hummingbot, NautilusTrader and passivbot.
-The venue's own documents were at hand only as the clients quote them. Nothing was run against it.
+The venue's own documents were at hand only as the clients quote them. [They were compared later](hyperliquid-documents.md). Nothing was run against it.
 
 | Found | Done |
 |---|---|
@@ -44,8 +44,8 @@ The venue's own documents were at hand only as the clients quote them. Nothing w
 | `cancelAllOrdersAfter(0)` signs the nonce as its time | It disarms, from protocol 2 on |
 | One order under $1 refused a whole `batchModify`, and left the old quotes | It fails alone |
 | A rate of six decimals was 25% off the payment | Twelve decimals |
-| Two wallets' batches in one millisecond can share IDs | Left: a millisecond has only 1,000 IDs |
-| `@nktkas/hyperliquid` sends one request a block | Left: 0.33.3 still holds a lock for each wallet |
+| Two wallets' batches in one millisecond can share IDs | Left at first, since a millisecond has only 1,000 IDs. Then [slots](wallet-slots.md) |
+| `@nktkas/hyperliquid` sends one request a block | 0.33.3 still holds a lock for each wallet. [Two ways round it](hyperliquid-documents.md#one-request-a-block) |
 
 ## Two tests that failed once on an overloaded machine
 

@@ -24,10 +24,16 @@ const unused = [...funded];
 /** A wallet with $100,000 that no other suite has. */
 export const trader = () => unused.shift() ?? assert.fail("fund more wallets");
 
+const desks = [wallet("desk 0"), wallet("desk 1")];
+const unusedDesks = [...desks];
+
+/** The same with $1 million, which may have thousands of orders. */
+export const desk = () => unusedDesks.shift() ?? assert.fail("fund more desks");
+
 export const devnet = await start();
 
 async function start() {
-  const funds = funded.flatMap(({ address }) => ["--fund", `${address}=100000`]);
+  const fund = (wallets, dollars) => wallets.flatMap(({ address }) => ["--fund", `${address}=${dollars}`]);
   const flags = [
     "--no-bots",
     "--funding-interval",
@@ -36,7 +42,8 @@ async function start() {
     "16",
     "--observers",
     process.env.OBSERVERS ?? "0",
-    ...funds,
+    ...fund(funded, 100_000),
+    ...fund(desks, 1_000_000),
   ];
   const { home, genesis, endpoints, pinIndex, decree, stop } = await startDevnet(join(repository, "bin/halyard"), flags);
   const native = new Client({ genesis: parseGenesis(genesis), endpoints });

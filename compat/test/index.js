@@ -11,6 +11,7 @@ import { bracketsInCcxt, bracketsInNktkas, theStopOfAClosedPosition } from "./ex
 import funding from "./funding.js";
 import hummingbot from "./hummingbot.js";
 import listing from "./listing.js";
+import manyRequests from "./many-requests.js";
 import nktkas from "./nktkas.js";
 import npmHyperliquid from "./npm-hyperliquid.js";
 import replay from "./replay.js";
@@ -22,6 +23,7 @@ import types from "./types.js";
 describe("Hyperliquid's clients on four validators", { concurrency: 1 }, () => {
   after(devnet.stop);
   describe("in the founding markets", { concurrency: true }, inFoundingMarkets);
+  describe(manyRequests.name, manyRequests); // It quotes in the markets of the others.
   describe(listing.name, listing); // It comes last, since the others count the markets.
 });
 

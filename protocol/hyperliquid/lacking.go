@@ -11,12 +11,14 @@ const (
 	oneBalance = "an account has one balance, in USDC, and it is for perpetuals; pay another account with usdSend"
 	noVaults   = "there are no vaults; give a manager's key a subaccount instead"
 	oneMode    = "every account has one balance and one set of markets, so there is nothing to set"
-	noRewards  = "there are no referrals or rewards, and everyone pays the same fees"
+	noRewards  = "there are no referrals or rewards"
 )
 
 // alternatives say what a trader can do in place of an action that Halyard has no equal of.
 var alternatives = map[eip712.Type]string{
 	"sendAsset":                 oneBalance,
+	"agentSendAsset":            oneBalance,
+	"trailingStop":              "place a stop, and move it with modify",
 	"spotSend":                  oneBalance,
 	"usdClassTransfer":          oneBalance,
 	"subAccountSpotTransfer":    "there are no spot balances; use subAccountTransfer",

@@ -85,8 +85,7 @@ func (s *presenter) notices(h *happenings, t topic) ([]any, error) {
 		}
 	}
 	for _, o := range withTerms(h.updates.Orders(t.user)) {
-		wasOpen := o.Envelope.IsZero() // only an order's first outcome names its envelope
-		if wasOpen && o.Status == block.Dropped {
+		if wasEndedByRule(&o) {
 			notify(func() string {
 				return fmt.Sprintf("%s order %d was canceled: %s.", s.coin(o.Market), o.ID, s.whyEnded(&o))
 			})
@@ -96,6 +95,11 @@ func (s *presenter) notices(h *happenings, t topic) ([]any, error) {
 		notices = append(notices, object{"notification": fmt.Sprintf("And %d more: see userFills and orderUpdates.", count-maxNotices)})
 	}
 	return notices, nil
+}
+
+// wasEndedByRule reports whether a block has dropped an order that was open before it.
+func wasEndedByRule(o *history.Order) bool {
+	return o.Status == block.Dropped && o.Envelope.IsZero() // only an order's first outcome names its envelope
 }
 
 func (s *describer) forcedFillNotice(f *history.Fill) string {

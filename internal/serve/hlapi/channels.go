@@ -36,6 +36,10 @@ var channels = map[string]channel{
 	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
 		return s.l2Book(p, t)
 	}},
+	"l2": {name: "l2", takes: aCoin | aRounding, pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
+		book, err := s.l2Book(p, t)
+		return object{"s": book}, err // always a snapshot, since a state that has grown old is skipped
+	}},
 	"bbo": {name: "bbo", takes: aCoin, state: (*presenter).bbo},
 	"allMids": {name: "allMids", pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
 		mids, err := s.allMids(p, t)
@@ -64,6 +68,16 @@ var channels = map[string]channel{
 	"allDexsAssetCtxs": {name: "allDexsAssetCtxs", pace: 2 * unit.Second, state: func(s *presenter, p present, _ topic) (any, error) {
 		contexts, err := s.assetContexts(p)
 		return object{"ctxs": inTheOnlyDex(contexts)}, err
+	}},
+	"pac": {name: "pac", pace: 2 * unit.Second, state: func(s *presenter, p present, t topic) (any, error) {
+		contexts, err := s.assetContexts(p)
+		if err != nil {
+			return nil, err
+		}
+		return remember(p.memo, t, func() (json.RawMessage, error) { return deflate(inTheOnlyDex(contexts)) })
+	}},
+	"spotState": {name: "spotState", takes: aUser, pace: minute, state: func(_ *presenter, _ present, t topic) (any, error) {
+		return object{"user": t.user, "spotState": json.RawMessage(spotState)}, nil
 	}},
 	"openOrders": {name: "openOrders", takes: aUser, pace: 2 * unit.Second, state: func(s *presenter, _ present, t topic) (any, error) {
 		open, err := s.open(t.user)
@@ -109,8 +123,11 @@ func (s *describer) parseTopic(subscription json.RawMessage) (topic, error) {
 	if err := decode(subscription, &q); err != nil {
 		return topic{}, err
 	}
-	if q.Type == "user" { // as Hummingbot calls it
+	switch q.Type {
+	case "user": // as Hummingbot calls it
 		q.Type = "userEvents"
+	case "l2":
+		q.Coin, q.SigFigs, q.Mantissa = q.C, q.S, q.M
 	}
 	c, ok := channels[q.Type]
 	if !ok {
@@ -189,6 +206,15 @@ func (s *presenter) userEvents(h *happenings, t topic) ([]any, error) {
 	messages := inMessages(h.block.Fills(t.user), s.describeFill, func(fills []fill) any { return object{"fills": fills} })
 	for _, p := range h.block.FundingPayments(t.user) {
 		messages = append(messages, object{"funding": s.describeFunding(&p)})
+	}
+	var ended []object
+	for _, o := range withTerms(h.updates.Orders(t.user)) {
+		if wasEndedByRule(&o) {
+			ended = append(ended, object{"coin": s.coin(o.Market), "oid": o.ID})
+		}
+	}
+	for some := range slices.Chunk(ended, maxItems) {
+		messages = append(messages, object{"nonUserCancel": some})
 	}
 	return messages, nil
 }

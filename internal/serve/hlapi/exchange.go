@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -17,10 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-// earlyAge is how old a nonce may be and still be acknowledged early. An older
-// request may well be a resend, whose order could have ended.
-const earlyAge = time.Second
 
 var errNotSent = errors.New("the request needs no block")
 
@@ -47,7 +42,7 @@ type statuses struct {
 	Statuses []any `json:"statuses"`
 }
 
-func (s *Server) exchange(early bool) func(context.Context, []byte) (json.RawMessage, error) {
+func (s *Server) exchange(early earliness) func(context.Context, []byte) (json.RawMessage, error) {
 	return func(ctx context.Context, body []byte) (json.RawMessage, error) {
 		await, _ := s.act(ctx, body, early, nil)
 		reply, err := await()
@@ -58,7 +53,7 @@ func (s *Server) exchange(early bool) func(context.Context, []byte) (json.RawMes
 // strictExchange is exchange for a client that reads each status as an enum with one key, as Hyperliquid's Rust SDK does.
 // With any key of Halyard's beside an error, it would fail on the whole answer, and so lose the oids of the orders that rest.
 func (s *Server) strictExchange(ctx context.Context, body []byte) (json.RawMessage, error) {
-	await, _ := s.act(ctx, body, false, nil)
+	await, _ := s.act(ctx, body, neverEarly, nil)
 	reply, err := await()
 	if err != nil {
 		return nil, err
@@ -76,7 +71,7 @@ func (s *Server) strictExchange(ctx context.Context, body []byte) (json.RawMessa
 // act puts a request into the gossip, if it may. It leaves all waiting to await,
 // which must be called. noRoom, if not nil, is why the request may not wait for a block.
 // The error returned is why the gate did not take all of the request.
-func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error) (await func() (*success, error), _ error) {
+func (s *Server) act(ctx context.Context, body []byte, early earliness, noRoom error) (await func() (*success, error), _ error) {
 	deadline := time.Now().Add(s.times.answer)
 	r, err := hyperliquid.ParseRequest(body)
 	if err != nil {
@@ -106,7 +101,7 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 			return byItem(e, s.explainRefusal(ctx, e, err))
 		case t == nil:
 			return nil, unknown(e, "the cancel was sent on, but too many requests wait here for this one to wait too")
-		case early && s.wouldRest(t):
+		case s.mayAcknowledge(ctx, t, early):
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then a rival is not acknowledged too
 			return s.acknowledge(e)
 		}
@@ -215,37 +210,6 @@ func (s *Server) checkCurrent() error {
 		return err
 	}
 	return s.checkBook()
-}
-
-// acknowledge is the early answer. The clients know no status for "sent", so a note says that it is only that.
-func (s *Server) acknowledge(e *envelope.Envelope) (*success, error) {
-	resting := result{Outcome: block.Outcome{Status: block.Resting}, decided: true}
-	reply, err := s.describeResults(e, slices.Repeat([]result{resting}, len(e.Actions)))
-	if err == nil {
-		reply.Note = "Acknowledged early: no block has had these orders, which may yet fill, be dropped or be lost."
-	}
-	return reply, err
-}
-
-// wouldRest reports whether t holds only plain orders that would rest on the
-// last committed book. A book that may already show their effect does not count.
-// A request that shares an ID with one that waits is likely to lose it, so only its block can answer it.
-func (s *Server) wouldRest(t *ticket) bool {
-	e := t.Envelope
-	p, err := s.now()
-	if err != nil || t.hasRival || e.Request.Type != eip712.Order || time.Since(e.Nonce.Time().Clock()) > earlyAge {
-		return false
-	}
-	for i := range e.Actions {
-		o := &e.Actions[i].Order
-		if !o.TimeInForce.Rests() || o.Trigger != envelope.NoTrigger || o.ReduceOnly {
-			return false
-		}
-		if d, err := s.depth(p, o.Market, shownLevels); err != nil || d.height > t.after || d.crossedBy(o.Side, o.Price) {
-			return false
-		}
-	}
-	return true
 }
 
 func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {

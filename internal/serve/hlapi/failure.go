@@ -21,7 +21,8 @@ var stockTexts = map[refusal.Code]string{
 	refusal.OffTick:            "Price must be divisible by tick size.",
 	refusal.BadSize:            "Order has invalid size.",
 	refusal.OrderClosed:        "Order was never placed, already canceled, or filled.",
-	refusal.OpenInterestCap:    "Cannot increase position when open interest is at cap.",
+	refusal.OpenInterestCap:    "Cannot increase position when open interest is at cap. Order would increase open interest while open interest is capped.",
+	refusal.OutsideBand:        "Order price too far from oracle.",
 	refusal.RateLimited:        "Too many cumulative requests sent.",
 }
 

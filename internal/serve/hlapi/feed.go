@@ -18,7 +18,7 @@ import (
 
 // Bounds on subscriptions. A topic costs its encoding, and a subscription only its bytes.
 const (
-	maxSocketTopics  = 512
+	maxSocketTopics  = 1000
 	maxSocketUsers   = 10
 	maxTopics        = 1 << 14
 	maxSubscriptions = 1 << 16

@@ -13,7 +13,9 @@ func userFees(p present, user unit.Address) object {
 	tiers := []object{}
 	for i, t := range terms.FeeTiers {
 		maker, taker := highestFees(terms, i+1)
-		tiers = append(tiers, object{"ntlCutoff": dollars(t.Volume), "add": ratio(maker), "cross": ratio(taker), "spotAdd": "0.0", "spotCross": "0.0"})
+		tiers = append(tiers, object{
+			"ntlCutoff": dollars(t.Volume), "add": ratio(maker), "cross": ratio(taker), "spotAdd": "0.0", "spotCross": "0.0", "trialMinAccountValue": "0.0",
+		})
 	}
 	maker, taker := highestFees(terms, 0)
 	ownMaker, ownTaker := highestFees(terms, view.FeeTier)
@@ -26,7 +28,7 @@ func userFees(p present, user unit.Address) object {
 		},
 		"dailyUserVlm":          []any{}, // The ledger does not tell a maker's volume from a taker's.
 		"activeStakingDiscount": object{"bpsOfMaxSupply": "0.0", "discount": "0.0"}, "stakingLink": nil,
-		"trial": nil, "feeTrialEscrow": "0.0", "nextTrialAvailableTimestamp": nil,
+		"trial": nil, "feeTrialEscrow": "0.0", "tokenToFeeTrialEscrow": []any{}, "nextTrialAvailableTimestamp": nil,
 	}
 }
 

@@ -88,7 +88,7 @@ var defaultTimeouts = timeouts{
 	silence: 10 * time.Second, stall: 10 * time.Second, idle: 2 * time.Minute,
 }
 
-// New adds the API to the port. It adds it again under /early, with early acknowledgements,
+// New adds the API to the port. It adds it again under /early and /early-all, with early acknowledgements,
 // and under /strict, for which see strictExchange. Nothing is answered from a block until Run.
 func New(cfg Config) *Server {
 	state, _ := cfg.Node.Ledger()
@@ -103,8 +103,7 @@ func New(cfg Config) *Server {
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.feed = newFeed(s)
-	for _, prefix := range []string{"", "/early", "/strict"} {
-		early := prefix == "/early"
+	for prefix, early := range map[string]earliness{"": neverEarly, "/early": earlyOrders, "/early-all": earlyAll, "/strict": neverEarly} {
 		exchange := s.exchange(early)
 		if prefix == "/strict" {
 			exchange = s.strictExchange

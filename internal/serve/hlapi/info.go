@@ -21,6 +21,10 @@ type query struct {
 	Oid       json.RawMessage `json:"oid"`
 	ID        int64           `json:"id"` // of a margin table
 	Aggregate bool            `json:"aggregateByTime"`
+	// An l2 subscription has these names for a coin, nSigFigs and a mantissa.
+	C string `json:"c"`
+	S int    `json:"s"`
+	M int    `json:"m"`
 	span
 	Req struct { // of a candleSnapshot
 		Coin     string `json:"coin"`

@@ -24,26 +24,32 @@ const (
 
 // emptyAnswers are by the type of query.
 var emptyAnswers = map[string]string{
-	"spotMeta":               spotMeta,
-	"spotMetaAndAssetCtxs":   "[" + spotMeta + "," + spotContexts + "]",
-	"spotClearinghouseState": spotState,
-	"outcomeMeta":            `{"outcomes":[],"questions":[]}`,
-	"perpDexs":               `[null]`,
-	"userAbstraction":        `"disabled"`,
-	"userDexAbstraction":     `false`,
-	"maxBuilderFee":          `0`,
-	"approvedBuilders":       `[]`,
-	"isVip":                  `false`,
-	"userToMultiSigSigners":  `null`,
-	"userVaultEquities":      `[]`,
-	"leadingVaults":          `[]`,
-	"vaultSummaries":         `[]`,
-	"delegations":            `[]`,
-	"delegatorHistory":       `[]`,
-	"delegatorRewards":       `[]`,
-	"delegatorSummary":       `{"delegated":"0.0","undelegated":"0.0","totalPendingWithdrawal":"0.0","nPendingWithdrawals":0}`,
-	"maxMarketOrderNtls":     `[]`, // a market order has no limit of its own
-	"liquidatable":           `[]`, // blocks liquidate, and leave nothing for a trader to take over
+	"spotMeta":                   spotMeta,
+	"spotMetaAndAssetCtxs":       "[" + spotMeta + "," + spotContexts + "]",
+	"spotClearinghouseState":     spotState,
+	"outcomeMeta":                `{"outcomes":[],"questions":[]}`,
+	"perpDexs":                   `[null]`,
+	"perpAnnotation":             `null`,
+	"perpCategories":             `[]`,
+	"perpConciseAnnotations":     `[]`,
+	"borrowLendUserState":        `{"tokenToState":[],"health":"healthy","healthFactor":null}`,
+	"allBorrowLendReserveStates": `[]`,
+	"userAuthState":              `{"slhPubKey":null}`,
+	"userAbstraction":            `"disabled"`,
+	"userDexAbstraction":         `false`,
+	"maxBuilderFee":              `0`,
+	"approvedBuilders":           `[]`,
+	"isVip":                      `false`,
+	"userToMultiSigSigners":      `null`,
+	"userVaultEquities":          `[]`,
+	"leadingVaults":              `[]`,
+	"vaultSummaries":             `[]`,
+	"delegations":                `[]`,
+	"delegatorHistory":           `[]`,
+	"delegatorRewards":           `[]`,
+	"delegatorSummary":           `{"delegated":"0.0","undelegated":"0.0","totalPendingWithdrawal":"0.0","nPendingWithdrawals":0}`,
+	"maxMarketOrderNtls":         `[]`, // a market order has no limit of its own
+	"liquidatable":               `[]`, // blocks liquidate, and leave nothing for a trader to take over
 }
 
 // replyTo finds how to answer a type of query.

@@ -167,20 +167,20 @@ func (s *presenter) fastAssetContexts(p present, t topic) (json.RawMessage, erro
 			m := s.spec(market)
 			prices[coin] = object{"markPx": px(m, p.state.Price(market)), "midPx": d.mid(m)}
 		}
-		compressed, err := deflate(encode(prices))
-		return encode(compressed), err
+		return deflate(prices)
 	})
 }
 
-func deflate(text []byte) ([]byte, error) {
+// deflate gives a value's JSON compressed, as a string in base 64.
+func deflate(value any) (json.RawMessage, error) {
 	var compressed bytes.Buffer
 	w, err := flate.NewWriter(&compressed, flate.BestSpeed)
 	if err != nil {
 		return nil, err
 	}
-	_, err = w.Write(text)
+	_, err = w.Write(encode(value))
 	err = errors.Join(err, w.Close())
-	return compressed.Bytes(), err
+	return encode(compressed.Bytes()), err
 }
 
 func (s *presenter) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {

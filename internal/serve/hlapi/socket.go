@@ -50,7 +50,7 @@ var (
 // The reader never waits for a quorum or a block, since the next message may be a cancel.
 type socket struct {
 	*Server
-	early  bool
+	early  earliness
 	conn   *websocket.Conn
 	cork   *api.Cork
 	outbox *outbox
@@ -79,7 +79,7 @@ type socket struct {
 	relays  map[topic]context.CancelFunc // see l4book.go
 }
 
-func (s *Server) upgrade(early bool) http.Handler {
+func (s *Server) upgrade(early earliness) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !s.sockets.TryAcquire(1) {
 			http.Error(w, errTooManySockets.Error(), http.StatusServiceUnavailable)

@@ -67,7 +67,7 @@ func TestEveryChannelHearsOfATrade(t *testing.T) {
 	}
 	// These have tests of their own.
 	channels := maps.Clone(channels)
-	for _, kind := range slices.Concat(twapChannels, []string{l4Book, "notification", "userFundings", "userNonFundingLedgerUpdates"}) {
+	for _, kind := range slices.Concat(twapChannels, []string{l4Book, "l2", "pac", "spotState", "notification", "userFundings", "userNonFundingLedgerUpdates"}) {
 		delete(channels, kind)
 	}
 	clients := map[string]*client{}

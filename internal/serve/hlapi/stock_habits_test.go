@@ -3,6 +3,10 @@ package hlapi
 // These are things that Hyperliquid's clients and their bots take for granted.
 
 import (
+	"compress/flate"
+	"encoding/base64"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,4 +59,28 @@ func TestQuietIntervalsHaveFlatCandles(t *testing.T) {
 	v.rest(ben, buy(1, 1002))
 	v.info(`{"type":"candleSnapshot","req":{"coin":"M0","interval":"1m","startTime":0}}`).
 		has("0.n", 1, "1.n", 0, "1.o", 1001, "1.h", 1001, "2.l", 1001, "2.c", 1001, "2.v", 0)
+}
+
+func TestTheSubscriptionsWithShortNames(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ana, buy(1, 991), buy(2, 992), sell(1, 1002))
+	v.dial().subscribe(`{"type":"l2","c":"M0","s":2}`).next().
+		has("channel", "l2", "data.s.coin", "M0", "data.s.levels.0", `[{"n":2,"px":"990","sz":"3"}]`)
+
+	packed := v.dial().subscribe(`{"type":"pac"}`).next().has("channel", "pac").at("data")
+	text := must(io.ReadAll(flate.NewReader(base64.NewDecoder(base64.StdEncoding, strings.NewReader(packed)))))
+	reading{t: t, text: text}.has("0.0", "", "0.1.#", 3, "0.1.0.midPx", 997)
+}
+
+func TestTheStreamOfSpotBalancesIsEmpty(t *testing.T) {
+	newChain(t).serve().follow(ana, "spotState").next().has("data.user", ana.Address(), "data.spotState.balances", "[]")
+}
+
+func TestUserEventsTellOnlyOfCancelsThatTheUserDidNotAskFor(t *testing.T) {
+	v := newChain(t).serve()
+	c := v.follow(ben, "userEvents")
+	asks := v.rest(ben, sell(1, 1001), sell(1, 1002))
+	v.rest(ben, cancel(asks.ID(1)))
+	v.rest(ben, buy(1, 1001, ioc))
+	c.next().has("channel", "user", "data.nonUserCancel.#", 1, "data.nonUserCancel.0.coin", "M0", "data.nonUserCancel.0.oid", asks.ID(0))
 }
