@@ -74,7 +74,7 @@ var channels = map[string]channel{
 		if err != nil {
 			return nil, err
 		}
-		return remember(p.memo, t, func() (json.RawMessage, error) { return deflate(inTheOnlyDex(contexts)) })
+		return remember(p.memo, t, func() (json.RawMessage, error) { return encodeDeflated(inTheOnlyDex(contexts)) })
 	}},
 	"spotState": {name: "spotState", takes: aUser, pace: minute, state: func(_ *presenter, _ present, t topic) (any, error) {
 		return object{"user": t.user, "spotState": json.RawMessage(spotState)}, nil

@@ -167,20 +167,25 @@ func (s *presenter) fastAssetContexts(p present, t topic) (json.RawMessage, erro
 			m := s.spec(market)
 			prices[coin] = object{"markPx": px(m, p.state.Price(market)), "midPx": d.mid(m)}
 		}
-		return deflate(prices)
+		return encodeDeflated(prices)
 	})
 }
 
-// deflate gives a value's JSON compressed, as a string in base 64.
-func deflate(value any) (json.RawMessage, error) {
+// encodeDeflated gives a value's JSON compressed, as a string in base 64.
+func encodeDeflated(value any) (json.RawMessage, error) {
+	compressed, err := deflate(encode(value))
+	return encode(compressed), err
+}
+
+func deflate(text []byte) ([]byte, error) {
 	var compressed bytes.Buffer
 	w, err := flate.NewWriter(&compressed, flate.BestSpeed)
 	if err != nil {
 		return nil, err
 	}
-	_, err = w.Write(encode(value))
+	_, err = w.Write(text)
 	err = errors.Join(err, w.Close())
-	return encode(compressed.Bytes()), err
+	return compressed.Bytes(), err
 }
 
 func (s *presenter) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
