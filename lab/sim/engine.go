@@ -169,7 +169,7 @@ func (e *engine) propose(r *round, timeout time.Duration) *proposal {
 	return p
 }
 
-// mayVoteFor is the engine's rule for a block that has no certificate: this validator has witnessed it, or over a
+// mayVoteFor is the engine's rule for a block that has no certificate: this validator has witnessed it, or a
 // third of the power has voted for it. No block gets a vote while it is dated too far ahead, unless it has a quorum's.
 func (e *engine) mayVoteFor(p *proposal) bool {
 	ended, cancel := context.WithCancel(context.Background())
@@ -181,7 +181,7 @@ func (e *engine) mayVoteFor(p *proposal) bool {
 	if e.liar != nil || e.Backs(ended, p.txs) {
 		return true
 	}
-	endorsed := 3*ayes > e.genesis.Validators.Power()
+	endorsed := ayes >= e.genesis.Validators.OneHonest()
 	if endorsed {
 		e.count("votes on the word of other voters")
 	}

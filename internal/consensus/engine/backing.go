@@ -1,7 +1,7 @@
 package engine
 
 // A block may be valid and still lack something that only some validators can supply: Config.Backs says whether this
-// one can. A validator prevotes for such a block only if it backs the block itself, or if over a third of the power
+// one can. A validator prevotes for such a block only if it backs the block itself, or if f+1 of the power
 // has prevoted for it. One of those is honest, so by induction some honest validator backs it.
 //
 // A block's date needs more than one honest validator, since a clock can be wrong and the ledger's time never goes

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 )
@@ -30,6 +31,28 @@ func TestABlockCommitsOnlyIfOverAThirdBackIt(t *testing.T) {
 		if d, _ := w.apps[0].block(height); d.Proposer == 3 {
 			t.Errorf("block %d is validator 3's, which no other backed", height)
 		}
+	}
+}
+
+// Among six, f+1 is exactly a third, as it is among sixty.
+func TestAThirdIsEnoughToBackABlock(t *testing.T) {
+	w := newNetwork(t, 6)
+	backers := w.rotation()[:2]
+	for v := range w.configs {
+		w.configs[v].ProposeTimeout = time.Hour
+		w.configs[v].Backs = func(ctx context.Context, _ [][]byte) bool {
+			if slices.Contains(backers, v) {
+				return true
+			}
+			<-ctx.Done()
+			return false
+		}
+	}
+	w.start(w.all()...)
+	const secondTurn = 7 // The first may be lost as the network starts.
+	w.reach(secondTurn, w.all()...)
+	if d, _ := w.apps[0].block(secondTurn); d.Proposer != backers[0] {
+		t.Errorf("validator %d made the block, and so was a third backer", d.Proposer)
 	}
 }
 

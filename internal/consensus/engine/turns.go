@@ -30,7 +30,7 @@ type reason string
 const (
 	noReason    reason = ""
 	overdue     reason = "overdue"     // a quorum is done waiting
-	deserted    reason = "deserted"    // over a third of the power has prevoted nil, so no block can win
+	deserted    reason = "deserted"    // a third of the power has prevoted nil, so no block can win
 	unreachable reason = "unreachable" // the proposer is silent, or its connection has closed
 	mute        reason = "mute"        // the proposer has voted for no block in the last heights
 	declined    reason = "declined"    // the proposer has prevoted nil, or says that it does not sign at this height
@@ -164,7 +164,7 @@ func (e *Engine) isMute(peer int) bool {
 // isOverdue reports whether a quorum is done waiting.
 //
 // A validator whose gossip lags gets the block last, and may prevote only after the slowest witness has. That very vote
-// can complete the quorum. So a block for which over a third has prevoted is allowed one more timeout.
+// can complete the quorum. So a block for which a third has prevoted is allowed one more timeout.
 func (e *Engine) isOverdue(w *wait) bool {
 	if !e.quorumIsDone(w.at) {
 		return false
@@ -172,7 +172,7 @@ func (e *Engine) isOverdue(w *wait) bool {
 	if w.overdueSince.IsZero() {
 		w.overdueSince = time.Now()
 	}
-	hasSupport := e.seen.powers.OverAThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
+	hasSupport := e.seen.powers.AThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
 	mayStillWin := hasSupport && e.expectsBlock(w.at)
 	return !mayStillWin || time.Since(w.overdueSince) >= e.timeout(w.at)
 }
@@ -251,7 +251,7 @@ func (e *Engine) untilLost(ctx context.Context, p position) (context.Context, co
 }
 
 func (e *Engine) isDeserted(p position) bool {
-	return e.seen.powers.OverAThirdWithoutSelf(func(peer int) bool { return e.seen.gaveUp(peer, p) })
+	return e.seen.powers.AThirdWithoutSelf(func(peer int) bool { return e.seen.gaveUp(peer, p) })
 }
 
 // expectNextRound lets the app get ready for the round after p, while the votes of p are still being cast.

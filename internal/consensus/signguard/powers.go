@@ -70,6 +70,12 @@ func (p PeerPowers) OverAThirdWithoutSelf(in func(peer int) bool) bool {
 	return 3*p.withoutSelf(in) > p.total
 }
 
+// AThirdWithoutSelf reports whether the peers in the set have at least a third of the power by themselves, so that
+// the rest are no quorum.
+func (p PeerPowers) AThirdWithoutSelf(in func(peer int) bool) bool {
+	return 3*p.withoutSelf(in) >= p.total
+}
+
 // WitnessEveryQuorum reports whether the peers in the set are so many that every quorum has an honest one of them.
 // That takes 39 of 60 equal validators, and 2f+1 of 3f+1.
 func (p PeerPowers) WitnessEveryQuorum(in func(peer int) bool) bool {

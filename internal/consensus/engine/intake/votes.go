@@ -164,10 +164,12 @@ func (r Rules) powerOf(counts func(index int) bool) (power int64) {
 }
 
 // Endorsed reports whether an honest validator has prevoted for a header in any
-// round up to last, as shown by the prevotes of over a third of the power.
+// round up to last, as shown by the prevotes of at least a third of the power.
+//
+// That is f+1, or 20 of 60. With 19 down and 20 lagging only 21 can witness, and one more would be the slowest of them.
 func (r Rules) Endorsed(hash []byte, counted *cstypes.HeightVoteSet, last int32) bool {
 	for round := last; round >= 0; round-- {
-		if r.overAThird(r.PrevotingPower(hash, counted, round)) {
+		if 3*r.PrevotingPower(hash, counted, round) >= r.Validators.TotalVotingPower() {
 			return true
 		}
 	}
