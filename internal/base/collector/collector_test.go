@@ -73,3 +73,9 @@ func TestTheHeapMayGrowThroughWarmMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestALightlyLoadedNodeWarmsNoMemory(t *testing.T) {
+	if got := (usage{live: 200 * mib, garbage: 30 * mib}).calmHeap(); got != 0 {
+		t.Errorf("it wants %d MiB warm", got/mib)
+	}
+}

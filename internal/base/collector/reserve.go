@@ -20,6 +20,8 @@ const (
 	calmPeriod = 20 * time.Second
 	// The garbage of that period is held to mostGarbagePerLive times the live heap, so a small node stays small.
 	mostGarbagePerLive = 3
+	// A live heap under warmFrom is collected too quickly to hold up a block, and its pages would cost more than they save.
+	warmFrom = 512 << 20
 
 	// mostReserved is twice the heap that the design peak needs.
 	mostReserved = 8 << 30
@@ -35,8 +37,11 @@ type reserve struct {
 	warm  uint64 // how much of it, from the start, has memory behind it
 }
 
-// calmHeap is the size at which the heap would be collected once in a calmPeriod.
+// calmHeap is the size at which the heap would be collected once in a calmPeriod, or 0 if it is too small to need that.
 func (u usage) calmHeap() uint64 {
+	if u.live < warmFrom {
+		return 0
+	}
 	return u.live + min(u.garbage*uint64(calmPeriod/time.Second), mostGarbagePerLive*u.live)
 }
 
