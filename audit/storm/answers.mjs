@@ -102,7 +102,7 @@ export function answers(j) {
       );
   };
 
-  for (const q of record.questions) {
+  for (const q of [...record.questions, ...j.streamedAnswers]) {
     const { method, query, answer } = q,
       name = query.type ?? method,
       who = () => `${j.about(q.node, q.sentAt)}, ${name} ${JSON.stringify(query)}`;

@@ -1,8 +1,6 @@
 // The storm's trading desks. They amend orders, quote in ladders, protect their quotes, meet their own orders and change keys.
-// They also follow a book order by order, and export statements. Like the rest of the crowd, they judge nothing.
-import { execFile } from "node:child_process";
+// Like the rest of the crowd, they judge nothing.
 import crypto from "node:crypto";
-import path from "node:path";
 import { PLAIN, WILD, between, chance, now, pick } from "./crowd.mjs";
 import { sleep } from "./network.mjs";
 import { FOK, IOC, LIMIT, OPTION, POST_ONLY, STOP, keyFromSeed, subaccount } from "./wire.mjs";
@@ -87,35 +85,6 @@ export class Desks {
     crowd.later(3500, () => this.send(owner, [{ kind: "revoke", key: key.address }]));
   }
 
-  async followBook() {
-    const { crowd } = this;
-    for (; crowd.listening; await sleep(100)) {
-      const node = crowd.node();
-      const leg = { node: node.index, market: PLAIN, openedAt: Date.now(), pages: [] };
-      const until = Date.now() + between(2000, 25_000);
-      const onPage = (page) => {
-        leg.pages.push(page);
-        if (Date.now() > until || !crowd.listening) throw new Error("left");
-      };
-      this.record.bookFeeds.push(leg);
-      await node.stream("StreamBookOrders", { market: crowd.markets[PLAIN].name }, onPage, 15_000).catch(() => {});
-    }
-  }
-
-  async exportStatements() {
-    const { crowd, accounts } = this;
-    const { binary, home } = crowd.nodes.find((node) => !node.liar);
-    for (; crowd.running; await sleep(between(500, 2000))) {
-      const { address } = pick([...accounts.payers, ...accounts.walletPayers, ...accounts.desks, ...accounts.stoppers]);
-      const sentAt = Date.now();
-      const words = ["statement", `0x${address}`, "--network", path.dirname(home)];
-      const [error, csv, said] = await new Promise((resolve) =>
-        execFile(binary, words, { maxBuffer: 2 ** 28 }, (...result) => resolve(result)),
-      );
-      this.record.exports.push({ account: address, sentAt, doneAt: Date.now(), ok: !error, csv, said });
-    }
-  }
-
   start() {
     const { crowd, accounts } = this;
     for (const owner of accounts.desks) {
@@ -132,8 +101,5 @@ export class Desks {
     crowd.every(2500, () => this.protect(pick(desks)));
     crowd.every(1000, () => this.renewSwitch(pick(desks)));
     crowd.every(4000, () => this.adopt(accounts.adopters[0]));
-    this.followBook();
-    this.followBook();
-    this.exportStatements();
   }
 }

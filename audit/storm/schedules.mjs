@@ -13,7 +13,7 @@ export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES
 export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
-    volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio"),
+    volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio", "resize"),
     decrees: hasAny(...Object.keys({ ...DECREES, ...SEATS })),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),

@@ -107,7 +107,8 @@ function dropAdoptedStops(record) {
     if (adopted.has(o.id) && o.status === "expired") Object.assign(o, { status: "dropped", reason: 8 });
 }
 
-const longestFeed = (r) => r.bookFeeds.toSorted((a, b) => b.pages.length - a.pages.length)[0].pages;
+const longest = (legs, list) => legs.map((leg) => leg[list]).toSorted((a, b) => b.length - a.length)[0];
+const longestFeed = (r) => longest(r.bookFeeds, "pages");
 
 function reverseQueues(record) {
   for (const o of record.bookFeeds.flatMap((leg) => leg.pages).flatMap((page) => page.orders ?? []))
@@ -142,6 +143,12 @@ const DESK_SPOILERS = [
         .orders.pop(),
   ],
   [240, "the feed ranks orders wrongly", reverseQueues],
+  [240, "l4Book skips a block", (r) => longest(r.l4Feeds, "messages").splice(3, 1)],
+  [240, "l4Book drops a diff", (r) => longest(r.l4Feeds, "messages").forEach((m) => m.Updates?.book_diffs.pop())],
+  [265, "the index skips a block", (r) => longest(r.indexFeeds, "pages").splice(3, 1)],
+  [265, "an account's stream goes back", (r) => longest(r.accountFeeds, "pages").reverse()],
+  [12, "an account's stream has a false balance", (r) => (longest(r.accountFeeds, "pages")[3].account.balance = "1")],
+  [233, "a true receipt is refused", (r) => (r.verifications[0].status = 1)],
   [242, "a statement has a wrong balance", (r) => editExports(r, /[\d.]+,,,,\n$/, "1,,,,\n")],
   [242, "a statement misnames a line", (r) => editExports(r, ",withdrawal,", ",transfer,")],
   [250, "tiers are ignored", (r) => r.decrees.push({ height: 1, changes: "", tiers: [{ volume: "1", maker: "0", taker: "0" }] })],

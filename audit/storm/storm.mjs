@@ -16,6 +16,7 @@ import { bouts, needs, seeded } from "./schedules.mjs";
 import { setUp } from "./setup.mjs";
 import { controls } from "./spoil.mjs";
 import { report, verdict } from "./verdict.mjs";
+import { Watchers } from "./watchers.mjs";
 
 // A run may outlast --seconds by this much, for its last bout and its last questions.
 const OVERTIME_SECONDS = 420;
@@ -72,6 +73,10 @@ function newRecord(flags, genesis, nodes, accounts) {
     roams: [],
     commands: [],
     bookFeeds: [],
+    l4Feeds: [],
+    indexFeeds: [],
+    accountFeeds: [],
+    verifications: [],
     exports: [],
     decrees: [],
     // Faults and lies.
@@ -95,6 +100,7 @@ async function tradeThroughFaults(flags, faults, crowd, random) {
     );
   await crowd.start();
   new Desks(crowd).start();
+  new Watchers(crowd).start();
   faults.record.loadFrom = Date.now();
   await sleep(3000);
   for (const node of faults.nodes) await faults.backUp([node]);

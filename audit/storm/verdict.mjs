@@ -14,8 +14,9 @@ import { lies } from "./checks/lies.mjs";
 import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { lackedQuorum, progress } from "./checks/progress.mjs";
 import { quotes } from "./checks/quotes.mjs";
-import { receipts } from "./checks/receipts.mjs";
+import { receipts, verified } from "./checks/receipts.mjs";
 import { spells } from "./checks/spells.mjs";
+import { accountFeed, indexFeed } from "./checks/streams.mjs";
 import { DEADLINE, ENTRY_EXIT, FOK, IOC, MONEY, POST_ONLY, REASONS, STOP, isCancel, micros, settledSince } from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"];
@@ -56,7 +57,7 @@ export function verdict(record) {
   // Each of these leaves facts for the steps after it.
   for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
   for (const step of [contents, effects, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
-  for (const step of [answers, bookFeed, exported]) step(j);
+  for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, verified]) step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 

@@ -237,8 +237,8 @@ export const trust = ({ genesis, decrees = [] }) => ({
 
 // seatsAt lists the seats by number, each with its power at a height.
 export function seatsAt({ founders, decrees, known }, height) {
-  const changes = decrees.filter((d) => d.seat && d.height <= height);
-  return (known[changes.length] ??= [...founders, ...changes.map((d) => d.seat)].map((v) => {
+  const changes = decrees.filter((d) => (d.seat || d.leaver) && d.height <= height);
+  return (known[changes.length] ??= [...founders, ...changes.flatMap((d) => d.seat ?? [])].map((v) => {
     const key = Buffer.from(v.key, "hex");
     const verifier = crypto.createPublicKey({ key: cat(PUBLIC_PREFIX, key), format: "der", type: "spki" });
     return {

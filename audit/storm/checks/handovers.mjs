@@ -10,7 +10,7 @@ function hashOfSet(members) {
 export function handovers(j) {
   const { record, check } = j;
   const trusted = trust(record);
-  const changes = trusted.decrees.filter((d) => d.seat);
+  const changes = trusted.decrees.filter((d) => d.seat || d.leaver);
   const proves = ({ signedHeader, next }, { height }) => {
     const { block, head } = provenHeader(trusted, signedHeader);
     const served = hashOfSet(next.map((m) => ({ key: base64(m.key), power: Number(m.power) })));

@@ -46,3 +46,15 @@ export function receipts(j) {
     );
   }
 }
+
+// verified: a receipt that the command has fetched proves its withdrawal to one who has only the genesis.
+export function verified(j) {
+  for (const { account, id, at, status, text, said } of j.record.verifications) {
+    const signed = j.actions.get(`${account}:${id}`);
+    const where = () => `withdrawal ${id} of block ${signed.done}, at ${j.when(at)}: ${text}${said}`;
+    if (!j.check(233, status === 0, "a true receipt is refused", where)) continue;
+    const { height, amount, destination } = JSON.parse(text);
+    const isTrue = signed.done.includes(Number(height)) && micros(amount) === signed.amount && destination === signed.destination;
+    j.check(233, isTrue, "a receipt says something else than was signed", where);
+  }
+}

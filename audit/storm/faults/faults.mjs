@@ -246,10 +246,10 @@ export class Faults {
     this.start(this.nodes);
   }
 
-  async ready(limitMs) {
+  async ready(limitMs, some = this.nodes) {
     for (const end = Date.now() + limitMs; ; await sleep(250)) {
-      const ready = await forEach(this.nodes, (v) => v.ready());
-      const late = this.nodes.filter((_, i) => !ready[i]);
+      const ready = await forEach(some, (v) => v.ready());
+      const late = some.filter((_, i) => !ready[i]);
       if (late.length === 0) return;
       if (Date.now() > end)
         throw new NotReady(`nodes ${indexes(late)} were not ready within ${limitMs / 1000} s of the last fault`);

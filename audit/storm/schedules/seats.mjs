@@ -1,4 +1,4 @@
-// Schedules in which an operator replaces its validator's keys, on the same machine, and a fault comes as the new seat begins.
+// Schedules in which a machine's seat is retired and it takes a new one, and a fault comes as the seats change.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
@@ -35,42 +35,83 @@ function route(n, v, name) {
   }
 }
 
-// replaceSeat calls `atBoundary` with the other nodes, once the leaver has voted for the last time.
-async function replaceSeat(n, r, atBoundary) {
+// nextHeir chooses the validator whose seat is to go, and makes the keys of the seat that its machine will have.
+async function nextHeir(n) {
   const honest = n.validators.filter((v) => !v.liar);
   const count = n.record.decrees.filter((d) => d.seat).length;
   const v = honest[count % honest.length];
-  const leaver = v.seat ?? n.record.genesis.validators[v.index];
   const { home, seat } = enrol(n, v, `heir-${count}`);
-  const changes = path.join(home, "changes.json");
-  fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: [seat], retire: [leaver.name] } }));
   route(n, v, seat.name);
   await Promise.all(n.validators.map(({ disk }) => disk.sync()));
-  const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver.key, node: v.index });
-  const operators = path.join(path.dirname(v.home), "operator-keys");
-  fs.renameSync(path.join(home, "operator.key"), path.join(operators, `${path.basename(v.home)}.key`));
+  return { v, home, seat, leaver: v.seat ?? n.record.genesis.validators[v.index] };
+}
 
+// changeSeats adds a seat or retires a leaver or both, and returns once the old set has voted for the last time.
+async function changeSeats(n, { v, home }, { seat, leaver }) {
+  const changes = path.join(home, "changes.json");
+  fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: seat && [seat], retire: leaver && [leaver.name] } }));
+  const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver?.key, node: v.index });
+  const operatorKey = path.join(path.dirname(v.home), "operator-keys", `${path.basename(v.home)}.key`);
+  seat ? fs.renameSync(path.join(home, "operator.key"), operatorKey) : fs.rmSync(operatorKey);
   while (n.chain.newest < height - 1) await sleep(10);
+}
+
+// install stops the leaver, and gives its machine the heir's keys and an empty disk.
+async function install(n, { v, home, seat }) {
   await n.kill([v], "wipe");
   execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
   const config = path.join(v.home, "config.toml");
   fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
   await v.disk.sync();
-  await atBoundary(n.nodes.filter((other) => other !== v));
-  n.heal();
-  await n.ready(90_000);
-  await r.rest(2, 4);
-
-  // A founder's disk comes back from before every change.
-  const founders = honest.filter((other) => other !== v && !other.seat);
   v.seat = seat;
+}
+
+// bringBackFirstDisk gives a founder its disk from before every change.
+async function bringBackFirstDisk(n, { v }) {
   fs.rmSync(`${v.home}-old`, { recursive: true, force: true }); // That copy was another validator's.
+  const founders = n.validators.filter((other) => !other.liar && !other.seat);
   if (founders.length) await n.kill([founders.at(-1)], "old");
   n.heal();
   await n.ready(90_000);
 }
 
+// replaceSeat calls `atBoundary` with the other nodes, once the leaver has voted for the last time.
+async function replaceSeat(n, r, atBoundary) {
+  const heir = await nextHeir(n);
+  await changeSeats(n, heir, heir);
+  await install(n, heir);
+  await atBoundary(n.nodes.filter((other) => other !== heir.v));
+  n.heal();
+  await n.ready(90_000);
+  await r.rest(2, 4);
+  await bringBackFirstDisk(n, heir);
+}
+
+// resize retires a seat by one decree and adds one by another, so the quorum changes. The machine counts as down in between.
+async function resize(n, r) {
+  const heir = await nextHeir(n);
+  const others = n.validators.filter((v) => v !== heir.v && !v.liar);
+  const crash = async () => {
+    if (r.chance(0.3)) await n.kill(r.draw(others, 1), r.pick(["wipe", "old"]));
+    else await n.kill(others, r.pick(["", "record", "power", "power"]));
+    n.start(others);
+  };
+  await changeSeats(n, heir, { leaver: heir.leaver });
+  await n.during("retired", [heir.v], "retired", async () => {
+    await crash();
+    await n.ready(90_000, others); // Until then a validator that has rebooted may need the leaver's word.
+  });
+  await install(n, heir);
+  await r.rest(3, 6);
+  await changeSeats(n, heir, { seat: heir.seat });
+  await crash();
+  n.heal();
+  await n.ready(90_000);
+  await bringBackFirstDisk(n, heir);
+}
+
 export const SEATS = {
+  resize,
   seats: (n, r) => replaceSeat(n, r, (others) => r.chance(0.5) && n.kill(others)),
 
   // The newcomer has no blocks yet, so any of these is more than f faults.

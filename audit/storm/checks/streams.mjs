@@ -1,0 +1,37 @@
+// The streams of the index and of an account, by docs/api/desk-feeds.md.
+import { micros, provenBlock, provenIndex, trust } from "../wire.mjs";
+
+export function indexFeed(j) {
+  const trusted = trust(j.record);
+  for (const leg of j.record.indexFeeds) {
+    const first = leg.query.fromHeight || Number(leg.pages[0]?.block.height);
+    for (const [i, page] of leg.pages.entries()) {
+      const block = j.blocks[first + i - 1];
+      const where = () => `the stream of ${j.about(leg.node, leg.openedAt)}, where height ${first + i} was due`;
+      if (block) j.check(265, provesIndexOf(j, trusted, page, block), "another index than the block's", where);
+    }
+  }
+}
+
+function provesIndexOf(j, trusted, page, { hash, header }) {
+  try {
+    if (provenBlock(trusted, page.block.proof).hash !== hash) return false;
+    if (!header) return !page.prices?.length;
+    const proved = provenIndex(page.index, header);
+    return j.record.genesis.markets.every((m, i) => micros(page.prices[i].price) === BigInt(proved[i]) * micros(m.tick));
+  } catch {
+    return false;
+  }
+}
+
+// accountFeed leaves each message in `j.streamedAnswers`, to be judged as the answer to a GetAccount that was sent as its stream opened.
+export function accountFeed(j) {
+  j.streamedAnswers = [];
+  for (const { node, query, openedAt, pages } of j.record.accountFeeds) {
+    for (const [i, { account }] of pages.entries()) {
+      const where = () => `the stream of ${j.about(node, openedAt)}, at height ${account.height}`;
+      j.check(265, !i || Number(account.height) > Number(pages[i - 1].account.height), "an account's stream went back", where);
+      j.streamedAnswers.push({ node, method: "GetAccount", query, answer: account, sentAt: openedAt, doneAt: openedAt });
+    }
+  }
+}

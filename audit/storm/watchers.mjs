@@ -1,0 +1,112 @@
+// The storm's back office. It follows a book order by order, the index and an account, exports statements, and checks
+// receipts as a custodian would. Like the rest of the crowd, it judges nothing.
+import { execFile } from "node:child_process";
+import fs from "node:fs";
+import path from "node:path";
+import { PLAIN, between, pick } from "./crowd.mjs";
+import { sleep } from "./network.mjs";
+import { openSocket } from "./wallet.mjs";
+
+const longestStayMs = () => between(2000, 25_000);
+
+export class Watchers {
+  constructor(crowd) {
+    const { binary, home } = crowd.nodes.find((node) => !node.liar);
+    Object.assign(this, { crowd, record: crowd.record, accounts: crowd.accounts, binary, folder: path.dirname(home) });
+  }
+
+  // roam reads a stream from one node after another, and adds each leg to `legs`.
+  async roam(method, legs, nextQuery) {
+    const { crowd } = this;
+    for (; crowd.listening; await sleep(100)) {
+      const node = crowd.node();
+      const leg = { node: node.index, query: nextQuery(), openedAt: Date.now(), pages: [] };
+      const until = Date.now() + longestStayMs();
+      const onPage = (page) => {
+        leg.pages.push(page);
+        if (Date.now() > until || !crowd.listening) throw new Error("left");
+      };
+      legs.push(leg);
+      await node.stream(method, leg.query, onPage, 15_000).catch(() => {});
+    }
+  }
+
+  followBook() {
+    return this.roam("StreamBookOrders", this.record.bookFeeds, () => ({ market: this.crowd.markets[PLAIN].name }));
+  }
+
+  // Where nodes prune, a stream that has fallen behind could never resume, so each leg starts from the present.
+  followIndex() {
+    const legs = this.record.indexFeeds;
+    const reached = () => Number(legs.findLast((leg) => leg.pages.length)?.pages.at(-1).block.height ?? 0);
+    return this.roam("StreamIndex", legs, () => ({ fromHeight: Number(this.record.flags["keep-blocks"]) ? 0 : reached() + 1 }));
+  }
+
+  followAccount() {
+    const { takers, payers, desks } = this.accounts;
+    const nextQuery = () => ({ account: `0x${pick([...takers, ...payers, ...desks]).address}` });
+    return this.roam("StreamAccount", this.record.accountFeeds, nextQuery);
+  }
+
+  async followL4Book() {
+    const { crowd } = this;
+    for (; crowd.listening; await sleep(200)) {
+      const node = crowd.node();
+      const coin = crowd.markets[PLAIN].name;
+      const leg = { node: node.index, query: { market: coin }, openedAt: Date.now(), messages: [] };
+      let until = Date.now() + longestStayMs();
+      const socket = await openSocket(node.port, "/ws", (text) => {
+        const { channel, data } = JSON.parse(text);
+        if (channel === "l4Book") leg.messages.push(data);
+        if (channel === "error") until = 0;
+      }).catch(() => null);
+      if (!socket) continue;
+      this.record.l4Feeds.push(leg);
+      socket.send(JSON.stringify({ method: "subscribe", subscription: { type: "l4Book", coin } }));
+      const watch = setInterval(() => (Date.now() > until || !crowd.listening) && socket.close(), 200);
+      await socket.closed;
+      clearInterval(watch);
+    }
+  }
+
+  // run gives a command's error, output and complaints. It keeps what it learns of handovers in the folder of that name.
+  run(home, words) {
+    const options = { maxBuffer: 2 ** 28, env: { ...process.env, HALYARD_HOME: path.join(this.folder, home) } };
+    return new Promise((resolve) => execFile(this.binary, words, options, (...result) => resolve(result)));
+  }
+
+  async exportStatements() {
+    const { crowd, accounts } = this;
+    for (; crowd.running; await sleep(between(500, 2000))) {
+      const { address } = pick([...accounts.payers, ...accounts.walletPayers, ...accounts.desks, ...accounts.stoppers]);
+      const sentAt = Date.now();
+      const [error, csv, said] = await this.run("accountant", ["statement", `0x${address}`, "--network", this.folder]);
+      this.record.exports.push({ account: address, sentAt, doneAt: Date.now(), ok: !error, csv, said });
+    }
+  }
+
+  // checkReceipts fetches one of any age, and has it verified by a custodian that knows only the genesis.
+  async checkReceipts() {
+    const [file, genesis] = ["receipt.json", "genesis.json"].map((name) => path.join(this.folder, name));
+    for (; this.crowd.running; await sleep(between(500, 2000))) {
+      const known = pick(this.record.questions.filter((q) => q.method === "GetWithdrawal" && q.answer));
+      if (!known) continue;
+      const { account, id } = known.query;
+      const [failure] = await this.run("payee", ["receipt", "get", `${id}`, account, "--out", file, "--network", this.folder]);
+      if (failure) continue;
+      fs.rmSync(path.join(this.folder, "custodian"), { recursive: true, force: true });
+      const [error, text, said] = await this.run("custodian", ["receipt", "verify", file, "--genesis", genesis, "--json"]);
+      this.record.verifications.push({ account: account.slice(2), id, at: Date.now(), status: error?.code ?? 0, text, said });
+    }
+  }
+
+  start() {
+    this.followBook();
+    this.followBook();
+    this.followL4Book();
+    this.followIndex();
+    this.followAccount();
+    this.exportStatements();
+    this.checkReceipts();
+  }
+}
