@@ -2,6 +2,7 @@ package crossing
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -27,6 +28,10 @@ const (
 	perFault, perBlock = 500, 50
 	faultTime          = 2 * time.Second
 )
+
+const usualSeed = 1
+
+var seed = flag.Uint64("seed", usualSeed, "of the payments through faults; any other also shuffles the faults")
 
 // A storm moves money while things fail.
 type storm struct {
@@ -77,7 +82,7 @@ func (s *storm) faults() []func() (end func()) {
 
 func TestTenThousandPaymentsArriveOnceThroughFaults(t *testing.T) {
 	r := newRig(t, plan{validators: 4, custodians: 4, threshold: 3, turn: 600 * time.Millisecond, dispute: time.Hour, blockClock: 10 * time.Minute, cuttable: true})
-	s := &storm{rig: r, dice: rand.New(rand.NewPCG(1, 1)), blocked: testkit.Address("blocked")}
+	s := &storm{rig: r, dice: rand.New(rand.NewPCG(*seed, 1)), blocked: testkit.Address("blocked")}
 	for i := range r.programs {
 		r.install(i)
 	}
@@ -92,7 +97,11 @@ func TestTenThousandPaymentsArriveOnceThroughFaults(t *testing.T) {
 	r.await("the first deposits", func() bool { return r.equity(s.clients[traders-1].Account()) > 0 })
 
 	began := time.Now()
-	for i, fault := range s.faults() {
+	faults := s.faults()
+	if *seed != usualSeed {
+		s.dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	}
+	for i, fault := range faults {
 		var withdrawing sync.WaitGroup
 		for trader, c := range s.clients {
 			withdrawing.Go(func() { s.withdraw(c, trader+i) })
