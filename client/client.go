@@ -56,9 +56,6 @@ type Config struct {
 	// since most programs have one client. Set it if yours has many. See journal/client-trust.md.
 	// To keep handovers from one run to the next, set one that you have called Resume on.
 	Verifier *Verifier
-	// OwnNode, if set, is the URL of a node that you trust. An old block that retired keys could have
-	// forged is then taken only if that node has it too: see Verifier.IsOutlived. Custodians should set it.
-	OwnNode string
 }
 
 // Client acts for one account, through whichever validator serves it well.
@@ -66,7 +63,6 @@ type Config struct {
 type Client struct {
 	config  Config
 	conns   []*Conn
-	ownNode *Conn   // or nil
 	signer  *Signer // nil if there is no key
 	tickets *tracker
 
@@ -110,19 +106,10 @@ func New(config Config) (*Client, error) {
 	config.Trace = config.Trace.withDefaults()
 
 	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules)}
-	if config.OwnNode != "" {
-		var err error
-		if c.ownNode, err = NewConn(config.OwnNode, config.Verifier); err != nil {
-			return nil, err
-		}
-	}
 	for index, endpoint := range config.Endpoints {
 		conn, err := NewConn(endpoint, config.Verifier)
 		if err != nil {
 			return nil, err
-		}
-		if endpoint != config.OwnNode {
-			conn.ownNode = c.ownNode
 		}
 		conn.proved = func(blocks []Block, proofs []*halyardv1.BlockProof) {
 			c.saw(blocks[len(blocks)-1].Height)
@@ -149,9 +136,6 @@ func (c *Client) Close() {
 	c.work.Wait()
 	for _, conn := range c.conns {
 		conn.Close()
-	}
-	if c.ownNode != nil {
-		c.ownNode.Close()
 	}
 }
 

@@ -38,6 +38,7 @@
 //   - [Client.CurrentIndex] gives index prices with proof.
 //   - A change of validators is followed by its handover, and retired keys cannot sign any later block.
 //     [Verifier.Resume] keeps that knowledge from one run to the next.
+//   - A block that retired keys could have signed is an ancestor of one that they could not: see [Verifier.Trace].
 //
 // # What is not
 //
@@ -48,6 +49,5 @@
 //     order and gossip it all the same. Only an outcome is final.
 //   - A validator can leave fills out of a Subscription that is not Complete. It
 //     cannot change the Filled total with which each order ends, unless the Result says MayHaveFilledMore.
-//   - A quorum of retired keys can forge a block of their own time: see [Config.OwnNode].
 //   - A validator can delay. Client notices within a few times its Patience.
 package client

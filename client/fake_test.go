@@ -200,6 +200,9 @@ type validator struct {
 	// keptFrom is the first height whose header it gives.
 	keptFrom uint64
 
+	ancestry       ancestry
+	beforeAncestry func() error
+
 	// A session sends blocks in runs of this many, or else singly. It shows each update to tamperUpdate.
 	run          int
 	tamperUpdate func(*pb.SessionUpdate)

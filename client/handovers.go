@@ -44,13 +44,6 @@ func (v *Verifier) Learn(handovers ...handover.Handover) error {
 // Validators are those of a height, as far as v has learned.
 func (v *Verifier) Validators(height unit.Height) *handover.Set { return v.history.At(height) }
 
-// IsOutlived reports whether so many of a height's validators have retired since, that their
-// keys could sign another block for it. Its commit is then only as good as those keys are safe.
-func (v *Verifier) IsOutlived(height unit.Height) bool {
-	set := v.history.At(height)
-	return set.Last > height && !set.IsBoundBy(v.history.Newest())
-}
-
 // An otherValidatorsError is a header that names other validators than its height is known to have.
 // It is forged, or else it follows a handover that is not known yet.
 type otherValidatorsError struct {
@@ -102,22 +95,6 @@ func (v *Verifier) Fetch(ctx context.Context, node halyardv1connect.ExchangeClie
 		}
 		from = next
 	}
-}
-
-// confirmOutlived compares a block with that of the caller's own node, if there is one and the block's commit is not enough.
-func (c *Conn) confirmOutlived(ctx context.Context, b Block) error {
-	if c.ownNode == nil || !c.verifier.IsOutlived(b.Height) {
-		return nil
-	}
-	own, err := c.ownNode.Block(ctx, b.Height)
-	if err != nil {
-		// This is no refusal of the validator that was asked, and must not be taken for one.
-		return fmt.Errorf("the validators of block %d have retired, and %s cannot confirm it: %v", b.Height, c.ownNode.endpoint, err)
-	}
-	if own != b {
-		return badProof("block %d is signed by retired keys, and %s has another", b.Height, c.ownNode.endpoint)
-	}
-	return nil
 }
 
 // unexplained is the error for a block of other validators, when the call for their handover has failed. An honest

@@ -167,33 +167,11 @@ func TestAReceiptCarriesItsHandovers(t *testing.T) {
 		if err := json.Unmarshal(file, &read); err != nil {
 			t.Fatal(err)
 		}
-		for name, v := range map[string]*Verifier{"only the genesis": NewVerifier(chain.genesis), "later handovers": c.config.Verifier} {
-			if w, err := v.Withdrawal(&read); err != nil || w.Number != uint64(i+1) {
-				t.Errorf("receipt %d, with %s: %+v, %v", i+1, name, w, err)
-			}
+		if w, err := NewVerifier(chain.genesis).Withdrawal(&read); err != nil || w.Number != uint64(i+1) {
+			t.Errorf("receipt %d, with only the genesis: %+v, %v", i+1, w, err)
 		}
-	}
-}
-
-func TestOnesOwnNodeGuardsThePastAgainstRetiredKeys(t *testing.T) {
-	real, forged := ordinaryChain(), ordinaryChain()
-	real.genesis = forged.genesis // the later of the two times
-	real.commit(contents{withdrawals: []block.Withdrawal{{Number: 1, Amount: 1}}})
-	forged.commit(contents{withdrawals: []block.Withdrawal{{Number: 1, Amount: 1e12}}})
-	real.handOver("heir")
-	real.commit(contents{})
-	own, liar := (&validator{chain: real}).start(t).server.URL, (&validator{chain: forged}).start(t).server.URL
-	config := Config{Genesis: real.genesis, Endpoints: []string{(&validator{chain: real}).start(t).server.URL}, OwnNode: own, Patience: patient}
-	config.Verifier = NewVerifier(real.genesis)
-	c := must(New(config))
-	defer c.Close()
-	must(c.Head(deadline(t)))
-	must(c.Block(deadline(t), 2))
-
-	config.Endpoints = []string{liar}
-	c = must(New(config))
-	defer c.Close()
-	if w, err := c.Withdrawal(deadline(t), 1); !errors.Is(err, ErrBadProof) || errors.Is(err, ErrFork) {
-		t.Errorf("retired keys proved %+v, with the error %v", w, err)
+		if w, err := c.VerifyReceipt(deadline(t), &read); err != nil || w.Number != uint64(i+1) {
+			t.Errorf("receipt %d, with later handovers: %+v, %v", i+1, w, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -10,9 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// WithdrawalReceipt proves a withdrawal to anyone who has the genesis, with no
-// network. It has no readable fields, so that nobody pays on an unchecked one.
-// Its file form is its JSON.
+// WithdrawalReceipt proves a withdrawal to anyone who has the genesis, with no network until its signers have retired.
+// It has no readable fields, so that nobody pays on an unchecked one. Its file form is its JSON.
 type WithdrawalReceipt struct {
 	SignedHeader    []byte `json:"signed_header"`
 	Header          []byte `json:"header"`
@@ -24,14 +24,18 @@ type WithdrawalReceipt struct {
 	Handovers []handover.Handover `json:"handovers,omitempty"`
 }
 
+func (r *WithdrawalReceipt) proof() *halyardv1.BlockProof {
+	return &halyardv1.BlockProof{SignedHeader: r.SignedHeader, Header: r.Header, CertificateHash: r.CertificateHash}
+}
+
 // Withdrawal checks a receipt, and gives what it proves. A receipt stays good
-// for ever, so a custodian must remember the Numbers that it has paid. It should
-// confirm one whose height IsOutlived with a node of its own.
+// for ever, so a custodian must remember the Numbers that it has paid. One whose
+// height IsOutlived fails with ErrOutlived, and needs Client.VerifyReceipt.
 func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 	if err := v.history.Add(r.Handovers...); err != nil {
 		return Withdrawal{}, badProof("%v", err)
 	}
-	b, err := v.Block(&halyardv1.BlockProof{SignedHeader: r.SignedHeader, Header: r.Header, CertificateHash: r.CertificateHash})
+	b, err := v.Block(r.proof())
 	if err != nil {
 		return Withdrawal{}, err
 	}
@@ -39,6 +43,20 @@ func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 		return Withdrawal{}, badProof("the receipt is older than this genesis, so it is of an earlier network with the same validators")
 	}
 	return b.Withdrawal(&halyardv1.Leaf{Index: r.Index, Item: r.Item, Path: r.Path})
+}
+
+// VerifyReceipt is Verifier.Withdrawal for a receipt of any age. It asks the nodes only if the receipt is outlived.
+func (c *Client) VerifyReceipt(ctx context.Context, r *WithdrawalReceipt) (Withdrawal, error) {
+	v := c.config.Verifier
+	w, err := v.Withdrawal(r)
+	untraced, needsTrace := errors.AsType[untracedError](err)
+	if !needsTrace {
+		return w, err
+	}
+	if err := c.ask(ctx, func(ctx context.Context, conn *Conn) error { return v.Trace(ctx, conn.API(), untraced.height) }); err != nil {
+		return Withdrawal{}, err
+	}
+	return v.Withdrawal(r)
 }
 
 // WithdrawalReceipt fetches and checks the receipt of an account's Withdraw action.

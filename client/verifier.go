@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	cmt "github.com/cometbft/cometbft/types"
 
@@ -40,8 +41,9 @@ type Verifier struct {
 	history *handover.History
 	founded unit.Time                        // the time of the genesis
 	recent  [rememberedHeights]checkedCommit // by height, modulo their number
+	lineage atomic.Pointer[handover.Lineage] // nil until an outlived block is traced
 
-	learning sync.Mutex // keeps the calls of save in order
+	learning sync.Mutex // keeps the calls of save in order, and is held to replace the lineage
 	save     func([]handover.Handover)
 }
 
@@ -65,6 +67,7 @@ type Block struct {
 }
 
 // Block checks a block's commit, and that its header is the one committed.
+// A block whose height IsOutlived needs a Trace first, and fails with ErrOutlived until then.
 func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
 	blocks, err := v.checkRun([]*halyardv1.BlockProof{proof})
 	if err != nil {
@@ -98,6 +101,9 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 	}
 
 	newest := len(proofs) - 1
+	if err := v.checkAncestry(blocks[newest].Height, hashes[newest]); err != nil {
+		return nil, err
+	}
 	err := v.admit(blocks[newest].Height, hashes[newest], func() error {
 		return v.Validators(blocks[newest].Height).CheckCommit(v.chainID, proofs[newest].GetSignedHeader(), hashes[newest])
 	})

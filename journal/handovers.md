@@ -26,7 +26,7 @@ old receipt must verify offline, and a forged one is signed by the same keys.
 | Follow parent hashes from the block to its set's handover | Sound, but a month is ten million headers, and the forger picks the height |
 | An accumulator of all headers in the ledger | Sound and short. Every node, newcomers too, would keep a hash of every block for ever, and old receipts would need a new proof |
 | A third of the sitting validators sign for the old block | Does not work through an observer, or offline |
-| **Say which heights are outlived, and confirm those with one's own node** | What was built. It protects whoever pays on a proof |
+| **Say which heights are outlived, and confirm those with one's own node** | What was built first. It protected only whoever ran a node, and [links](old-blocks.md) have replaced it |
 
 The bridge needed this. It asks any validator for the next withdrawal by number, so a quorum of retired keys could have invented one in an old block.
 Two such blocks for one height would also have looked like a fork, and stopped any client.

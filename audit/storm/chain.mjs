@@ -8,6 +8,7 @@ import {
   decodeFill,
   decodeStatement,
   decodeWithdrawal,
+  namedBy,
   provenBlock,
   provenIndex,
   provenItem,
@@ -173,6 +174,27 @@ export class Chain extends EventEmitter {
           record.kept.add(height);
       await this.collect(height);
     }
+    await Promise.all(this.honest.map((node) => this.readAncestries(node)));
     this.running = false;
+  }
+
+  // readAncestries asks a node for the headers that lead to the blocks with withdrawals and, unless it prunes, to some others.
+  async readAncestries(node) {
+    const { blocks, lastHeight, ancestries } = this.record;
+    const isOwed = ({ height, header }) => header?.withdrawals.count || (!this.keepBlocks && height % 37 === 1);
+    const end = Date.now() + 45_000;
+    for (const { height } of [...blocks.values()].filter((block) => block.height < lastHeight && isOwed(block))) {
+      const headers = [];
+      const ask = (fromHeight) => node.call("GetAncestry", { height, fromHeight }, 5000).catch(() => null);
+      for (let from = 0; from !== height;) {
+        const page = (await ask(from))?.headers ?? [];
+        headers.push(...page);
+        const next = page.length ? Math.min(...[...namedBy(page.at(-1)).named.keys()].filter((h) => h >= height)) : Infinity;
+        if (next < (from || Infinity)) from = next;
+        else if (Date.now() > end) break;
+        else await sleep(300);
+      }
+      ancestries.push({ node: node.index, height, headers });
+    }
   }
 }

@@ -205,6 +205,8 @@ const SPOILERS = [
       answer.handovers = Array(r.decrees.length + 1).fill(answer.handovers?.[0] ?? {});
     },
   ],
+  [279, "a node withholds a header of an ancestry", (r) => r.ancestries[0].headers.pop()],
+  [279, "an ancestry skips a header", (r) => r.ancestries.find((a) => a.headers.length > 2).headers.splice(1, 1)],
   [231, "a node has another number of handovers", (r) => r.handoverCounts[0].count++],
   [
     7,

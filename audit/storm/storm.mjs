@@ -63,6 +63,7 @@ function newRecord(flags, genesis, nodes, accounts) {
     sightings: [],
     rereads: [],
     handoverCounts: [],
+    ancestries: [],
     kept: new Set(),
     outcomesReadAt: new Map(),
     // The crowd.

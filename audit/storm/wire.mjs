@@ -311,6 +311,19 @@ export function provenHeader(trusted, signedHeader) {
   return { block, head };
 }
 
+// namedBy gives a header's own height and hash, and by height those of the earlier blocks that it names.
+export function namedBy(signedHeader) {
+  const head = fields(fields(base64(signedHeader))[1][0]);
+  const height = Number(head[3][0]);
+  const named = new Map([[height - 1, fields(head[5][0])[1]?.[0].toString("hex")]]);
+  const appHash = head[11][0];
+  for (let k = 1; k <= 4 && appHash.length >= 160; k++) {
+    const link = appHash.subarray(32 * k, 32 * k + 32);
+    if (link.some(Boolean)) named.set(32 ** k * Math.floor((height - 1) / 32 ** k), link.toString("hex"));
+  }
+  return { height, hash: headerHash(head).toString("hex"), named };
+}
+
 // provenBlock checks a BlockProof.
 export function provenBlock(trusted, proof) {
   const { block, head } = provenHeader(trusted, proof.signedHeader);

@@ -121,8 +121,11 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 
 	shows(bank.follow("verify"), "Withdrawal number 1: 25 USD")
 	bank.do("mv receipt.json first.json")
-	bank.follow("withdraw")
-	shows(bank.do("halyard receipt verify first.json --genesis halyard-net/genesis.json"), "Many of its signers have retired since")
+	bank.follow("withdraw") // by which it sees that the first receipt's signers have retired
+	refusal, _ = bank.shell("halyard receipt verify first.json --genesis halyard-net/genesis.json || echo refused")
+	shows(refusal, "give one with --via URL\nrefused")
+	shows(bank.do("halyard receipt verify first.json --genesis halyard-net/genesis.json --via "+load.endpoints[2]), "Withdrawal number 1: 25 USD")
+	shows(bank.do("halyard receipt verify first.json --network halyard-net"), "Withdrawal number 1: 25 USD")
 	bank.do("rm -r handovers") // so that it knows only the genesis
 	shows(bank.follow("verify"), "Withdrawal number 2: 25 USD")
 	g.checkEveryStepRan()

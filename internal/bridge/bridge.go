@@ -72,7 +72,7 @@ func Run(ctx context.Context, c Custodian) error {
 	if err != nil {
 		return err
 	}
-	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators, OwnNode: c.Validators[0], Verifier: verifier}); err != nil {
+	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators, Verifier: verifier}); err != nil {
 		return err
 	}
 	defer p.ledger.Close()

@@ -5529,7 +5529,7 @@ type GetChartersResponse struct {
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// By number. The last is pending if its height is above height + 1.
 	Charters []*Charter `protobuf:"bytes,2,rep,name=charters,proto3" json:"charters,omitempty"`
-	// The same in the canonical encoding, with what gives the ledger's root; see docs/api/proofs.md.
+	// The same in the canonical encoding, with what gives the ledger's root; see docs/api/ledger-proofs.md.
 	Proof []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest block that is not empty, with its proof. Its header has that root.
 	Block         *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
@@ -5774,6 +5774,107 @@ func (x *ListHandoversResponse) GetNextHeight() uint64 {
 	return 0
 }
 
+type GetAncestryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the old block.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// That of a later block whose hash the client knows, or 0 if it knows none.
+	FromHeight    uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAncestryRequest) Reset() {
+	*x = GetAncestryRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAncestryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAncestryRequest) ProtoMessage() {}
+
+func (x *GetAncestryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAncestryRequest.ProtoReflect.Descriptor instead.
+func (*GetAncestryRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *GetAncestryRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetAncestryRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+type GetAncestryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256, each as a BlockProof's signed_header with no commit. The first
+	// is that of from_height, and each names the next. They may stop early.
+	// For a from_height of 0 there is one: the node's newest, with its commit.
+	Headers       [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAncestryResponse) Reset() {
+	*x = GetAncestryResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAncestryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAncestryResponse) ProtoMessage() {}
+
+func (x *GetAncestryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAncestryResponse.ProtoReflect.Descriptor instead.
+func (*GetAncestryResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *GetAncestryResponse) GetHeaders() [][]byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 // Handover proves a change of validators; see docs/api/handovers.md.
 type Handover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5787,7 +5888,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5900,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5913,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Handover) GetSignedHeader() []byte {
@@ -5840,7 +5941,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5852,7 +5953,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5865,7 +5966,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Member) GetKey() []byte {
@@ -5891,7 +5992,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6004,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6017,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -5941,7 +6042,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5953,7 +6054,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5966,7 +6067,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -6002,7 +6103,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6014,7 +6115,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +6128,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -6064,7 +6165,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6076,7 +6177,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6089,7 +6190,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -6125,7 +6226,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6137,7 +6238,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6150,7 +6251,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -6191,7 +6292,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6203,7 +6304,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6216,7 +6317,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -6270,7 +6371,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6282,7 +6383,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6295,7 +6396,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -6334,7 +6435,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6346,7 +6447,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6359,7 +6460,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -6393,7 +6494,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6506,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6418,7 +6519,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -6445,7 +6546,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6457,7 +6558,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6470,7 +6571,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -6497,7 +6598,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6509,7 +6610,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6522,7 +6623,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -6572,7 +6673,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6584,7 +6685,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6597,7 +6698,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -6722,7 +6823,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6734,7 +6835,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6747,7 +6848,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -6782,7 +6883,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6794,7 +6895,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +6908,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -6883,7 +6984,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6895,7 +6996,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6908,7 +7009,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -6958,7 +7059,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6970,7 +7071,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6983,7 +7084,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Order) GetId() uint64 {
@@ -7131,7 +7232,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7143,7 +7244,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7156,7 +7257,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -7192,7 +7293,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7204,7 +7305,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7217,7 +7318,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -7246,7 +7347,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7258,7 +7359,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7271,7 +7372,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -7306,7 +7407,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7318,7 +7419,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7331,7 +7432,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -7367,7 +7468,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7379,7 +7480,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7392,7 +7493,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -7459,7 +7560,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7471,7 +7572,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7484,7 +7585,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
 }
 
 type GetDayResponse struct {
@@ -7498,7 +7599,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7510,7 +7611,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7523,7 +7624,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -7552,7 +7653,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7564,7 +7665,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7577,7 +7678,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -7611,7 +7712,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +7724,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +7737,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -7674,7 +7775,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7686,7 +7787,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7699,7 +7800,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -7775,7 +7876,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7787,7 +7888,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7800,7 +7901,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -7838,7 +7939,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7850,7 +7951,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7863,7 +7964,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -7939,7 +8040,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7951,7 +8052,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7964,7 +8065,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -7985,7 +8086,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7997,7 +8098,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8010,7 +8111,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -8518,7 +8619,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x15ListHandoversResponse\x122\n" +
 	"\thandovers\x18\x01 \x03(\v2\x14.halyard.v1.HandoverR\thandovers\x12\x1f\n" +
 	"\vnext_height\x18\x02 \x01(\x04R\n" +
-	"nextHeight\"W\n" +
+	"nextHeight\"M\n" +
+	"\x12GetAncestryRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
+	"\vfrom_height\x18\x02 \x01(\x04R\n" +
+	"fromHeight\"/\n" +
+	"\x13GetAncestryResponse\x12\x18\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\"W\n" +
 	"\bHandover\x12#\n" +
 	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\x12&\n" +
 	"\x04next\x18\x02 \x03(\v2\x12.halyard.v1.MemberR\x04next\"0\n" +
@@ -8695,7 +8802,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xe8\x15\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xbd\x16\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -8715,7 +8822,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetIndex\x12\x1b.halyard.v1.GetIndexRequest\x1a\x1c.halyard.v1.GetIndexResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetCharters\x12\x1e.halyard.v1.GetChartersRequest\x1a\x1f.halyard.v1.GetChartersResponse\"\x03\x90\x02\x01\x12Y\n" +
-	"\rListHandovers\x12 .halyard.v1.ListHandoversRequest\x1a!.halyard.v1.ListHandoversResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\rListHandovers\x12 .halyard.v1.ListHandoversRequest\x1a!.halyard.v1.ListHandoversResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vGetAncestry\x12\x1e.halyard.v1.GetAncestryRequest\x1a\x1f.halyard.v1.GetAncestryResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -8754,7 +8862,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -8829,38 +8937,40 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*Charter)(nil),                  // 70: halyard.v1.Charter
 	(*ListHandoversRequest)(nil),     // 71: halyard.v1.ListHandoversRequest
 	(*ListHandoversResponse)(nil),    // 72: halyard.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 73: halyard.v1.Handover
-	(*Member)(nil),                   // 74: halyard.v1.Member
-	(*GetIndexRequest)(nil),          // 75: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 76: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 77: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 78: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 79: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 80: halyard.v1.Range
-	(*Coverage)(nil),                 // 81: halyard.v1.Coverage
-	(*Gap)(nil),                      // 82: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 83: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 84: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 85: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 86: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 87: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 88: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 89: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 90: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 91: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 92: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 93: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 94: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 95: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 96: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 97: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 98: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 99: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 100: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 101: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 102: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 103: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 104: halyard.v1.AuditBookResponse
+	(*GetAncestryRequest)(nil),       // 73: halyard.v1.GetAncestryRequest
+	(*GetAncestryResponse)(nil),      // 74: halyard.v1.GetAncestryResponse
+	(*Handover)(nil),                 // 75: halyard.v1.Handover
+	(*Member)(nil),                   // 76: halyard.v1.Member
+	(*GetIndexRequest)(nil),          // 77: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 78: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 79: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 80: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 81: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 82: halyard.v1.Range
+	(*Coverage)(nil),                 // 83: halyard.v1.Coverage
+	(*Gap)(nil),                      // 84: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 85: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 86: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 87: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 88: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 89: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 90: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 91: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 92: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 93: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 94: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 95: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 96: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 97: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 98: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 99: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 100: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 101: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 102: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 103: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 104: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 105: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 106: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -8869,7 +8979,7 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
 	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
 	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
-	73,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
+	75,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
 	10,  // 7: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
 	11,  // 8: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
 	11,  // 9: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
@@ -8930,34 +9040,34 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	61,  // 64: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
 	70,  // 65: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
 	9,   // 66: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	73,  // 67: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
-	74,  // 68: halyard.v1.Handover.next:type_name -> halyard.v1.Member
-	77,  // 69: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	75,  // 67: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
+	76,  // 68: halyard.v1.Handover.next:type_name -> halyard.v1.Member
+	79,  // 69: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
 	9,   // 70: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
 	15,  // 71: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
 	11,  // 72: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
 	9,   // 73: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	82,  // 74: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	80,  // 75: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	80,  // 76: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	86,  // 77: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	81,  // 78: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	88,  // 79: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	81,  // 80: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	90,  // 81: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	81,  // 82: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	84,  // 74: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	82,  // 75: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	82,  // 76: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	88,  // 77: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	83,  // 78: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	90,  // 79: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	83,  // 80: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	92,  // 81: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	83,  // 82: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
 	62,  // 83: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	90,  // 84: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	80,  // 85: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	95,  // 86: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	81,  // 87: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	95,  // 88: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	81,  // 89: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	80,  // 90: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	100, // 91: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	81,  // 92: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	102, // 93: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	81,  // 94: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	92,  // 84: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	82,  // 85: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	97,  // 86: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	83,  // 87: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	97,  // 88: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	83,  // 89: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	82,  // 90: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	102, // 91: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	83,  // 92: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	104, // 93: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	83,  // 94: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
 	2,   // 95: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
 	2,   // 96: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
 	32,  // 97: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
@@ -8970,68 +9080,70 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	59,  // 104: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
 	63,  // 105: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
 	65,  // 106: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	75,  // 107: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	77,  // 107: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
 	68,  // 108: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
 	71,  // 109: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
-	78,  // 110: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	34,  // 111: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	37,  // 112: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 113: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 114: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	27,  // 115: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
-	19,  // 116: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 117: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	24,  // 118: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
-	55,  // 119: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
-	17,  // 120: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 121: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	83,  // 122: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	84,  // 123: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	83,  // 124: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	91,  // 125: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	93,  // 126: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	96,  // 127: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	98,  // 128: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	83,  // 129: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	103, // 130: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 131: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 132: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	33,  // 133: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	40,  // 134: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	44,  // 135: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	47,  // 136: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	53,  // 137: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	56,  // 138: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	29,  // 139: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
-	60,  // 140: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	64,  // 141: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	66,  // 142: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	76,  // 143: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	69,  // 144: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	72,  // 145: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
-	79,  // 146: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	35,  // 147: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	38,  // 148: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 149: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 150: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	76,  // 151: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
-	20,  // 152: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 153: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	25,  // 154: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
-	28,  // 155: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
-	30,  // 156: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	31,  // 157: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	85,  // 158: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	87,  // 159: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	89,  // 160: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	92,  // 161: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	94,  // 162: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	97,  // 163: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	99,  // 164: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	101, // 165: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	104, // 166: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	131, // [131:167] is the sub-list for method output_type
-	95,  // [95:131] is the sub-list for method input_type
+	73,  // 110: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
+	80,  // 111: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	34,  // 112: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	37,  // 113: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 114: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 115: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	27,  // 116: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
+	19,  // 117: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 118: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	24,  // 119: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
+	55,  // 120: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
+	17,  // 121: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 122: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	85,  // 123: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	86,  // 124: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	85,  // 125: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	93,  // 126: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	95,  // 127: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	98,  // 128: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	100, // 129: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	85,  // 130: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	105, // 131: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 132: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 133: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	33,  // 134: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	40,  // 135: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	44,  // 136: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	47,  // 137: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	53,  // 138: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	56,  // 139: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	29,  // 140: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
+	60,  // 141: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	64,  // 142: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	66,  // 143: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	78,  // 144: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	69,  // 145: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	72,  // 146: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	74,  // 147: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
+	81,  // 148: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	35,  // 149: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	38,  // 150: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 151: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 152: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	78,  // 153: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
+	20,  // 154: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 155: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	25,  // 156: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
+	28,  // 157: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
+	30,  // 158: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	31,  // 159: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	87,  // 160: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	89,  // 161: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	91,  // 162: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	94,  // 163: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	96,  // 164: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	99,  // 165: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	101, // 166: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	103, // 167: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	106, // 168: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	132, // [132:169] is the sub-list for method output_type
+	95,  // [95:132] is the sub-list for method input_type
 	95,  // [95:95] is the sub-list for extension type_name
 	95,  // [95:95] is the sub-list for extension extendee
 	0,   // [0:95] is the sub-list for field type_name
@@ -9048,7 +9160,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   104,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

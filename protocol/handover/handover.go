@@ -3,6 +3,7 @@
 // Every header names the validators of the next block by their hash. So the last header that one set of validators
 // signs, with the keys behind that hash, passes the chain on to the next set. That pair is a Handover, and a History
 // is all of them, checked. Nodes and clients judge a commit by the Set that the History gives for its height.
+// Once too many of that Set have retired, a commit is not enough, and a Lineage must tie the block to a later one.
 //
 // A header covers only consensus keys and powers. Seats' numbers, names and other keys are in the charters.
 package handover

@@ -86,6 +86,22 @@ func (h *History) LastHash(height unit.Height) []byte {
 	return nil
 }
 
+// LastHeader is the last header that the set of a height signed. That set must have handed over.
+func (h *History) LastHeader(height unit.Height) cmt.Header { return h.from(height)[0].end.header }
+
+// IsOutlived reports whether so many of a height's validators have retired since, that their keys could sign another
+// block for it. That holds for the height of their handover too, which they could equally have signed twice.
+func (h *History) IsOutlived(height unit.Height) bool {
+	set := h.At(height)
+	return set.Last != 0 && !set.IsBoundBy(h.Newest())
+}
+
+// Vouches reports whether the commit of a lineage's anchor, which was good when it was checked, is still a proof.
+// Later handovers may have shown that its signers had retired before its height, or that too many have since.
+func (h *History) Vouches(l *Lineage) bool {
+	return bytes.Equal(l.anchor.ValidatorsHash, h.At(l.Anchor()).Hash) && !h.IsOutlived(l.Anchor())
+}
+
 func (h *History) from(height unit.Height) []tenure {
 	tenures := *h.tenures.Load()
 	return tenures[indexAt(tenures, height):]

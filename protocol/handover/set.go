@@ -87,21 +87,40 @@ func maxSignedHeaderBytes(validators int) int {
 // ParseHeader decodes the header of a SignedHeader, and checks its form and its chain. The commit, which is
 // most of the bytes, is left for CheckCommit, since a block that is already known does not need it.
 func ParseHeader(chainID string, encoded []byte) (cmt.Header, error) {
-	const headerField = 1
-	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
-		encoded = encoded[:length]
+	header, err := decodeHeader(encoded)
+	if err == nil && header.ChainID != chainID {
+		return cmt.Header{}, fmt.Errorf("it is of the chain %q", header.ChainID)
 	}
+	return header, err
+}
+
+func decodeHeader(encoded []byte) (cmt.Header, error) {
+	encoded = WithoutCommit(encoded)
 	const maxRotaBytes = 6 * genesis.MaxValidators // The app's hash carries a few for each validator.
-	if len(encoded) > maxSignedHeaderBytes(0)+maxRotaBytes {
+	if len(encoded) > maxSignedHeaderBytes(0)+LinksBytes+maxRotaBytes {
 		return cmt.Header{}, errors.New("it is too large for a header")
 	}
 	var message cmtproto.SignedHeader
 	if err := message.Unmarshal(encoded); err != nil {
 		return cmt.Header{}, err
 	}
-	header, err := cmt.HeaderFromProto(message.Header)
-	if err == nil && header.ChainID != chainID {
-		return cmt.Header{}, fmt.Errorf("it is of the chain %q", header.ChainID)
+	return cmt.HeaderFromProto(message.Header)
+}
+
+// WithoutCommit cuts a SignedHeader off after its header, if it begins with that as all that CometBFT encodes do.
+func WithoutCommit(encoded []byte) []byte {
+	const headerField = 1
+	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
+		return encoded[:length]
 	}
-	return header, err
+	return encoded
+}
+
+// Canonical is a SignedHeader's header as CometBFT encodes it, without any bytes that its hash does not cover.
+func Canonical(encoded []byte) ([]byte, error) {
+	header, err := decodeHeader(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return (&cmt.SignedHeader{Header: &header}).ToProto().Marshal()
 }

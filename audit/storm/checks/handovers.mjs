@@ -1,10 +1,23 @@
 // The handovers that nodes serve prove just the changes of validators that the operators ordered, and none is left out.
-import { base64, field, H, provenHeader, root, seatsAt, trust, uint } from "../wire.mjs";
+// And every node ties old blocks to its newest by hashes, so that no retired key need be believed.
+import { base64, field, H, namedBy, provenHeader, root, seatsAt, trust, uint } from "../wire.mjs";
 
 // hashOfSet is CometBFT's hash of some validators.
 function hashOfSet(members) {
   const inOrder = members.toSorted((a, b) => b.power - a.power || Buffer.compare(H(a.key), H(b.key)));
   return root(inOrder.map(({ key, power }) => Buffer.concat([field(1, field(1, key)), Buffer.of(16), uint(power)])));
+}
+
+// ties says whether some headers lead from a commit down to the block of a height, and name only blocks of the one chain.
+function ties(trusted, blocks, height, headers) {
+  if (headers.length === 0) return false;
+  const newest = provenHeader(trusted, headers[0]).block;
+  const known = new Map([[newest.height, newest.hash]]);
+  for (const header of headers.map(namedBy)) {
+    if (known.get(header.height) !== header.hash) return false;
+    for (const [at, hash] of header.named) known.set(at, hash);
+  }
+  return known.has(height) && [...known].every(([at, hash]) => !blocks.has(at) || blocks.get(at).hash === hash);
 }
 
 export function handovers(j) {
@@ -25,6 +38,8 @@ export function handovers(j) {
     for (const [i, handover] of listed.entries())
       check(230, changes[i] && proves(handover, changes[i]), "a false handover", () => `${j.about(node, sentAt)}: number ${i}`);
   }
+  for (const { node, height, headers } of record.ancestries ?? [])
+    check(279, ties(trusted, record.blocks, height, headers), "an old block is not tied", () => `node ${node}, height ${height}`);
   for (const { node, count } of record.handoverCounts ?? [])
     check(231, count === changes.length, "a node lacks handovers", () => `node ${node} has ${count} of ${changes.length}`);
 }

@@ -10,6 +10,7 @@ import { badProof, Behind, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import type { HandoverStore } from "./handover.js";
+import { Outlived } from "./lineage.js";
 import { type BookUpdate, readBookOrders } from "./orderbook.js";
 import { FillList } from "./pastfills.js";
 import { type Failover, Pool } from "./pool.js";
@@ -423,6 +424,15 @@ export class Client {
       if (withdrawal.account !== owner || withdrawal.id !== id) throw badProof("the receipt is that of another withdrawal");
       return { receipt, withdrawal };
     }, signal);
+  }
+
+  /** Checks a receipt of any age. It asks the nodes only if the receipt's height `isOutlived`. */
+  async verifyReceipt(receipt: WithdrawalReceipt, { signal }: Abortable = {}): Promise<Withdrawal> {
+    return this.#verifier.withdrawal(receipt).catch(async (error) => {
+      if (!(error instanceof Outlived)) throw error;
+      await this.#pool.ask((conn, signal) => conn.trace(error.height, signal), signal, "unbounded");
+      return this.#verifier.withdrawal(receipt);
+    });
   }
 
   #acting(): Sender {

@@ -21,6 +21,7 @@ const HEADER = {
   dataHash: 7,
   validatorsHash: 8,
   nextValidatorsHash: 9,
+  appHash: 11,
   last: 14,
 };
 const COMMIT = { height: 1, round: 2, blockId: 3, votes: 4 };
@@ -104,6 +105,8 @@ export interface SignedHeader {
   /** The hashes of its validators, and of the next block's. */
   validators: string;
   nextValidators: string;
+  /** The ledger's root, and from protocol 2 the links to earlier blocks. */
+  appHash: Uint8Array;
   commit: Fields;
 }
 
@@ -122,6 +125,7 @@ export function parseHeader(chainId: string, encoded: Uint8Array): SignedHeader 
     dataHash: header.bytes(HEADER.dataHash),
     validators: bytesToHex(header.bytes(HEADER.validatorsHash)),
     nextValidators: bytesToHex(header.bytes(HEADER.nextValidatorsHash)),
+    appHash: header.bytes(HEADER.appHash),
     commit,
   };
 }

@@ -3,7 +3,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { type Block, type Cursor, type Fill, type IndexPrice } from "./block.js";
 import { boundedFetch } from "./decode.js";
 import { type Charters, provedCharters } from "./charter.js";
-import { badProof, blamesRequest, HalyardError, Refusal } from "./errors.js";
+import { badProof, blamesRequest, HalyardError, messageOf, Refusal } from "./errors.js";
 import {
   type Block as ClaimedBlock,
   Exchange,
@@ -14,11 +14,12 @@ import {
 } from "./gen/halyard/v1/exchange_pb.js";
 import { type Genesis, parseGenesis } from "./genesis.js";
 import { handoverOf, OtherValidators } from "./handover.js";
+import { MAX_ANCESTRY, Outlived } from "./lineage.js";
 import type { Envelope } from "./signer.js";
 import { type BlockProof, provedFill, provedIndex, type Verifier } from "./verifier.js";
 
-/** How long a node may take over a page of handovers. */
-const HANDOVERS_TIMEOUT_MS = 5000;
+/** How long a node may take over a page of handovers, or a page's worth of headers. */
+const PAGE_TIMEOUT_MS = 5000;
 
 /** Reaches a validator by `fetch`, in protobuf. */
 export function fetchTransport(endpoint: string): Transport {
@@ -48,6 +49,8 @@ export class Conn {
   streams = 0;
   /** The greatest height that it has proved. */
   height = 0;
+  /** Ends with its pool, if it has one. */
+  life?: AbortSignal;
   readonly #verifier: Verifier;
 
   constructor(
@@ -92,9 +95,9 @@ export class Conn {
 
   /** Checks consecutive blocks, of which the first must be at the given height, unless that is 0. */
   async verifyRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
-    const blocks = await this.#verifier.run(proofs).catch(async (error) => {
-      if (!(error instanceof OtherValidators)) throw error;
-      await this.#explain(error);
+    const blocks = await this.#withHandovers(() => this.#verifier.run(proofs)).catch(async (error) => {
+      if (!(error instanceof Outlived)) throw error;
+      await this.trace(error.height);
       return this.#verifier.run(proofs);
     });
     this.height = Math.max(this.height, blocks.at(-1)!.height);
@@ -108,11 +111,50 @@ export class Conn {
     await this.#verifier.handovers.learn(handovers.map(handoverOf)).catch(() => {});
   }
 
+  /**
+   * Learns the true hash of an outlived height. That can take many calls, so it keeps time itself.
+   * If it fails, any node can go on from where it stopped.
+   */
+  async trace(height: number, signal?: AbortSignal): Promise<void> {
+    let deadline = AbortSignal.timeout(PAGE_TIMEOUT_MS);
+    for (let progress = 0; ;) {
+      signal?.throwIfAborted();
+      this.life?.throwIfAborted();
+      const lineage = this.#verifier.lineageOver(height);
+      const from = lineage?.nearest(height) ?? 0;
+      if (from === height) return;
+      const request = { height: BigInt(height), fromHeight: BigInt(from) };
+      const { headers } = await this.api.getAncestry(request, { signal: deadline }).catch((error) => {
+        // A refusal is not passed on as one: not_kept would be taken to mean that there is no such block or withdrawal.
+        throw new Outlived(height, messageOf(reasonFor(error, deadline)));
+      });
+      if (headers.length === 0) throw badProof(`no header came for the ancestry of block ${height}`);
+      if (!lineage) {
+        await this.#withHandovers(() => this.#verifier.anchor(headers[0]!, height));
+        continue;
+      }
+      lineage.extend(headers);
+      const reached = lineage.nearest(height);
+      if (reached >= from) throw badProof(`the ancestry of block ${height} does not move on from block ${from}`);
+      progress += Math.min(from - reached, headers.length);
+      if (progress >= MAX_ANCESTRY) [progress, deadline] = [0, AbortSignal.timeout(PAGE_TIMEOUT_MS)];
+    }
+  }
+
+  /** Makes a check, and if that meets other validators, makes it again with this node's handovers. */
+  async #withHandovers<T>(check: () => Promise<T>): Promise<T> {
+    return check().catch(async (error) => {
+      if (!(error instanceof OtherValidators)) throw error;
+      await this.#explain(error);
+      return check();
+    });
+  }
+
   /** Fetches and checks the handovers that would account for a block of other validators. */
   async #explain(complaint: OtherValidators): Promise<void> {
     const history = this.#verifier.handovers;
     for (let from = complaint.knownFrom; from > 0;) {
-      const signal = AbortSignal.timeout(HANDOVERS_TIMEOUT_MS);
+      const signal = AbortSignal.timeout(PAGE_TIMEOUT_MS);
       const page = await this.api.listHandovers({ fromHeight: BigInt(from) }, { signal }).catch((error) => {
         // An honest node can stop or be busy between two calls. But one that lacks the call has had no handover.
         const hasNone = ConnectError.from(error).code === Code.Unimplemented || blamesRequest(reasonFor(error, signal));

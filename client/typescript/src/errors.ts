@@ -63,6 +63,7 @@ const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "
  *
  * - `bad_proof`: a validator served what the others did not sign. It is lying, broken, or of another network.
  * - `fork`: two blocks at one height each have a good commit, so a third or more have lied. Stop trading.
+ * - `outlived`: retired keys could have signed a block, and no node has tied it to a later one. It may yet be true.
  * - `unreachable`: no validator gave a usable answer.
  * - `no_outcome`: a ticket's fate cannot be proved. The action may have taken effect.
  * - `unknown_outcome`: the wait for an action's outcome has ended. It may have taken effect, or may yet.

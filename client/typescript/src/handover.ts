@@ -38,6 +38,15 @@ export class OtherValidators extends HalyardError {
   }
 }
 
+/** Whether every quorum of a set includes an honest member of a later one, of whose power under a third is faulty. */
+export function isBoundBy(members: Member[], later: Member[]): boolean {
+  const sum = (powers: bigint[]) => powers.reduce((total, power) => total + power, 0n);
+  const stays = new Map(later.map(({ key, power }) => [key, power]));
+  const lost = members.map(({ key, power }) => power - (stays.get(key) ?? 0n)).filter((power) => power > 0n);
+  const forgers = sum(lost) + (sum([...stays.values()]) - 1n) / 3n;
+  return 3n * forgers <= 2n * sum(members.map(({ power }) => power));
+}
+
 /** One set's time in office. */
 interface Tenure {
   first: number;
@@ -101,11 +110,12 @@ export class HandoverHistory {
   /** Whether the keys that have retired since a height, with under a third of those that sit, could sign another block for it. */
   isOutlived(height: number): boolean {
     const [then, now] = [this.#at(height), this.#at(Infinity)];
-    if (then === now || then !== this.#at(height + 1)) return false; // a handover fixes its own block
-    const powerOf = (members: Member[]) => members.reduce((sum, { power }) => sum + power, 0n);
-    const sitting = new Set(now.members.map(({ key }) => key));
-    const forgers = powerOf(then.members.filter(({ key }) => !sitting.has(key))) + (powerOf(now.members) - 1n) / 3n;
-    return 3n * forgers > 2n * powerOf(then.members);
+    return then !== now && !isBoundBy(then.members, now.members);
+  }
+
+  /** Whether a commit that was good when it was checked is still a proof, by the handovers that have come since. */
+  vouchesFor({ height, validators }: SignedHeader): boolean {
+    return validators === this.#at(height).set.hash && !this.isOutlived(height);
   }
 
   /** Is `add`, and saves what is new. */

@@ -40,6 +40,7 @@ export class Pool {
     readonly options: PoolOptions,
   ) {
     this.#preferred = conns[0]!;
+    for (const conn of conns) conn.life = this.#life.signal;
   }
 
   get preferred(): Conn {

@@ -19,6 +19,7 @@ import { parseHeader, type SignedHeader } from "./commit.js";
 import { badProof, HalyardError, isFork, messageOf } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { type Handover, HandoverHistory, type HandoverStore } from "./handover.js";
+import { Lineage, Outlived } from "./lineage.js";
 import { climb, merkleRoot } from "./merkle.js";
 import { Reader } from "./wire.js";
 
@@ -38,8 +39,8 @@ export interface Leaf {
 }
 
 /**
- * Proves a withdrawal to anyone who has the genesis, with no network. Its JSON is the file that `halyard withdraw`
- * saves, with bytes in base64. It has no readable fields, so that nobody pays on an unchecked one.
+ * Proves a withdrawal to anyone who has the genesis, with no network until its signers have retired. Its JSON is the
+ * file that `halyard withdraw` saves, with bytes in base64. It has no readable fields, so that nobody pays on an unchecked one.
  */
 export interface WithdrawalReceipt {
   signed_header: string;
@@ -54,7 +55,7 @@ export interface WithdrawalReceipt {
 
 /**
  * Checks proofs against a genesis, and the handovers that follow from it. It asks no node, and throws only
- * `bad_proof` or `fork`. Share one, and each commit is checked once.
+ * `bad_proof`, `fork` or `outlived`. Share one, and each commit is checked once.
  */
 export class Verifier {
   readonly handovers: HandoverHistory;
@@ -62,6 +63,7 @@ export class Verifier {
   readonly #founded: number;
   readonly #recent: { height: number; hash: string }[] = []; // by height, modulo their number
   #turn: Promise<unknown> = Promise.resolve();
+  #lineage?: Lineage;
 
   constructor(genesis: Pick<Genesis, "chainId" | "validators"> & Partial<Pick<Genesis, "time">>, store?: HandoverStore) {
     this.#founded = genesis.time ?? 0;
@@ -95,6 +97,7 @@ export class Verifier {
         blocks.push(committedBlock(signed, proof));
       }
       const newest = headers.pop()!;
+      this.#checkAncestry(newest);
       await this.#admit(newest, () => this.handovers.signersOf(newest).checkVotes(newest));
       for (const ancestor of headers) await this.#admit(ancestor, async () => {});
       return blocks;
@@ -121,6 +124,29 @@ export class Verifier {
     } catch (error) {
       throw asBadProof(error);
     }
+  }
+
+  /** What has been traced, unless that begins below a height, or with a block that retired keys could have signed too. */
+  lineageOver(height: number): Lineage | undefined {
+    const lineage = this.#lineage;
+    return lineage && lineage.anchor.height >= height && this.handovers.vouchesFor(lineage.anchor) ? lineage : undefined;
+  }
+
+  /** Begins a lineage over an outlived height, from a node's newest signed header. */
+  async anchor(signedHeader: Uint8Array, height: number): Promise<void> {
+    const newest = parseHeader(this.#chainId, signedHeader);
+    await this.handovers.signersOf(newest).checkVotes(newest);
+    if (newest.height <= height || this.handovers.isOutlived(newest.height))
+      throw new Outlived(height, "this node has no block of the present validators");
+    this.#lineage = this.lineageOver(height) ?? new Lineage(this.#chainId, newest); // Another call may be using one.
+  }
+
+  /** Refuses a block of an outlived height, unless it is the one that was traced. */
+  #checkAncestry({ height, hash }: SignedHeader): void {
+    if (!this.handovers.isOutlived(height)) return;
+    const traced = this.lineageOver(height)?.hashAt(height);
+    if (traced === undefined) throw new Outlived(height);
+    if (traced !== hash) throw badProof(`block ${height} is forged: later blocks descend from another of that height`);
   }
 
   /**
@@ -188,5 +214,6 @@ function proved<T>(
 }
 
 function asBadProof(error: unknown): unknown {
-  return isFork(error) || (error instanceof HalyardError && error.code === "bad_proof") ? error : badProof(messageOf(error));
+  const isVerdict = isFork(error) || error instanceof Outlived || (error instanceof HalyardError && error.code === "bad_proof");
+  return isVerdict ? error : badProof(messageOf(error));
 }

@@ -42,7 +42,7 @@ test("a height is outlived once retired keys and one liar are a quorum of it", a
   await client.head().finally(() => client.close());
   assert.deepEqual(
     [9, 10, 11, 30].map((height) => client.isOutlived(height)),
-    [true, false, false, false],
+    [true, true, false, false],
   );
 });
 

@@ -58,6 +58,10 @@ type Backfill struct {
 	agent    *hashAgent    // only a validator's
 	gathered chan gathered // only an observer's
 
+	retired     retirements    // nil if the validators never change
+	headersTurn unit.Validator // who was last asked for headers
+	receiptPass receiptPass
+
 	askAgainAfter time.Duration // the constant, except in tests
 }
 
@@ -111,6 +115,9 @@ var searchOrder = []archive.Part{archive.Receipts, archive.Blocks, archive.Recor
 func New(node peering.Node, a *archive.Archive, txs archive.TxsSource, peers int) *Backfill {
 	b := &Backfill{pager: newPager(node, a, txs, peers), peers: peers, loaded: node.Head.Load(), status: watch.New(Status{})}
 	b.askAgainAfter = askAgainAfter
+	if node.Seats != nil {
+		b.retired = node.Seats
+	}
 	b.ranking = peering.NewRanking(pageTerms)
 	for _, part := range searchOrder {
 		s := &search{
@@ -195,7 +202,13 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 		if err != nil {
 			return err
 		}
-		if len(due) == 0 {
+		isBusy := b.traceAhead(ctx) || len(due) > 0
+		if !isBusy {
+			if isBusy, err = b.traceReceipts(ctx); err != nil {
+				return err
+			}
+		}
+		if !isBusy {
 			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
 		}
 		for _, s := range due {
@@ -486,7 +499,7 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	if g.Hashes {
 		return nil
 	}
-	err := b.store(s, s.next, items)
+	err := b.store(s, s.next, items, b.tracedBy(ctx, peer))
 	if errors.Is(err, errFalseHistory) {
 		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
 		s.hear(peer, s.next, nil)

@@ -7,29 +7,34 @@ import (
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // errFalseHistory is wrapped by the error for an item that fails its check.
 var errFalseHistory = errors.New("false history")
 
+// falseItem is nil if the item has only yet to be traced. It is then asked for again.
 func falseItem(number uint64, why error) error {
+	if errors.Is(why, handover.ErrUntraced) {
+		return nil
+	}
 	return fmt.Errorf("%w at %d: %w", errFalseHistory, number, why)
 }
 
 // store keeps the items of a page, which go down from the number top, as far as the first that is false.
-func (b *Backfill) store(s *search, top uint64, items page) error {
+func (b *Backfill) store(s *search, top uint64, items page, trace ancestryCheck) error {
 	switch s.part {
 	case archive.Receipts:
-		return b.storeReceipts(top, items)
+		return b.storeReceipts(top, items, trace)
 	case archive.Blocks, archive.Records:
-		return b.storeBlocks(s.part, unit.Height(top), items)
+		return b.storeBlocks(s.part, unit.Height(top), items, trace)
 	default:
 		return b.storeFromBooks(s, top, items)
 	}
 }
 
-func (b *Backfill) storeReceipts(wanted uint64, items page) error {
+func (b *Backfill) storeReceipts(wanted uint64, items page, trace ancestryCheck) error {
 	var records []*archive.Record
 	var lie error
 	for _, item := range items {
@@ -37,6 +42,9 @@ func (b *Backfill) storeReceipts(wanted uint64, items page) error {
 			break
 		}
 		record, err := b.checkReceipt(wanted, item)
+		if err == nil {
+			err = trace(record)
+		}
 		if err != nil {
 			lie = falseItem(wanted, err)
 			break
@@ -62,7 +70,7 @@ func (b *Backfill) checkReceipt(number uint64, item []byte) (*archive.Record, er
 	return record, b.checkCommit(record, record.MatchesReceipt)
 }
 
-func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page) error {
+func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page, trace ancestryCheck) error {
 	gap, found, err := b.archive.GapUpTo(top)
 	if err != nil || !found {
 		return err
@@ -77,6 +85,9 @@ func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page) e
 		record, err := archive.DecodeBlock(part, height, item)
 		if err == nil {
 			err = b.checkCommit(record, record.Matches)
+		}
+		if err == nil {
+			err = trace(record)
 		}
 		if err != nil {
 			lie = falseItem(uint64(height), err)

@@ -20,7 +20,7 @@ func (m *getPage) Append(b []byte) []byte {
 }
 
 func (m *getPage) Read(r *wire.Reader) {
-	m.Part = wire.UpTo(r, archive.Records)
+	m.Part = wire.UpTo(r, archive.Headers)
 	m.Hashes = r.Bool()
 	m.Locate = r.Bool()
 	m.From = wire.Uint[uint64](r)

@@ -119,6 +119,10 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		held, _ := a.LastHeld(g.Part, g.To) // What cannot be read is not here.
 		return page{wire.AppendUint(nil, held)}
 	}
+	if g.Part == archive.Headers {
+		items, _ = a.Ancestry(unit.Height(g.To), unit.Height(g.From)) // likewise
+		return items
+	}
 	const framingBytes = 8 * pageItems
 	room := pieceBytes - framingBytes
 	if g.Hashes {

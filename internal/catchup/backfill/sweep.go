@@ -68,7 +68,7 @@ func (b *Backfill) sweep(ctx context.Context, s *search) error {
 		return nil
 	}
 	items = items[:min(uint64(len(items)), last-first+1)]
-	err = b.store(s, last, items)
+	err = b.store(s, last, items, b.tracedBy(ctx, peer))
 	if len(items) == 0 || len(items[0]) == 0 || errors.Is(err, errFalseHistory) {
 		s.sweep.left[peer] = 0
 		return nil

@@ -108,16 +108,10 @@ type withdrawalView struct {
 	Amount      unit.Micros  `json:"amount"`
 	Destination string       `json:"destination"`
 	Receipt     string       `json:"receipt"`
-	Outlived    bool         `json:"outlived,omitempty"`
 }
 
 func (s *session) reportWithdrawal(w client.Withdrawal, path, closing string) error {
-	isOutlived := s.verifier.IsOutlived(w.Height)
-	if isOutlived {
-		closing += "\nMany of its signers have retired since, and their keys could have forged it." +
-			fmt.Sprintf("\nBefore you pay, compare it with `halyard receipt get %d %v --via URL`, for a node of your own.", w.ID, w.Account)
-	}
-	return s.report(withdrawalView{w.Height, w.Number, w.Account, w.ID, w.Amount, w.Destination, path, isOutlived},
+	return s.report(withdrawalView{w.Height, w.Number, w.Account, w.ID, w.Amount, w.Destination, path},
 		"Withdrawal number %d: %v USD from %v to %q (height %d).\n%s", w.Number, w.Amount, w.Account, w.Destination, w.Height, closing)
 }
 
@@ -201,13 +195,15 @@ func receiptCommand() *cobra.Command {
 	})
 	get.Flags().StringVar(&path, "out", "", outUsage)
 	verify := define(&cobra.Command{
-		Use: "verify FILE", Short: "Check a receipt against the genesis, with no network",
+		Use: "verify FILE", Short: "Check a receipt against the genesis",
+		Long: `Check a receipt against the genesis. That needs no network, unless an earlier command has seen so many
+of its signers retire that their keys could have forged it. Any node can then tie it to a recent block.`,
 		Example: "  halyard receipt verify withdrawal.json --genesis genesis.json", Args: usage.Arguments(1, 1),
-	}, needsGenesis, verifyReceipt)
+	}, mayNeedNetwork, verifyReceipt)
 	return usage.Family("receipt", "Fetch and check withdrawal receipts", "", get, verify)
 }
 
-func verifyReceipt(_ context.Context, s *session, args []string) error {
+func verifyReceipt(ctx context.Context, s *session, args []string) error {
 	text, err := os.ReadFile(args[0])
 	if err != nil {
 		return fmt.Errorf("%w: %w", usage.Err, err)
@@ -220,6 +216,15 @@ func verifyReceipt(_ context.Context, s *session, args []string) error {
 		return err
 	}
 	w, err := s.verifier.Withdrawal(&receipt)
+	if errors.Is(err, client.ErrOutlived) {
+		if s.genesisFlag != "" && s.viaFlag == "" {
+			return fmt.Errorf("%w\nAny node can show whether it is true: give one with --via URL", err)
+		}
+		err = s.online(ctx, false, func(ctx context.Context) (err error) {
+			w, err = s.client.VerifyReceipt(ctx, &receipt)
+			return err
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,7 @@ type needs int
 const (
 	needsKeys      needs = iota // the key files alone
 	needsGenesis                // those and the genesis, offline
+	mayNeedNetwork              // the same, with the flags for going online
 	prefersNetwork              // a client that reads, unless --genesis is given
 	needsNetwork                // a client that reads
 	needsSigner                 // a client that signs
@@ -70,10 +71,10 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 		flags.StringVar(&s.networkFlag, "network", "", "the network.json `FILE`, or its folder (default: $HALYARD_NETWORK, or the devnet)")
 		flags.StringVar(&s.keyFlag, "key", "", "the `KEY` to use: a name or a .key file (default: $HALYARD_KEY, or the default key)")
 	}
-	if level == needsGenesis || level == prefersNetwork {
+	if level >= needsGenesis && level <= prefersNetwork {
 		flags.StringVar(&s.genesisFlag, "genesis", "", "the genesis `FILE`, in place of --network")
 	}
-	if level >= prefersNetwork {
+	if level >= mayNeedNetwork {
 		flags.StringVar(&s.viaFlag, "via", "", "use only this `VALIDATOR`: its number or URL (default: any that works)")
 		flags.DurationVar(&s.timeout, "timeout", 30*time.Second, "how long to wait")
 	}
@@ -95,15 +96,20 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 		if level < prefersNetwork || s.genesisFlag != "" {
 			return run(cmd.Context(), s, args)
 		}
-		if err := s.connect(level == needsSigner); err != nil {
-			return err
-		}
-		defer s.client.Close()
-		ctx, cancel := context.WithTimeoutCause(cmd.Context(), s.timeout, fmt.Errorf("%w: gave up after %v", errTimeout, s.timeout))
-		defer cancel()
-		return s.advise(run(ctx, s, args))
+		return s.online(cmd.Context(), level == needsSigner, func(ctx context.Context) error { return run(ctx, s, args) })
 	}
 	return cmd
+}
+
+// online calls run while the session has a client, within the --timeout.
+func (s *session) online(ctx context.Context, signs bool, run func(context.Context) error) error {
+	if err := s.connect(signs); err != nil {
+		return err
+	}
+	defer s.client.Close()
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("%w: gave up after %v", errTimeout, s.timeout))
+	defer cancel()
+	return s.advise(run(ctx))
 }
 
 // longer is ctx with more time to wait, unless the user has chosen the --timeout.
@@ -205,7 +211,7 @@ func (s *session) advise(err error) error {
 		err = fmt.Errorf("%w\nOnly a block can prove what became of it: check before you repeat it", err)
 	}
 	switch {
-	case errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrBadProof):
+	case errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrBadProof) && !errors.Is(err, client.ErrOutlived):
 		return fmt.Errorf("%w\nIs the network running? A local one starts with `halyard devnet`", err)
 	case code == refusal.UnknownAccount && s.directory.Faucet != "":
 		return fmt.Errorf("%w\nOn this network, `halyard faucet` opens an account", err)

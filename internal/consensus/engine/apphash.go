@@ -1,11 +1,11 @@
 package engine
 
-// This file keeps the rota in the chain.
+// This file keeps the rota, and the links to earlier blocks, in the chain.
 //
-// What CometBFT calls the app's hash may be of any length. Here it is the app's root, followed by the whole rota of the
-// next height if that height has one and is not the first that does. So each header carries the rota by which it was
-// proposed, under a quorum's signatures. A validator that restarts, jumps or is restored needs no other record of it,
-// and one that worked out another rota would refuse the next block at once.
+// What CometBFT calls the app's hash may be of any length. Here it is the app's root. If the next height has a rota, and
+// is not the first that does, its links (see package handover) and its whole rota follow. So each header carries the rota
+// by which it was proposed, under a quorum's signatures. A validator that restarts, jumps or is restored needs no other
+// record of either, and one that worked out others would refuse the next block at once.
 
 import (
 	"crypto/sha256"
@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -30,8 +31,8 @@ type RotaConfig struct {
 
 func (c *RotaConfig) covers(height int64) bool { return c != nil && height >= c.From }
 
-// splitAppHash returns the app's root and the encoded rota, which may be empty.
-func splitAppHash(appHash []byte) (root, encodedRota []byte) {
+// splitAppHash returns the app's root, and the links and rota that follow it, which may be empty.
+func splitAppHash(appHash []byte) (root, rest []byte) {
 	size := min(len(appHash), sha256.Size)
 	return appHash[:size:size], appHash[size:]
 }
@@ -42,7 +43,8 @@ func (e *Engine) decodeRota(height int64, appHash []byte) (*rota.Rota, error) {
 	if height == c.From {
 		return rota.First(c.Network, unit.Height(height)), nil
 	}
-	_, encoded := splitAppHash(appHash)
+	_, rest := splitAppHash(appHash)
+	encoded := rest[min(len(rest), handover.LinksBytes):]
 	network := c.Network
 	if e.cfg.seating().from(height) > 1 {
 		terms := e.cfg.Charters().TermsAt(unit.Height(height))
@@ -74,7 +76,7 @@ func (e *Engine) appHashAfter(header *types.Header, txs int, root [32]byte) ([]b
 		Height: unit.Height(header.Height), Maker: e.commits.at(header.Height).roster.index(header.ProposerAddress),
 		Time: unit.TimeOf(header.Time), IsEmpty: txs == 0, Ledger: c.Ledger(),
 	})
-	return next.Append(root[:]), next, nil
+	return next.Append(handover.AppendLinksAfter(root[:], header)), next, nil
 }
 
 // storedAppHash returns the app's hash after a block that the app applied before this start. It is made of the app's
@@ -93,8 +95,8 @@ func storedAppHash(s *storage.Stores, height int64, root [32]byte) ([]byte, erro
 		}
 		stored = next.Header.AppHash
 	}
-	_, encodedRota := splitAppHash(stored)
-	return append(root[:], encodedRota...), nil
+	_, rest := splitAppHash(stored)
+	return append(root[:], rest...), nil
 }
 
 // openSchedule begins the schedule at the height after a state.

@@ -53,6 +53,8 @@ func (c *Commits) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
 // Proven is a decided block, with what else its commit proves.
 type Proven struct {
 	Decided
+	// Hash is that of its header.
+	Hash []byte
 	// Voted is the median time of the votes that decided it.
 	Voted time.Time
 	// VotedIsInherited says that Voted tells nothing of when they were cast. See isInherited.
@@ -76,7 +78,7 @@ func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
 	}
 	d, err := c.decidedBy(signed, txs)
 	root, _ := splitAppHash(signed.AppHash)
-	return Proven{Decided: d, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: root}, err
+	return Proven{Decided: d, Hash: signed.Commit.BlockID.Hash, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: root}, err
 }
 
 // isInherited reports whether the median time of a block's votes comes from the block, and not from the voters' clocks.

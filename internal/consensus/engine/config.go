@@ -72,6 +72,8 @@ type Config struct {
 	// Charters, if set, has every change of seats that is known. That includes all in the blocks that the app has applied.
 	// The engine then stops at a change, and needs a Succession to go on.
 	Charters func() charter.History
+	// Ancestry, if set, has the last word on the blocks that retired keys could have signed.
+	Ancestry Ancestry
 	contacts *contacts
 
 	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.

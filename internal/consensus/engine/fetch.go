@@ -13,6 +13,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
@@ -65,6 +67,7 @@ type wanted struct {
 	first time.Time // when it was first wanted
 	since time.Time // when it was last asked for, or zero if that came to nothing
 	block *proved
+	from  int // who sent it
 }
 
 // A proved block has come with a valid commit, and has passed the intake's rules.
@@ -161,13 +164,36 @@ func (f *fetcher) receive(from int, sent *sentBlock) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil {
-		f.cfg.Logger.Warn("a peer sent a false block", "validator", from, "height", sent.Commit.Height, "err", err)
-		w.asked, w.since = slices.DeleteFunc(w.asked, func(v int) bool { return v == from }), time.Time{}
-		f.fault(from)
+		f.refuse(w, from, sent.Commit.Height, err)
 	} else {
-		w.block, f.record[from] = block, delivered
+		w.block, w.from, f.record[from] = block, from, delivered
 	}
 	f.poke()
+}
+
+// refuse has another peer asked for a block. It needs f.mu.
+func (f *fetcher) refuse(w *wanted, from int, height int64, why error) {
+	f.cfg.Logger.Warn("a peer sent a false block", "validator", from, "height", height, "err", why)
+	w.asked, w.since = slices.DeleteFunc(w.asked, func(v int) bool { return v == from }), time.Time{}
+	f.fault(from)
+}
+
+// believed returns a wanted block if it is here, unless retired keys have signed it or still may have. It needs f.mu.
+func (f *fetcher) believed(w *wanted) *proved {
+	if w == nil {
+		return nil
+	}
+	if w.block == nil || f.cfg.Ancestry == nil {
+		return w.block
+	}
+	switch err := f.cfg.Ancestry.CheckAncestry(unit.Height(w.block.Height), w.block.commit.BlockID.Hash); {
+	case errors.Is(err, handover.ErrUntraced):
+		return nil
+	case err != nil:
+		f.refuse(w, w.from, w.block.Height, err)
+		w.block = nil
+	}
+	return w.block
 }
 
 // fault needs f.mu.
@@ -208,18 +234,14 @@ func (f *fetcher) next() *proved {
 	for height := open; height <= min(proven, open+fetchWindow-1); height++ {
 		f.want(height)
 	}
-	w := f.wanted[open]
-	if w == nil || w.block == nil {
-		return nil
-	}
-	return w.block
+	return f.believed(f.wanted[open])
 }
 
 // fetchAhead asks for a block outside the window, and returns it once it is here.
 func (f *fetcher) fetchAhead(height int64) *proved {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.want(height).block
+	return f.believed(f.want(height))
 }
 
 // starved reports whether a block has long been wanted in vain: perhaps all
@@ -228,7 +250,7 @@ func (f *fetcher) starved(height int64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := f.wanted[height]
-	return w != nil && w.block == nil && time.Since(w.first) > starvedAfter
+	return w != nil && f.believed(w) == nil && time.Since(w.first) > starvedAfter
 }
 
 // want asks for a block, unless it is here or on its way. It needs f.mu.

@@ -48,7 +48,7 @@ func (e *Engine) newBlockIntake() *intake.Blocks {
 // error if no honest peer would have sent it.
 func (e *Engine) takeIn(envelope p2p.Envelope) error {
 	decoded, err := consensus.MsgFromProto(envelope.Message) // This also checks that it is well formed.
-	if err != nil {
+	if err != nil || e.isOutlived() {
 		return err
 	}
 	switch m := decoded.(type) {

@@ -84,6 +84,19 @@ func (s seating) updatesIn(height int64) (updates []abci.ValidatorUpdate) {
 	return updates
 }
 
+// Ancestry judges the blocks of past validators; see seating.Record.
+type Ancestry interface {
+	// IsOutlived reports whether retired keys could make a quorum of a height.
+	IsOutlived(unit.Height) bool
+	// CheckAncestry returns nil if a block with a good commit can be believed, and handover.ErrUntraced if it cannot tell yet.
+	CheckAncestry(height unit.Height, hash []byte) error
+}
+
+// isOutlived reports whether the votes of the engine's validators prove nothing any more. It then only fetches blocks.
+func (e *Engine) isOutlived() bool {
+	return e.cfg.Ancestry != nil && e.cfg.Ancestry.IsOutlived(unit.Height(e.from))
+}
+
 // A bench is the validators of a range of heights. It is immutable.
 type bench struct {
 	from       int64

@@ -192,12 +192,17 @@ func (n *network) newcomer() *member {
 
 // observer knows only the genesis and one upstream.
 func (n *network) observer(name string, upstream *member) *member {
+	m := n.newObserver(name, upstream)
+	m.start()
+	return m
+}
+
+func (n *network) newObserver(name string, upstream *member) *member {
 	m := n.newMember(name)
 	m.settings.Follow.Upstreams = []string{upstream.settings.Listen.Follow}
 	require.NoError(n.t, os.CopyFS(m.home, os.DirFS(n.founding())))
 	require.NoError(n.t, config.WriteKey(filepath.Join(m.home, config.NodeKeyFile), config.NewKey()))
 	require.NoError(n.t, config.WriteConfig(m.home, m.settings))
-	m.start()
 	return m
 }
 

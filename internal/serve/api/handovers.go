@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -26,5 +27,29 @@ func (x *exchange) ListHandovers(ctx context.Context, request *connect.Request[p
 			next = history.At(next).Last + 1
 		}
 		return response, nil
+	})
+}
+
+// GetAncestry answers while the node is catching up too, and while the chain is halted.
+func (x *exchange) GetAncestry(ctx context.Context, request *connect.Request[pb.GetAncestryRequest]) (*connect.Response[pb.GetAncestryResponse], error) {
+	height, from := unit.Height(request.Msg.Height), unit.Height(request.Msg.FromHeight)
+	if height == 0 || from != 0 && from <= height {
+		return nil, refusal.Errorf(refusal.BadRequest, "height must be at least 1, and from_height above it or 0")
+	}
+	return query(ctx, x, func() (*pb.GetAncestryResponse, error) {
+		if from == 0 {
+			newest, err := x.committed(max(x.archive.Height(), 1))
+			if err != nil {
+				return nil, err
+			}
+			return &pb.GetAncestryResponse{Headers: [][]byte{newest.Commit}}, nil
+		}
+		if from > x.archive.Height() {
+			if _, err := x.committed(from); err != nil {
+				return nil, err
+			}
+		}
+		headers, err := x.archive.Ancestry(from, height)
+		return &pb.GetAncestryResponse{Headers: headers}, err
 	})
 }

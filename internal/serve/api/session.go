@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -189,7 +188,7 @@ func (s *session) addBlocks(update *pb.SessionUpdate) (more bool, err error) {
 		}
 		if n := len(update.Blocks); n > 0 {
 			previous := update.Blocks[n-1].Proof
-			previous.SignedHeader = withoutCommit(previous.SignedHeader)
+			previous.SignedHeader = handover.WithoutCommit(previous.SignedHeader) // a slice of the archive's own bytes
 		}
 		if s.nextBlock > 1 && s.handovers.At(s.nextBlock).First == s.nextBlock {
 			update.Handovers = append(update.Handovers, s.handovers.From(s.nextBlock - 1)[0].Proto())
@@ -246,15 +245,4 @@ func sizeOf(leaves []*pb.Leaf) (bytes int) {
 		bytes += len(leaf.Item) + len(leaf.Path)
 	}
 	return bytes
-}
-
-// withoutCommit cuts an encoded SignedHeader short after its first field, which is the header.
-// So every session sends slices of the archive's own bytes, and nothing is encoded twice.
-func withoutCommit(signedHeader []byte) []byte {
-	const headerField = 1
-	field, _, length := protowire.ConsumeField(signedHeader)
-	if length < 0 || field != headerField {
-		return signedHeader
-	}
-	return signedHeader[:length]
 }

@@ -251,7 +251,7 @@ func (f *Follower) follow(ctx context.Context, u *upstream, wait time.Duration) 
 			continue
 		}
 		silence.Stop() // the time that the observer itself takes is no fault of the upstream's
-		voted, err := f.onBlock(message)
+		voted, err := f.onBlock(ctx, message)
 		if err != nil {
 			return err
 		}
@@ -285,7 +285,7 @@ func (f *Follower) prove(message []byte) (engine.Proven, error) {
 }
 
 // onBlock checks and applies the next block, and returns when it was voted on.
-func (f *Follower) onBlock(message []byte) (voted time.Time, err error) {
+func (f *Follower) onBlock(ctx context.Context, message []byte) (voted time.Time, err error) {
 	b, err := f.prove(message)
 	if err != nil {
 		return voted, err
@@ -293,6 +293,9 @@ func (f *Follower) onBlock(message []byte) (voted time.Time, err error) {
 	head := f.cfg.Head.Load()
 	if unit.Height(b.Height) != head.Height+1 {
 		return voted, lie(fmt.Errorf("block %d came after block %d", b.Height, head.Height))
+	}
+	if err := f.awaitAncestry(ctx, b); err != nil {
+		return voted, err
 	}
 	if root := head.State.Root(); !bytes.Equal(b.RootBefore, root[:]) {
 		err := fmt.Errorf("block %d follows the ledger %x, but this one is %v", b.Height, b.RootBefore, root)
@@ -482,6 +485,9 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	snapshot.Height = unit.Height(b.Height)
 	if snapshot.Height <= above {
 		return snapshot, errors.New("its ledger is not far enough ahead")
+	}
+	if err := f.checkAncestry(b); err != nil {
+		return snapshot, err
 	}
 	var root unit.Hash
 	copy(root[:], b.RootBefore) // which an empty block leaves as it is

@@ -45,7 +45,7 @@ func TestAnObserverGoesByTheNewestCutIfTheVotesArePostdated(t *testing.T) {
 					JumpAfter: 1 << 20,
 				})
 				b := Block{Commit: firstCommit(t, state.Root(), now.Add(c.block), now.Add(c.voted))}
-				if _, err := f.onBlock(b.Append(nil)); err != nil {
+				if _, err := f.onBlock(t.Context(), b.Append(nil)); err != nil {
 					t.Fatal(err)
 				}
 				if f.Behind() == c.current {

@@ -3,10 +3,14 @@ package follow
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // This file tells an observer of the changes of validators that it has not seen in blocks; see package seating.
@@ -15,6 +19,8 @@ const (
 	// askForSeatsEvery is the pace of questions while the observer is behind, or lacks a handover.
 	askForSeatsEvery = time.Second
 	seatsWait        = 10 * time.Second
+	// A block that retired keys could have signed waits for ancestryWait, and is looked at again every ancestryPoll.
+	ancestryWait, ancestryPoll = 2 * time.Second, 20 * time.Millisecond
 )
 
 func (s *Server) serveSeats(c *call) error {
@@ -53,4 +59,37 @@ func (f *Follower) SeekSeats(ctx context.Context) error {
 		_ = watch.Sleep(ctx, askForSeatsEvery) // the loop looks at ctx
 	}
 	return ctx.Err()
+}
+
+// checkAncestry refuses a block that retired keys have signed, or still may have.
+func (f *Follower) checkAncestry(b engine.Proven) error {
+	if f.cfg.Seats == nil {
+		return nil
+	}
+	err := f.cfg.Seats.CheckAncestry(unit.Height(b.Height), b.Hash)
+	if err == nil {
+		return nil
+	}
+	if err = fmt.Errorf("block %d: %w", b.Height, err); errors.Is(err, handover.ErrUntraced) {
+		return err
+	}
+	return lie(err)
+}
+
+// awaitAncestry is checkAncestry for the next block, which it gives the backfill time to trace unless a jump is due.
+func (f *Follower) awaitAncestry(ctx context.Context, b engine.Proven) error {
+	err := f.checkAncestry(b)
+	if errors.Is(err, handover.ErrUntraced) && f.seemsFarBehind(b.Voted) {
+		return errFarBehind
+	}
+	for waited := time.Duration(0); errors.Is(err, handover.ErrUntraced) && waited < ancestryWait; waited += ancestryPoll {
+		if watch.Sleep(ctx, ancestryPoll) != nil {
+			return context.Cause(ctx)
+		}
+		err = f.checkAncestry(b)
+	}
+	if errors.Is(err, handover.ErrUntraced) {
+		f.cfg.Logger.Warn("waiting for an upstream to prove an old block", "err", err)
+	}
+	return err
 }

@@ -2,7 +2,7 @@
 // engine's own files: the ledger, and what each block did, with its proofs.
 //
 // The ledger and the blocks' fills are saved together, and by default all are kept.
-// The receipts of withdrawals are always kept.
+// The receipts of withdrawals are always kept, and so are the headers that lead to them.
 // Outcomes and depth changes are far more bytes, arrive later, and are
 // kept for a limited time. They have a store of their own, so that they cannot
 // delay the ledger's writes.
@@ -113,6 +113,8 @@ type Archive struct {
 	sweeping sync.Mutex
 	gathered atomic.Uint64 // see Gathered
 	sealedAt unit.Height   // when Offload last sealed volumes
+	// withdrewAt is the newest saved height that may have a withdrawal. It belongs to whoever saves.
+	withdrewAt unit.Height
 
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save
@@ -165,6 +167,7 @@ func Open(dir string, options Options) (*Archive, error) {
 	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), a.readBlock)
 	a.books = newShelf(lastBook, unit.Height(recentBooks*pace), a.readBook)
 	a.fetched = newShelf(lastFetched, unit.Height(recentBooks*pace), a.readFetched)
+	a.withdrewAt = lastBlock // A jump may have passed over one.
 	a.uncheckedTo = max(lastBook, lastFetched)
 	a.writer.Go(a.writeBooks)
 	return a, nil
@@ -195,6 +198,7 @@ const (
 	stepSpace         = 'c' // + height
 	gapSpace          = 'g' // + first height: the last
 	receiptSpace      = 'r' // + height; never pruned
+	headerSpace       = 'h' // + height; never pruned
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -141,6 +142,9 @@ func (r *Record) encode() []byte {
 func (r *Record) put(b *batch) {
 	b.put(numbered(blockSpace, r.Height), r.encode())
 	r.putReceipt(b)
+	if r.Height%handover.Stride == 0 {
+		r.putHeader(b)
+	}
 	r.putTxs(b)
 	r.putStep(b)
 	if r.notes != nil {

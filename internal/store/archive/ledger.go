@@ -101,6 +101,7 @@ func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 		}
 		for _, record := range records {
 			record.put(b)
+			a.putHeaderAfterWithdrawal(b, record)
 			a.pruneBlocks(b, record.Height)
 		}
 	})

@@ -28,10 +28,11 @@ const (
 	Terms                  // the rest of a Book: the terms of those outcomes' orders, and the changes of depth
 	Endings                // see Ending
 	Records                // a record with its notes, for a block whose transactions nobody has
+	Headers                // see Ancestry
 )
 
 func (p Part) String() string {
-	return [...]string{"receipts", "blocks", "outcomes", "terms of orders", "finished orders", "records of blocks"}[p]
+	return [...]string{"receipts", "blocks", "outcomes", "terms of orders", "finished orders", "records of blocks", "headers"}[p]
 }
 
 // A TxsSource gives a block's transactions, wherever the node keeps them.

@@ -20,14 +20,11 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 	if record, index := a.unsavedWithdrawal(wanted); record != nil {
 		return record, index, nil
 	}
-	height, err := a.lookUp(numbered(withdrawalSpace, number))
+	height, err := a.WithdrawalHeight(number)
 	if err != nil {
 		return nil, 0, err
 	}
-	record, err := a.Block(unit.Height(height))
-	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, coldstore.ErrUnavailable) {
-		record, err = a.readReceipt(unit.Height(height))
-	}
+	record, err := a.blockOrReceipt(height)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -36,6 +33,23 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 		return nil, 0, fmt.Errorf("archive: withdrawal %d is not in block %d, where the index puts it", number, height)
 	}
 	return record, index, nil
+}
+
+func (a *Archive) blockOrReceipt(h unit.Height) (*Record, error) {
+	record, err := a.Block(h)
+	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, coldstore.ErrUnavailable) {
+		return a.readReceipt(h)
+	}
+	return record, err
+}
+
+// WithdrawalHeight is that of a withdrawal's block, which it does not read.
+func (a *Archive) WithdrawalHeight(number uint64) (unit.Height, error) {
+	if record, _ := a.unsavedWithdrawal(func(w block.Withdrawal) bool { return w.Number == number }); record != nil {
+		return record.Height, nil
+	}
+	height, err := a.lookUp(numbered(withdrawalSpace, number))
+	return unit.Height(height), err
 }
 
 // WithdrawalNumber is the number given to the withdrawal that an action asked for.

@@ -40,6 +40,9 @@ type Record struct {
 	mu     sync.Mutex
 	proof  proof
 	isKept bool // see Keep
+
+	tracing sync.Mutex // apart from mu, which is held while the file is written
+	lineage *handover.Lineage
 }
 
 // Open reads the file at path, which need not exist. A damaged one counts as none, since peers can replace it.

@@ -48,6 +48,12 @@ func (p *prover) prove(from *line, height unit.Height, proof *halyardv1.BlockPro
 		}
 		b, err = p.verifier.Block(proof)
 	}
+	if errors.Is(err, client.ErrOutlived) {
+		if failure := p.verifier.Trace(from.ctx, from.api, height); failure != nil {
+			return b, failure
+		}
+		b, err = p.verifier.Block(proof)
+	}
 	if errors.Is(err, client.ErrFork) {
 		// Both branches belong in the record, as the evidence.
 		fresh := client.NewVerifier(p.genesis)

@@ -75,6 +75,8 @@ const (
 	ExchangeGetChartersProcedure = "/halyard.v1.Exchange/GetCharters"
 	// ExchangeListHandoversProcedure is the fully-qualified name of the Exchange's ListHandovers RPC.
 	ExchangeListHandoversProcedure = "/halyard.v1.Exchange/ListHandovers"
+	// ExchangeGetAncestryProcedure is the fully-qualified name of the Exchange's GetAncestry RPC.
+	ExchangeGetAncestryProcedure = "/halyard.v1.Exchange/GetAncestry"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
 	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
@@ -149,6 +151,9 @@ type ExchangeClient interface {
 	// ListHandovers gives the proofs by which each set of validators has passed
 	// the chain on to the next. They are never pruned.
 	ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error)
+	// GetAncestry gives the headers that tie an old block to a later one, which
+	// is what proves it once its validators have retired; see docs/api/old-blocks.md.
+	GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -307,6 +312,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getAncestry: connect.NewClient[halyardv1.GetAncestryRequest, halyardv1.GetAncestryResponse](
+			httpClient,
+			baseURL+ExchangeGetAncestryProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetAncestry")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getWithdrawal: connect.NewClient[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse](
 			httpClient,
 			baseURL+ExchangeGetWithdrawalProcedure,
@@ -460,6 +472,7 @@ type exchangeClient struct {
 	getIndex         *connect.Client[halyardv1.GetIndexRequest, halyardv1.GetIndexResponse]
 	getCharters      *connect.Client[halyardv1.GetChartersRequest, halyardv1.GetChartersResponse]
 	listHandovers    *connect.Client[halyardv1.ListHandoversRequest, halyardv1.ListHandoversResponse]
+	getAncestry      *connect.Client[halyardv1.GetAncestryRequest, halyardv1.GetAncestryResponse]
 	getWithdrawal    *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
 	listLies         *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
 	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
@@ -555,6 +568,11 @@ func (c *exchangeClient) GetCharters(ctx context.Context, req *connect.Request[h
 // ListHandovers calls halyard.v1.Exchange.ListHandovers.
 func (c *exchangeClient) ListHandovers(ctx context.Context, req *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error) {
 	return c.listHandovers.CallUnary(ctx, req)
+}
+
+// GetAncestry calls halyard.v1.Exchange.GetAncestry.
+func (c *exchangeClient) GetAncestry(ctx context.Context, req *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error) {
+	return c.getAncestry.CallUnary(ctx, req)
 }
 
 // GetWithdrawal calls halyard.v1.Exchange.GetWithdrawal.
@@ -685,6 +703,9 @@ type ExchangeHandler interface {
 	// ListHandovers gives the proofs by which each set of validators has passed
 	// the chain on to the next. They are never pruned.
 	ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error)
+	// GetAncestry gives the headers that tie an old block to a later one, which
+	// is what proves it once its validators have retired; see docs/api/old-blocks.md.
+	GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -836,6 +857,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeListHandoversProcedure,
 		svc.ListHandovers,
 		connect.WithSchema(exchangeMethods.ByName("ListHandovers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetAncestryHandler := connect.NewUnaryHandler(
+		ExchangeGetAncestryProcedure,
+		svc.GetAncestry,
+		connect.WithSchema(exchangeMethods.ByName("GetAncestry")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1004,6 +1032,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetChartersHandler.ServeHTTP(w, r)
 		case ExchangeListHandoversProcedure:
 			exchangeListHandoversHandler.ServeHTTP(w, r)
+		case ExchangeGetAncestryProcedure:
+			exchangeGetAncestryHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
 		case ExchangeListLiesProcedure:
@@ -1111,6 +1141,10 @@ func (UnimplementedExchangeHandler) GetCharters(context.Context, *connect.Reques
 
 func (UnimplementedExchangeHandler) ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListHandovers is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetAncestry is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {

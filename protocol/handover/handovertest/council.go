@@ -37,12 +37,18 @@ func (c Council) Members() (members []handover.Member) {
 
 func (c Council) set() *handover.Set { return handover.New("", c.Members()).Newest() }
 
-// Sign gives the SignedHeader in which all of c commit a header, after naming themselves and the next council in it.
-func (c Council) Sign(header cmt.Header, next Council) []byte {
+// name has a header name c and the next council.
+func (c Council) name(header cmt.Header, next Council) cmt.Header {
 	set := c.set()
 	header.Version = cmtversion.Consensus{Block: version.BlockProtocol}
 	header.ValidatorsHash, header.NextValidatorsHash = set.Hash, next.set().Hash
 	header.ProposerAddress = set.Validators.Validators[0].Address
+	return header
+}
+
+// Sign gives the SignedHeader in which all of c commit a header, after naming themselves and the next council in it.
+func (c Council) Sign(header cmt.Header, next Council) []byte {
+	set, header := c.set(), c.name(header, next)
 	id := cmt.BlockID{Hash: header.Hash(), PartSetHeader: cmt.PartSetHeader{Total: 1, Hash: header.Hash()}}
 	commit := &cmt.Commit{Height: header.Height, BlockID: id, Signatures: make([]cmt.CommitSig, len(c))}
 	for _, key := range c {

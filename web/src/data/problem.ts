@@ -66,7 +66,7 @@ export function problemOf(error: unknown): Problem {
   }
   if (error.code === "unreachable") {
     const { cause } = error;
-    return cause instanceof HalyardError && cause.code === "bad_proof"
+    return cause instanceof HalyardError && ["bad_proof", "outlived"].includes(cause.code)
       ? problemOf(cause)
       : { code: error.code, text: explain(error.code) };
   }

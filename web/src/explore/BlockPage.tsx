@@ -33,10 +33,8 @@ export function BlockPage({ height }: { height: number }) {
           <Facts>
             <Fact label="Commit" tone="good">
               ✓ Verified by this browser: over two thirds of the validators signed it
+              {client.isOutlived(block.height) && ", and today’s validators signed a block that descends from it"}
             </Fact>
-            {client.isOutlived(block.height) && (
-              <Fact label="Signers">Many have retired since, and their keys could have forged this block</Fact>
-            )}
             <Fact label="Time">{dateTime(block.time)}</Fact>
             <Fact label="Proposer" hint="The validator's word">
               {seatsOf(genesis, charters.data ?? { all: [] })[claimed.data?.block?.proposer ?? -1]?.name}

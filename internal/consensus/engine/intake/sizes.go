@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 func (r Rules) checkSizes(encoded []byte) error {
 	seats := r.Validators.Size() + r.RetiredSeats
 	room := map[protowire.Number]int64{
-		headerField:     types.MaxHeaderBytes + int64(rota.MaxBytes(seats)), // The app's hash carries the rota.
+		headerField:     types.MaxHeaderBytes + int64(handover.LinksBytes+rota.MaxBytes(seats)), // The app's hash carries both.
 		dataField:       r.MaxBlockBytes,
 		evidenceField:   MaxEvidenceBytes,
 		lastCommitField: types.MaxCommitBytes(seats),

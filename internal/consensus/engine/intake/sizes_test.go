@@ -24,7 +24,7 @@ func TestAHeaderHasRoomForTheLargestRota(t *testing.T) {
 			LastBlockId:    cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: math.MaxUint32, Hash: hash}},
 			LastCommitHash: hash, DataHash: hash, ValidatorsHash: hash, NextValidatorsHash: hash, ConsensusHash: hash,
 			LastResultsHash: hash, EvidenceHash: hash, ProposerAddress: hash[:20],
-			AppHash: make([]byte, len(hash)+rota.MaxBytes(n)),
+			AppHash: make([]byte, len(hash)+handover.LinksBytes+rota.MaxBytes(n)),
 		}
 		encoded, err := (&cmtproto.Block{Header: header}).Marshal()
 		if err != nil {

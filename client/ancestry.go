@@ -1,0 +1,131 @@
+package client
+
+// This file ties the blocks that retired keys could have signed to one that they could not. docs/api/old-blocks.md has the rules.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// ErrOutlived is wrapped by the refusal of a block that retired keys could have signed, and that no node has tied to a
+// later one. The block may yet be true: see Verifier.Trace.
+var ErrOutlived = errors.New("outlived")
+
+// errLongTrace is wrapped by the error of a Trace that ran out of time while its node was keeping a good pace.
+var errLongTrace = errors.New("it needs more time")
+
+// IsOutlived reports whether so many of a height's validators have retired since, that their
+// keys could sign another block for it. Its commit is then not believed without a Trace.
+func (v *Verifier) IsOutlived(height unit.Height) bool { return v.history.IsOutlived(height) }
+
+// checkAncestry refuses a block of an outlived height, unless it is the one that was traced.
+func (v *Verifier) checkAncestry(height unit.Height, hash []byte) error {
+	if !v.IsOutlived(height) {
+		return nil
+	}
+	err := handover.ErrUntraced
+	if l := v.lineageOver(height); l != nil {
+		err = l.Check(height, hash)
+	}
+	switch {
+	case errors.Is(err, handover.ErrUntraced):
+		return untracedError{fmt.Errorf("%w: block %d: %v", ErrOutlived, height, err), height}
+	case err != nil:
+		return badProof("block %d is forged: %v", height, err)
+	}
+	return nil
+}
+
+// An untracedError is a block that needs a Trace.
+type untracedError struct {
+	error
+	height unit.Height
+}
+
+func (e untracedError) Unwrap() error { return e.error }
+
+// lineageOver is v's lineage, or nil if that begins below a height, or with a block that retired keys could have signed too.
+func (v *Verifier) lineageOver(height unit.Height) *handover.Lineage {
+	l := v.lineage.Load()
+	if l == nil || l.Anchor() < height || !v.history.Vouches(l) {
+		return nil
+	}
+	return l
+}
+
+// Trace learns the true hash of an outlived height, from a node that it need not trust. A Conn does so by itself.
+// If it fails, another call goes on from where it stopped, with any node.
+func (v *Verifier) Trace(ctx context.Context, node halyardv1connect.ExchangeClient, height unit.Height) error {
+	for progress := unit.Height(0); ; {
+		l, from := v.lineageOver(height), unit.Height(0)
+		if l != nil {
+			if from = l.Nearest(height); from == height {
+				return nil
+			}
+		}
+		request := &halyardv1.GetAncestryRequest{Height: uint64(height), FromHeight: uint64(from)}
+		response, err := node.GetAncestry(ctx, connect.NewRequest(request))
+		switch {
+		case connect.CodeOf(err) == connect.CodeDeadlineExceeded && progress >= handover.MaxAncestry:
+			return fmt.Errorf("%w: block %d is traced as far as block %d: %w", ErrOutlived, height, from, errLongTrace)
+		case err != nil:
+			// A refusal is not passed on as one: not_kept would be taken to mean that there is no such block or withdrawal.
+			return fmt.Errorf("%w: block %d: %v: %v", ErrOutlived, height, handover.ErrUntraced, refusalIn(err))
+		case len(response.Msg.Headers) == 0:
+			return badProof("no header came for the ancestry of block %d", height)
+		}
+		headers := response.Msg.Headers
+		if l == nil {
+			if err := v.anchor(ctx, node, headers[0], height); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := l.Extend(headers...); err != nil {
+			return badProof("the ancestry of block %d: %v", height, err)
+		}
+		reached := l.Nearest(height)
+		if reached >= from {
+			return badProof("the ancestry of block %d does not move on from block %d", height, from)
+		}
+		progress += min(from-reached, unit.Height(len(headers)))
+	}
+}
+
+// anchor gives v a lineage over a height, from a node's newest SignedHeader.
+func (v *Verifier) anchor(ctx context.Context, node halyardv1connect.ExchangeClient, signed []byte, height unit.Height) error {
+	header, err := handover.ParseHeader(v.chainID, signed)
+	if err != nil {
+		return badProof("signed header: %v", err)
+	}
+	newest, hash := unit.Height(header.Height), header.Hash()
+	if err = v.checkValidators(&header, hash); err != nil {
+		if failure := v.Fetch(ctx, node, newest); failure != nil {
+			return unexplained(err, failure)
+		}
+		err = v.checkValidators(&header, hash)
+	}
+	if err != nil {
+		return err
+	}
+	if err := v.Validators(newest).CheckCommit(v.chainID, signed, hash); err != nil {
+		return badProof("block %d: %v", newest, err)
+	}
+	if newest <= height || v.IsOutlived(newest) {
+		return fmt.Errorf("%w: block %d: %v: this node has no block of the present validators", ErrOutlived, height, handover.ErrUntraced)
+	}
+	v.learning.Lock()
+	defer v.learning.Unlock()
+	if v.lineageOver(height) == nil { // or else another Trace is using one
+		v.lineage.Store(handover.NewLineage(header))
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package backfill
+
+// This file fetches the headers that tie old blocks to later ones; see handover.Lineage. A node needs them to believe a
+// block that retired keys could have signed, and keeps those that lead to its receipts so that clients can believe them.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// tracedAhead is how many of the blocks that the node is about to apply are traced beforehand.
+	tracedAhead = 8 * handover.Stride
+	// tryPassEvery is how often a node that has needed no receiptPass looks whether it does now.
+	tryPassEvery = 2 * time.Second
+)
+
+// retirements is what a seating.Record knows of the blocks that retired keys could have signed.
+type retirements interface {
+	Reached() unit.Height
+	IsOutlived(unit.Height) bool
+	Lineage() *handover.Lineage
+}
+
+var errLacksAncestry = errors.New("its signers have retired, and the peer does not tie it to a later block")
+
+// askForHeaders extends a lineage by a peer's headers from one height towards another. It returns them if all are true.
+func (b *Backfill) askForHeaders(ctx context.Context, peer unit.Validator, l *handover.Lineage, from, to unit.Height) page {
+	began := time.Now()
+	headers, _ := b.fetch(ctx, peer, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})
+	b.restIfSlow(peer, began, time.Now())
+	if l.Extend(headers...) != nil {
+		return nil
+	}
+	return headers
+}
+
+// askNextForHeaders is askForHeaders of the peer whose turn it is. It reports false if there is nobody to ask now.
+func (b *Backfill) askNextForHeaders(ctx context.Context, l *handover.Lineage, from, to unit.Height) (headers page, asked bool) {
+	isAway := func(peer unit.Validator) bool { return !b.Control.Connected(int(peer)) }
+	if b.headersTurn, asked = b.ranking.NextInTurn(slices.DeleteFunc(b.sources(), isAway), b.headersTurn, time.Now()); asked {
+		headers = b.askForHeaders(ctx, b.headersTurn, l, from, to)
+	}
+	return headers, asked
+}
+
+// traceAhead takes a step towards the first of the next blocks that is outlived and untraced, for which the engine
+// or the follower will wait. It reports whether it asked anybody.
+func (b *Backfill) traceAhead(ctx context.Context) (asked bool) {
+	if b.retired == nil {
+		return false
+	}
+	head := b.Head.Load().Height
+	for height := head + 1; height < min(head+tracedAhead, b.retired.Reached()); height++ {
+		if l := b.retired.Lineage(); b.retired.IsOutlived(height) && l.Nearest(height) != height {
+			_, asked = b.askNextForHeaders(ctx, l, l.Nearest(height), height)
+			break
+		}
+	}
+	return asked
+}
+
+// An ancestryCheck refuses a record with a good commit if retired keys have forged it, or may have.
+// It returns handover.ErrUntraced if it has run out of time, which is nobody's fault.
+type ancestryCheck func(*archive.Record) error
+
+// tracedBy is the check for one page of a peer's, which must give the headers for its own records.
+func (b *Backfill) tracedBy(ctx context.Context, peer unit.Validator) ancestryCheck {
+	var spent time.Duration
+	return func(record *archive.Record) error {
+		if b.retired == nil || !b.retired.IsOutlived(record.Height) {
+			return nil
+		}
+		l := b.retired.Lineage()
+		for from := l.Nearest(record.Height); from != record.Height; from = l.Nearest(record.Height) {
+			if spent > slowPage || ctx.Err() != nil {
+				return handover.ErrUntraced
+			}
+			began := time.Now()
+			b.askForHeaders(ctx, peer, l, from, record.Height)
+			if l.Nearest(record.Height) >= from && ctx.Err() == nil {
+				return errLacksAncestry
+			}
+			spent += time.Since(began)
+		}
+		if l.Extend(record.Commit) != nil { // This also traces its parent, which comes next in a page of blocks.
+			return handover.ErrNoAncestor
+		}
+		return nil
+	}
+}
+
+// A receiptPass goes down through the withdrawals, and sees that the headers which lead to each are kept.
+// The archive does that for the blocks that the node applies, so one whole pass after each start is enough.
+type receiptPass struct {
+	lineage         *handover.Lineage // of the node's own head; nil between passes
+	top, next, last uint64            // numbers of withdrawals
+	from            unit.Height       // of the next header that is needed
+	inVain          int               // questions in a row
+	hasSkipped      bool
+	notBefore       time.Time
+	isOver          bool
+}
+
+// traceReceipts takes a step of the pass, and reports whether there was one to take.
+func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) {
+	p := &b.receiptPass
+	switch {
+	case p.isOver || time.Now().Before(p.notBefore):
+		return false, nil
+	case p.lineage == nil:
+		p.notBefore = time.Now().Add(tryPassEvery)
+		return false, b.beginReceiptPass()
+	case p.next < p.last && p.hasSkipped:
+		p.lineage = nil
+		return false, nil
+	case p.next < p.last:
+		*p = receiptPass{top: p.top, isOver: true}
+		return false, b.archive.SetSoughtTo(archive.Headers, p.top)
+	}
+
+	height, err := b.archive.WithdrawalHeight(p.next)
+	if err != nil || p.inVain > len(b.sources()) {
+		p.next, p.inVain, p.hasSkipped = p.next-1, 0, true
+		p.notBefore = time.Now().Add(b.askAgainAfter)
+		return false, nil // The archive reports its own damage.
+	}
+	if p.from <= height {
+		p.next--
+		return true, nil
+	}
+	headers, _ := b.archive.Ancestry(p.from, height) // What cannot be read is asked for.
+	if len(headers) == 0 || p.lineage.Extend(headers...) != nil {
+		if headers, stepped = b.askNextForHeaders(ctx, p.lineage, p.from, height); !stepped {
+			return false, nil
+		}
+		p.inVain++
+	}
+	reached, err := b.archive.KeepAncestry(p.from, height, headers)
+	if err == nil && reached < p.from {
+		p.from, p.inVain = reached, 0
+	}
+	return true, err
+}
+
+// beginReceiptPass does nothing while the archive has every block, and so every header.
+// Nor does it under protocol 1, when peers may run a release that knows no such question.
+func (b *Backfill) beginReceiptPass() error {
+	head := b.Head.Load()
+	if head.State.Withdrawals() == 0 {
+		return nil
+	}
+	if wholeFrom, err := b.archive.WholeFrom(false); err != nil || wholeFrom == 1 {
+		return err
+	}
+	record, err := b.archive.Block(head.Height)
+	if err != nil {
+		return nil // The node has just jumped to it.
+	}
+	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
+	if err != nil || !handover.HasLinks(&header) {
+		return nil
+	}
+	// The last that was done is done again. The way to all earlier ones joins its way, in which a jump may have left a hole.
+	done, err := b.archive.SoughtTo(archive.Headers)
+	top := head.State.Withdrawals()
+	b.receiptPass = receiptPass{lineage: handover.NewLineage(header), from: head.Height, top: top, next: top, last: max(done, 1)}
+	return err
+}
