@@ -199,6 +199,7 @@ type validator struct {
 	judge  func(*envelope.Envelope) refusal.Code
 	// keptFrom is the first height whose header it gives.
 	keptFrom uint64
+	isSlow   bool
 
 	ancestry       ancestry
 	beforeAncestry func() error
@@ -398,7 +399,7 @@ func (v *validator) GetWithdrawal(ctx context.Context, _ *connect.Request[pb.Get
 }
 
 func (v *validator) Submit(_ context.Context, r *connect.Request[pb.SubmitRequest]) (*connect.Response[pb.SubmitResponse], error) {
-	response := new(pb.SubmitResponse)
+	response := &pb.SubmitResponse{Slow: v.isSlow}
 	for _, raw := range r.Msg.Envelopes {
 		e, err := envelope.Decode(raw)
 		code := refusal.CodeOf(err)

@@ -74,6 +74,12 @@ var _ api.Leaver = served{}
 
 func (s served) IsLeaving() bool { return s.retiresWithin(leavingBlocks) }
 
+var _ api.Straggler = served{}
+
+func (s served) IsSlow() bool { return s.census.IsSlow(time.Now()) }
+
+func (s served) TrailsFor() time.Duration { return s.census.TrailsFor(time.Now()) }
+
 var _ gate.Keeper = served{}
 
 func (s served) Keep(e *envelope.Envelope) (bool, error) {

@@ -283,11 +283,12 @@ const (
 	Lured         // the lab led it to a liar that had no client to lie to
 	Refused       // its validator had no room for a request; only shipped clients move for that
 	NoOutcome     // its validator received a request that no block took; likewise
+	Slow          // its validator's receipt said that it was slow
 )
 
 func (c Cause) String() string {
 	return [...]string{
-		"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured", "refused", "no_outcome",
+		"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured", "refused", "no_outcome", "slow",
 	}[c]
 }
 
@@ -311,7 +312,7 @@ func (f *Failover) Append(b []byte) []byte {
 func (f *Failover) Read(r *wire.Reader) {
 	f.At, f.Account = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 	f.From, f.To = wire.Uint[unit.Validator](r), wire.Uint[unit.Validator](r)
-	f.Cause, f.Resent, f.Detail = wire.UpTo(r, NoOutcome), wire.Uint[uint32](r), string(r.Bytes(anyLength))
+	f.Cause, f.Resent, f.Detail = wire.UpTo(r, Slow), wire.Uint[uint32](r), string(r.Bytes(anyLength))
 }
 
 // Forgery is something that a validator told its clients and could not prove. They

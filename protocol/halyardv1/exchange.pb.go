@@ -221,7 +221,10 @@ type SubmitResponse struct {
 	// One for each envelope, in order.
 	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The ledger's height when they were judged.
-	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The validator has lately committed blocks later than the others, so another
+	// would serve you sooner. This is only advice, and the receipts stand.
+	Slow          bool `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +271,13 @@ func (x *SubmitResponse) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *SubmitResponse) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // Receipt says "received" or why not. An envelope is taken or refused whole.
@@ -8141,10 +8151,11 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\"-\n" +
 	"\rSubmitRequest\x12\x1c\n" +
-	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"Y\n" +
+	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"m\n" +
 	"\x0eSubmitResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.halyard.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"T\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04slow\x18\x03 \x01(\bR\x04slow\"T\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\bR\breceived\x12-\n" +
 	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"\x92\x02\n" +

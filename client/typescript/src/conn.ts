@@ -51,6 +51,8 @@ export class Conn {
   height = 0;
   /** Ends with its pool, if it has one. */
   life?: AbortSignal;
+  /** Whether its newest receipts said that it commits blocks later than the others. */
+  slow = false;
   readonly #verifier: Verifier;
 
   constructor(
@@ -192,13 +194,15 @@ export class Conn {
 
   /** Gives, for each envelope, its refusal, or undefined if the validator says that it has received it. */
   async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
-    return refusalsIn(await this.api.submit({ envelopes: envelopes.map((e) => e.bytes) }, { signal }), envelopes);
+    return this.refusalsIn(await this.api.submit({ envelopes: envelopes.map((e) => e.bytes) }, { signal }), envelopes);
   }
-}
 
-export function refusalsIn({ receipts }: SubmitResponse, envelopes: Envelope[]): (Refusal | undefined)[] {
-  if (receipts.length !== envelopes.length) throw badProof(`${receipts.length} receipts for ${envelopes.length} envelopes`);
-  return receipts.map((receipt) => (receipt.received ? undefined : new Refusal(receipt.refusal)));
+  /** Reads the validator's answer to those envelopes. */
+  refusalsIn({ receipts, slow }: SubmitResponse, envelopes: Envelope[]): (Refusal | undefined)[] {
+    if (receipts.length !== envelopes.length) throw badProof(`${receipts.length} receipts for ${envelopes.length} envelopes`);
+    this.slow = slow;
+    return receipts.map((receipt) => (receipt.received ? undefined : new Refusal(receipt.refusal)));
+  }
 }
 
 /** Why a call failed: the reason that it was cut short, or the refusal that it carries, or else error itself. */

@@ -29,11 +29,15 @@ export interface PoolOptions {
   handovers?: HandoverHistory;
 }
 
+/** How long a client that has left a slow validator takes no notice if that one says so again. */
+const SLOW_PAUSE_MS = 10_000;
+
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {
   #preferred: Conn;
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();
+  readonly #leftAsSlow = new Map<Conn, number>();
 
   constructor(
     readonly conns: Conn[],
@@ -58,6 +62,16 @@ export class Pool {
   /** Stops preferring a validator, if it still is preferred. */
   demote(conn: Conn): void {
     if (this.#preferred === conn) this.#preferred = this.after(conn);
+  }
+
+  /** Demotes the preferred validator if it says that it is slow, and reports whether it did. If all are, that soon stops. */
+  demoteIfSlow(conn: Conn): boolean {
+    if (!conn.slow || conn !== this.#preferred || this.conns.length === 1) return false;
+    const now = performance.now();
+    if (now - (this.#leftAsSlow.get(conn) ?? -Infinity) < SLOW_PAUSE_MS) return false;
+    this.#leftAsSlow.set(conn, now);
+    this.demote(conn);
+    return true;
   }
 
   /** The greatest height proved so far. */

@@ -219,6 +219,7 @@ export class Sender {
     if (pool.ended) return;
     for (const [i, parcel] of parcels.entries()) this.#outbox.answered(parcel, answers[i], pool.now());
 
+    if (pool.demoteIfSlow(conn) && this.#session?.conn === conn) this.#session.leave(new Error("it says that it is slow"));
     if (answers.some((answer) => answer !== undefined && !blamesRequest(answer))) pool.demote(conn);
     const reason = answers.find((answer) => answer !== undefined);
     const rounds = Math.floor((failures + 1) / pool.conns.length);

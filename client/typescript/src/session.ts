@@ -1,7 +1,7 @@
 // A client's one connection: it takes the account's envelopes, and gives back their receipts and its proved fills and outcomes.
 
 import type { Fill } from "./block.js";
-import { type Conn, refusalsIn } from "./conn.js";
+import type { Conn } from "./conn.js";
 import { badProof, Refusal } from "./errors.js";
 import type { SessionBlock, SubmitResponse } from "./gen/halyard/v1/exchange_pb.js";
 import type { Envelope } from "./signer.js";
@@ -79,9 +79,14 @@ export class Session {
       return await this.#submit(envelopes, signal);
     } catch (error) {
       // The envelopes go to another validator now, and their outcomes should not wait for this one.
-      if (signal.aborted) this.#life?.end(new Error("it did not answer a request"));
+      if (signal.aborted) this.leave(new Error("it did not answer a request"));
       throw error;
     }
+  }
+
+  /** Ends the session, so that its reader goes on at the next validator. */
+  leave(reason: Error): void {
+    this.#life?.end(reason);
   }
 
   async #submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
@@ -90,7 +95,7 @@ export class Session {
     const answer = new Verdict<SubmitResponse>();
     socket.send(envelopes.map((e) => e.bytes));
     this.#awaited.push(answer);
-    return refusalsIn(await unlessAborted(answer.promise, signal), envelopes);
+    return this.conn.refusalsIn(await unlessAborted(answer.promise, signal), envelopes);
   }
 
   #deliver(responses: SubmitResponse[]): void {

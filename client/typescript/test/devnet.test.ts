@@ -31,7 +31,7 @@ import {
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, tamperingSessions, through } from "./devnet.js";
 
-const keys = Array.from({ length: 32 }, () => Key.generate());
+const keys = Array.from({ length: 33 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -395,6 +395,22 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     });
     assert.equal((await client.do(await lowBid(client))).status, "resting");
     assert.match(reasons(client.failovers, liar), /left out/);
+  });
+
+  test("a validator that says it is slow is left, but only once if all are", async (t) => {
+    const saysSlow = (update: api.SessionUpdate) => update.receipts.forEach((response) => (response.slow = true));
+    const endpoints = net.endpoints.slice(0, 2);
+    const client = connect(t, {
+      endpoints,
+      patienceMs: 30_000,
+      openSocket: (url, signal) => tamperingSessions(url, saysSlow)(url, signal),
+    });
+    const moves = () => client.failovers.filter((f) => /slow/.test(String(f.reason))).length;
+    const began = performance.now();
+    for (let orders = 0; orders < 6 || moves() < 2; orders++)
+      assert.equal((await client.do(await lowBid(client))).status, "resting");
+    const pauses = Math.floor((performance.now() - began) / 10_000);
+    assert.ok(moves() <= endpoints.length * (pauses + 1), `${moves()} moves`);
   });
 
   test("a quiet session's blocks are proved together, and one that is changed is noticed", async (t) => {

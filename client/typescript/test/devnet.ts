@@ -55,6 +55,7 @@ export const tamperingSessions =
     if (new URL(url).host !== new URL(endpoint).host) return socket;
     async function* tampered() {
       for await (const update of socket.updates) {
+        for (const response of update.receipts) response.slow = false; // a liar would not send its victim away
         tamper(update);
         yield update;
       }

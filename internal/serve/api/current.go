@@ -99,3 +99,16 @@ func (x *exchange) isLeaving() bool {
 	leaver, mayLeave := x.node.(Leaver)
 	return mayLeave && leaver.IsLeaving()
 }
+
+// A Straggler is a Node that knows when it commits blocks later than the others.
+type Straggler interface {
+	// IsSlow reports whether it has lately. Its receipts then advise traders to move.
+	IsSlow() bool
+	// TrailsFor is how long it has been behind them while it was running, without a break.
+	TrailsFor() time.Duration
+}
+
+func (x *exchange) isSlow() bool {
+	straggler, canTell := x.node.(Straggler)
+	return canTell && straggler.IsSlow()
+}

@@ -66,7 +66,7 @@ func (p *patience) renew() {
 func (x *exchange) awaitCurrent(ctx context.Context) bool {
 	const poll = 20 * time.Millisecond
 	for x.gate.Closed() {
-		if !x.patience.lasts(time.Now()) {
+		if !x.patience.lasts(time.Now()) || x.hasLongTrailed() {
 			return false
 		}
 		if watch.Sleep(ctx, poll) != nil {
@@ -75,4 +75,11 @@ func (x *exchange) awaitCurrent(ctx context.Context) bool {
 	}
 	x.patience.renew()
 	return true
+}
+
+// hasLongTrailed reports whether the validator is known not to have been merely frozen. Once its traders have
+// left, no stream finds it behind, so patience alone would be renewed for each newcomer.
+func (x *exchange) hasLongTrailed() bool {
+	straggler, canTell := x.node.(Straggler)
+	return canTell && straggler.TrailsFor() > catchUpPatience
 }

@@ -305,6 +305,7 @@ type ruling struct {
 	submission
 	verdicts []error
 	height   unit.Height
+	isSlow   bool // the node was, then
 }
 
 func envelopesOf(submissions []submission) (all [][]byte) {
@@ -318,9 +319,10 @@ func envelopesOf(submissions []submission) (all [][]byte) {
 func (x *exchange) answer(ctx context.Context, submissions ...submission) []ruling {
 	verdicts, height := x.gate.Admit(ctx, envelopesOf(submissions))
 	rulings := make([]ruling, len(submissions))
+	isSlow := x.isSlow()
 	for i, s := range submissions {
 		n := len(s.envelopes)
-		rulings[i], verdicts = ruling{s, verdicts[:n], height}, verdicts[n:]
+		rulings[i], verdicts = ruling{s, verdicts[:n], height, isSlow}, verdicts[n:]
 	}
 	return rulings
 }
@@ -330,7 +332,7 @@ func (a ruling) response() *pb.SubmitResponse {
 	for i, verdict := range a.verdicts {
 		receipts[i] = receipt(verdict)
 	}
-	return &pb.SubmitResponse{Receipts: receipts, Height: uint64(a.height)}
+	return &pb.SubmitResponse{Receipts: receipts, Height: uint64(a.height), Slow: a.isSlow}
 }
 
 func receipt(verdict error) *pb.Receipt {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -271,4 +272,34 @@ func TestALeaverEndsAStreamAndTakesOnlyItsCancels(t *testing.T) {
 	_, err := stream.Receive()
 	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
 	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
+}
+
+type slowValidator struct{ Node }
+
+func (slowValidator) IsSlow() bool             { return true }
+func (slowValidator) TrailsFor() time.Duration { return time.Minute }
+
+func TestASlowValidatorSaysSoAndStillTakesOrders(t *testing.T) {
+	t.Parallel()
+	v := start(t, func(x *exchange, _ *http.Server) { x.node = slowValidator{x.node} })
+	request := &pb.SubmitRequest{Envelopes: [][]byte{v.sign("ben", order(unit.Buy, 1, 100_000)).Raw}}
+	same(t, call(t, v.client().Submit, request), &pb.SubmitResponse{Receipts: []*pb.Receipt{received}, Slow: true})
+	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
+}
+
+func TestAValidatorThatHasLongTrailedHoldsNoNewStream(t *testing.T) {
+	t.Parallel()
+	v := start(t, func(x *exchange, _ *http.Server) {
+		x.node = slowValidator{x.node}
+		later := time.Now().Add(time.Hour)
+		x.patience.until, x.patience.lastBehind = later, later
+	})
+	v.Behind.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	stream := v.client().SubmitStream(ctx)
+	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
+	_, err := stream.Receive()
+	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+	equal(t, "cancels in the lane", len(v.TakeLane()), 1)
 }

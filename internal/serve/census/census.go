@@ -1,8 +1,8 @@
 // Package census tells operators and traders how every validator is doing.
 //
 // Each validator sends all the others a bulletin about itself once a second. A
-// bulletin may be a lie, so it is only ever shown: nothing that a validator
-// signs, or waits for, depends on one.
+// bulletin may be a lie, so it is only ever shown, or made into advice for traders:
+// nothing that a validator signs depends on one.
 package census
 
 import (
@@ -52,10 +52,13 @@ type Blocks interface {
 type Census struct {
 	cfg      Config
 	outcomes atomic.Uint64
+	trailed  atomic.Pointer[spell] // the newest, or nil
 
 	mu      sync.Mutex
 	reports []report // by validator
 	samples []sample // the last rateWindow+1
+
+	firstHeard time.Time // of any bulletin, this validator's own included
 }
 
 type report struct {
@@ -116,8 +119,9 @@ func (c *Census) hear(from unit.Validator, b Bulletin, now time.Time) {
 	ours := c.cfg.Blocks.Height()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.makeRoom()
+	seats := c.makeRoom()
 	c.reports[from] = report{b, now, ours}
+	c.noteIfTrailing(seats, now)
 }
 
 // makeRoom gives each known seat a place among the reports, and returns the seats. It needs the lock.

@@ -256,6 +256,8 @@ func causeOf(reason error) record.Cause {
 		return record.NoBlocks
 	case errors.Is(reason, client.ErrNoOutcome):
 		return record.NoOutcome
+	case errors.Is(reason, client.ErrSlow):
+		return record.Slow
 	case code == refusal.NotKept:
 		return record.HeightNotKept
 	case code == refusal.CatchingUp:

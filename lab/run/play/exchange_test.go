@@ -133,9 +133,9 @@ type toyValidator struct {
 	chain  *toyChain
 	server *httptest.Server
 
-	dropsOrders, silent, forges, bookless atomic.Bool
-	overloadedFor                         atomic.Int64 // so many more envelopes
-	outcomesKeptFrom                      atomic.Uint64
+	dropsOrders, silent, forges, bookless, slow atomic.Bool
+	overloadedFor                               atomic.Int64 // so many more envelopes
+	outcomesKeptFrom                            atomic.Uint64
 }
 
 func newToyValidator(t *testing.T, chain *toyChain) *toyValidator {
@@ -160,7 +160,7 @@ func (v *toyValidator) SubmitStream(_ context.Context, s *connect.BidiStream[hal
 		if err != nil {
 			return err
 		}
-		answer := new(halyardv1.SubmitResponse)
+		answer := &halyardv1.SubmitResponse{Slow: v.slow.Load()}
 		for _, raw := range submission.Envelopes {
 			answer.Receipts = append(answer.Receipts, v.receive(raw))
 		}

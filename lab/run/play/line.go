@@ -155,7 +155,7 @@ func (p *Player) receive(l *line, stream *submitStream, inFlight chan []*request
 		if err != nil {
 			return fmt.Errorf("receipts: %w", err)
 		}
-		if err := p.takeReceipts(l, inFlight, answer.Receipts); err != nil {
+		if err := p.takeReceipts(l, inFlight, answer); err != nil {
 			p.Record.Add(&record.Forgery{At: now(), Validator: l.validator, Detail: err.Error()})
 			return err
 		}
@@ -184,7 +184,8 @@ func (p *Player) dequeue(l *line) (batch []*request) {
 }
 
 // takeReceipts matches an answer to the oldest submission in flight.
-func (p *Player) takeReceipts(l *line, inFlight chan []*request, receipts []*halyardv1.Receipt) error {
+func (p *Player) takeReceipts(l *line, inFlight chan []*request, answer *halyardv1.SubmitResponse) error {
+	receipts := answer.Receipts
 	var batch []*request
 	if len(inFlight) > 0 {
 		batch = <-inFlight
@@ -209,6 +210,9 @@ func (p *Player) takeReceipts(l *line, inFlight chan []*request, receipts []*hal
 		})
 	}
 	p.Record.Add(entry)
+	if answer.Slow {
+		p.locked(func() { p.leaveSlow(l, batch, entry.Items) })
+	}
 	return nil
 }
 

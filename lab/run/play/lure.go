@@ -27,6 +27,7 @@ func (p *Player) ExpectLiars(zero time.Time, order []int) {
 	for _, f := range p.Workload.Faults {
 		if f.From < f.To && slices.ContainsFunc(f.Behaviours, workload.Behaviour.NeedsClients) {
 			p.lures = append(p.lures, lure{from: zero.Add(f.At), until: zero.Add(f.End()), liars: f.Slice(order)})
+			p.liars = append(p.liars, f.Slice(order)...)
 		}
 	}
 }

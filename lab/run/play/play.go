@@ -109,6 +109,7 @@ type Player struct {
 	replays  reservoir
 	progress Progress
 	lures    []lure
+	liars    []int // those of all the lures, past and to come
 }
 
 // An account is one of the workload's accounts, with its client's state.
@@ -129,6 +130,8 @@ type account struct {
 	takers []waitingTaker
 	places [feeds]place
 	visit  *visit // nil unless it is a visitor, and connected
+
+	leftAsSlow map[unit.Validator]time.Time
 }
 
 // New connects every account to its validators.

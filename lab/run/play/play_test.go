@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/run/network"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -230,6 +231,37 @@ func TestClientsLeaveASilentValidator(t *testing.T) {
 	r := newRig(t, hastyClients)
 	r.play(func() { r.validators[0].silent.Store(true) })
 	r.checkLeft(0, record.NoBlocks)
+	r.checkFills()
+}
+
+func TestClientsLeaveASlowValidatorAndResendWhatItRefused(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() {
+		r.validators[0].slow.Store(true)
+		r.validators[0].overloadedFor.Store(1 << 30)
+	})
+	r.checkLeft(0, record.Slow)
+	r.checkSent()
+	r.checkFills()
+}
+
+func TestClientsComeToRestIfAllValidatorsAreSlow(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() {
+		for _, v := range r.validators {
+			v.slow.Store(true)
+		}
+	})
+	r.checkLeft(0, record.Slow)
+	left := map[[2]int]unit.Time{}
+	for _, move := range entries[*record.Failover](r) {
+		key := [2]int{int(move.Account), int(move.From)}
+		if last, again := left[key]; again && (move.At-last).Duration() < client.SlowPause {
+			t.Fatalf("account %d left validator %d twice in %v", move.Account, move.From, (move.At - last).Duration())
+		}
+		left[key] = move.At
+	}
+	r.checkSent()
 	r.checkFills()
 }
 
