@@ -89,18 +89,28 @@ func New(cfg Config) *Census {
 
 // Run sends this validator's own bulletins until ctx ends.
 func (c *Census) Run(ctx context.Context, own func() Bulletin) error {
-	for ticks := time.Tick(tellEvery); ; {
+	for {
 		b, now := own(), time.Now()
 		b.Clock = unit.TimeOf(now)
 		c.hear(c.cfg.Self, b, now)
 		c.sample(now)
 		c.cfg.Control.Broadcast(mesh.KindBulletin, b.Append(nil))
 		select {
-		case <-ticks:
+		case <-time.After(c.untilTurn(time.Now())):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// untilTurn is the wait for this validator's next bulletin. Each has its own part of the second,
+// so that a peer hears from somebody all the time, and soon learns that it trails.
+func (c *Census) untilTurn(now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offset := tellEvery * time.Duration(c.cfg.Self) / time.Duration(len(c.reports))
+	shifted := now.Add(-offset)
+	return tellEvery - shifted.Sub(shifted.Truncate(tellEvery))
 }
 
 // Followed counts what a block did to this validator's book.

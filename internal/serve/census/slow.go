@@ -13,9 +13,9 @@ import (
 const (
 	// A peer is ahead once it has leadBlocks more than this validator. It has one more whenever it commits first.
 	leadBlocks = 2
-	// The bulletins that show it must be spread over leastSpread. Validators that start together send theirs together,
-	// and one stall at that moment is no reason to move.
-	leastSpread = tellEvery / 4
+	// The bulletins that show it must be spread over leastSpread. Those that come during
+	// a stall are all read at its end, and one stall is no reason to move.
+	leastSpread = tellEvery / 5
 	// A validator is slow for slowFor after it last trailed, since a host that has trailed is likely to do so again.
 	slowFor = 10 * time.Second
 	// A spell ends when the validator has not been found to trail for spellGap. It has caught up, or has been frozen.

@@ -89,3 +89,15 @@ func TestAValidatorThatHasCaughtUpAfterItsStartIsNotSlow(t *testing.T) {
 		t.Error("it was not slow for just as long as it was catching up")
 	}
 }
+
+func TestValidatorsTakeTurnsAtBulletins(t *testing.T) {
+	census, now := amongSeven(), time.Now()
+	for self := range 7 {
+		census.cfg.Self = unit.Validator(self)
+		wait := census.untilTurn(now)
+		intoSecond := time.Duration(now.Add(wait).Nanosecond())
+		if wait <= 0 || wait > tellEvery || intoSecond != tellEvery*time.Duration(self)/7 {
+			t.Errorf("validator %d waits %v, until %v into a second", self, wait, intoSecond)
+		}
+	}
+}
