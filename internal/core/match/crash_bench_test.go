@@ -28,6 +28,7 @@ func BenchmarkBigCrash(b *testing.B) {
 	const blocks = (to - from) / span
 	spent := map[string]time.Duration{}
 	var worst, cpu time.Duration
+	var forcing []time.Duration // of the blocks that used all their room for liquidations, or made more forced fills still
 	for range blocks {
 		in := f.second()
 		in.Shadowed = true
@@ -59,14 +60,23 @@ func BenchmarkBigCrash(b *testing.B) {
 		phase("7-commit", f.matcher.Commit)
 		f.state, worst, cpu = result.State, max(worst, time.Since(began)), cpu+cpuTime()-cpuBefore
 		spent["all"] += time.Since(began)
+		took, fills := time.Since(began), map[block.FillKind]int{}
+		for i := range result.Fills {
+			fills[result.Fills[i].Kind]++
+		}
+		if len(result.Fills)-fills[block.Trade] >= block.MaxLiquidations {
+			forcing = append(forcing, took)
+		}
 		if testing.Verbose() {
-			fills := map[block.FillKind]int{}
-			for i := range result.Fills {
-				fills[result.Fills[i].Kind]++
-			}
-			fmt.Println(line, fills)
+			fmt.Println(line, fills, result.Header.Hash())
 		}
 	}
+	var meanForcing time.Duration
+	for _, took := range forcing {
+		meanForcing += took / time.Duration(len(forcing))
+	}
+	b.ReportMetric(milliseconds(meanForcing), "ms-forcing")
+	b.ReportMetric(float64(len(forcing)), "blocks-forcing")
 	for name, d := range spent {
 		b.ReportMetric(milliseconds(d/blocks), "ms-"+name)
 	}
