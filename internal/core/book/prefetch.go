@@ -163,7 +163,7 @@ func (a *Account) PrefetchStaging(market unit.Market) {
 }
 
 func (a *Account) prefetchTotal(market unit.Market) {
-	if i, found := a.totals.find(market); found {
+	if i, found := a.totals.used.Find(market); found {
 		prefetch.Line(&a.totals.sides[i])
 	}
 }
@@ -215,7 +215,7 @@ func (s *section) prefetchRooms(rooms []ref, length uint16) {
 func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) {
 	prefetch.Add(plan, b.slotOf(a))
 	prefetch.Add(plan, a)
-	if i, found := a.totals.find(market); found {
+	if i, found := a.totals.used.Find(market); found {
 		prefetch.Add(plan, &a.totals.sides[i])
 	}
 }

@@ -67,7 +67,7 @@ func (s *shelves) delete(rank unit.Ticks) {
 }
 
 // first returns the lowest rank, if there is one.
-func (s *shelves) first() (unit.Ticks, bool) { return s.lowest, len(s.byKey) > 0 }
+func (s *shelves) first() (unit.Ticks, bool) { return s.lowest, s.tree.Len() > 0 }
 
 func (s *shelves) all() iter.Seq2[unit.Ticks, ref] {
 	return func(yield func(unit.Ticks, ref) bool) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/marketset"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -20,6 +21,7 @@ const MaxKeys = genesis.MaxKeys
 type Account struct {
 	plainFields
 	positions   []margin.Position // by market
+	allHeld     *marketset.Set    // their markets, if they are many and held does not cover them; it never changes
 	keys        []Key             // in the order granted
 	subaccounts *subaccountNames
 	volume      *volume // also that of its subaccounts
@@ -69,16 +71,30 @@ func (a *Account) setPositions(positions []margin.Position) {
 			a.held |= 1 << m
 		}
 	}
+	a.allHeld = nil
+	if len(positions) <= maxPackedPositions {
+		return
+	}
+	// Only a hostile record names a market that cannot exist.
+	if last := positions[len(positions)-1].Market; last >= heldBits && last < genesis.MaxMarkets {
+		a.allHeld = new(marketset.Set)
+		for i := range positions {
+			a.allHeld.Add(positions[i].Market)
+		}
+	}
 }
 
 // find returns where a market's position is or belongs. Every order asks, and each probe
-// of a search would wait for memory, so for the first markets it counts bits instead.
+// of a search would wait for memory, so it counts bits unless there are few to search.
 func (a *Account) find(m unit.Market) (int, bool) {
 	if m < heldBits {
 		bit := uint64(1) << m
 		return bits.OnesCount64(a.held & (bit - 1)), a.held&bit != 0
 	}
-	low, high := 0, len(a.positions)
+	if a.allHeld != nil {
+		return a.allHeld.Find(m)
+	}
+	low, high := bits.OnesCount64(a.held), len(a.positions)
 	for low < high { // slices.BinarySearchFunc would copy each position that it probes
 		mid := (low + high) / 2
 		switch cmp.Compare(a.positions[mid].Market, m) {
@@ -108,9 +124,13 @@ func (a *Account) setPosition(p margin.Position) {
 		a.setPositions(slices.Delete(a.positions, i, i+1))
 	case found:
 		a.positions[i] = p
-	case !blank:
-		a.positions = slices.Insert(a.positions, i, p)
+	case blank:
+	case a.allHeld == nil:
+		a.setPositions(slices.Insert(a.positions, i, p))
+	default: // which spares reading hundreds of positions
+		a.positions, a.allHeld = slices.Insert(a.positions, i, p), new(*a.allHeld)
 		a.held |= 1 << p.Market // which is no bit beyond heldBits
+		a.allHeld.Add(p.Market)
 	}
 }
 
@@ -119,7 +139,8 @@ func (a *Account) cloneWithRoom(room int) *Account {
 	c := *a
 	c.keys = slices.Clone(a.keys)
 	if room > 0 {
-		c.positions = slices.Grow(slices.Clip(a.positions), room)
+		// slices.Grow would double a maker's hundreds of positions.
+		c.positions = append(make([]margin.Position, 0, len(a.positions)+len(a.positions)/8+room), a.positions...)
 	} else {
 		c.positions = slices.Clone(a.positions)
 	}
@@ -193,7 +214,7 @@ func readAccount(r *wire.Reader) *Account {
 	a.ownSince = wire.Uint[unit.ID](r)
 	a.subaccounts = readSubaccountNames(r)
 	a.spent = wire.Int[unit.Time](r)
-	a.setPositions(wire.List[margin.Position](r, genesis.MaxMarkets))
+	positions := wire.List[margin.Position](r, genesis.MaxMarkets)
 	a.keys = wire.List[Key](r, MaxKeys)
 	if len(r.Rest()) > 0 {
 		a.calledFor = wire.Int[unit.Time](r)
@@ -201,11 +222,13 @@ func readAccount(r *wire.Reader) *Account {
 	if len(r.Rest()) > 0 {
 		a.volume = readVolume(r)
 	}
-	for i, p := range a.positions {
-		if i > 0 && p.Market <= a.positions[i-1].Market {
+	for i, p := range positions {
+		if i > 0 && p.Market <= positions[i-1].Market {
 			r.Fail("market %d is out of order", p.Market)
+			return a
 		}
 	}
+	a.setPositions(positions)
 	return a
 }
 

@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -49,9 +48,11 @@ func (d *Draft) closeBankrupt() {
 	var deficit wide.Int
 	due := d.takeHandovers()
 	d.fills, d.body.Matches = slices.Grow(d.fills, len(due)), slices.Grow(d.body.Matches, len(due))
-	d.takeUpParties(due)
-	for _, h := range due {
-		d.handOver(h)
+	parties := d.takeUp(partiesTo(due))
+	for i, h := range due {
+		prefetchTraders(parties[2*i:], itself)
+		prefetchTraders(parties[2*i+1:], itself)
+		d.handOver(h, parties[2*i], parties[2*i+1])
 		deficit = deficit.Add(h.insured).Add(h.haircut)
 	}
 	d.unsettled = d.waiting.Len() > 0
@@ -114,38 +115,25 @@ func (d *Draft) onlyOverdueMayBeBankrupt() bool {
 	return true
 }
 
-// takeUpParties makes the Traders of many handovers side by side. It changes nothing but speed.
-func (d *Draft) takeUpParties(due []*handover) {
-	const worthwhile = 1024
-	if len(due) < worthwhile {
-		return
-	}
-	var parties [shard.Count][]unit.Address
+// partiesTo lists the taker and then the maker of each handover.
+func partiesTo(due []*handover) []unit.Address {
+	parties := make([]unit.Address, 0, 2*len(due))
 	for _, h := range due {
-		for _, address := range [...]unit.Address{h.taker, h.maker} {
-			parties[shard.Of(address)] = append(parties[shard.Of(address)], address)
-		}
+		parties = append(parties, h.taker, h.maker)
 	}
-	scanCrew.Each(shard.Count, func(i int) {
-		for some := range slices.Chunk(slices.Compact(parties[i]), ahead) {
-			d.PrefetchAccounts(some)
-			for _, address := range some {
-				d.Trader(address)
-			}
-		}
-	})
+	return parties
 }
 
-// handOver makes one planned fill.
-func (d *Draft) handOver(h *handover) {
+// handOver makes one planned fill, between its taker and its maker.
+func (d *Draft) handOver(h *handover, from, to *Trader) {
 	m := &d.markets[h.market]
 	m.paidIn = m.paidIn.Sub(h.insured)
 	m.insuranceUsed += h.insured.Micros()
 	d.insurance = d.insurance.Sub(h.insured)
 	share := h.insured.Add(h.haircut)
 
-	taker := d.Trader(h.taker).stake(h.market)
-	maker := d.Trader(h.maker).stake(h.market)
+	taker := from.stake(h.market)
+	maker := to.stake(h.market)
 	side := taker.position.ClosingSide()
 	takerFee := d.closeAndCharge(&taker, h.lots, share.Neg())
 	makerFee := d.closeAndCharge(&maker, h.lots, h.haircut)

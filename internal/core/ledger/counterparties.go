@@ -24,7 +24,32 @@ type counterparties struct {
 type queues [][2]*queue
 
 // A queue is the holders of the positions that can take another.
-type queue = ranking[holder]
+type queue struct {
+	front  []holder // the first in rank, in order
+	rest   ranking[holder]
+	takers int // the positions that may be closed against it
+
+	unranked []holder // from gather, for rank
+}
+
+func newQueue() *queue { return &queue{rest: ranking[holder]{compare: highestScoreFirst}} }
+
+// rank gives the unranked holders their places. The front must be empty.
+func (q *queue) rank() {
+	q.rest.items = slices.Grow(q.rest.items, len(q.unranked))
+	for _, h := range q.unranked {
+		q.rest.add(h)
+	}
+	q.unranked = nil
+}
+
+// advance moves up to so many holders to the front.
+func (q *queue) advance(holders int) {
+	for range min(holders, len(q.rest.items)) {
+		q.front = append(q.front, *q.rest.first())
+		q.rest.dropFirst()
+	}
+}
 
 type holder struct {
 	address    unit.Address
@@ -42,20 +67,33 @@ func highestScoreFirst(a, b *holder) int {
 // rankCounterparties scores the positions that those pools could be closed against, and no others.
 func (d *Draft) rankCounterparties(due []pool) *counterparties {
 	c := &counterparties{d, make(queues, len(d.markets))}
-	for _, p := range due {
+	for i, p := range due {
+		prefetchTraders(due[i:], pool.owner)
 		c.queues.openFor(&d.head, p.poolID, p.trader.account)
 	}
-	made := d.parentsQueues.including(c.queues, d)
-	for m, side := range c.queues.places {
-		c.queues[m][side].items = slices.Clone(made[m][side].items)
+	var changed []iter.Seq2[unit.Address, *Account]
+	for some := range slices.Chunk(d.edited, itemsPerHelper) {
+		changed = append(changed, accountsOf(some))
 	}
 	for _, t := range d.edited {
 		t.isRescored = true
 	}
-	for _, s := range c.queues.score(&d.head, d.editedAccounts) {
-		s.isRescored = true
-		s.queue.add(s.holder)
+	c.queues.gather(&d.head, changed, true)
+
+	made := d.parentsQueues.including(c.queues, d)
+	c.queues.sideBySide(func(q *queue, m unit.Market, side int) {
+		parents := made[m][side].rest.items
+		q.rest.items = append(make([]holder, 0, len(parents)+len(q.unranked)), parents...)
+		q.rank()
+		q.advance(q.takers)
+	})
+	var likely []unit.Address
+	for m, side := range c.queues.places {
+		for _, h := range c.queues[m][side].front {
+			likely = grow.Append(likely, h.address)
+		}
 	}
+	d.takeUp(likely)
 	return c
 }
 
@@ -77,19 +115,17 @@ func (s *sharedQueues) including(wanted queues, d *Draft) queues {
 	var held traits
 	for m, side := range wanted.places {
 		if s.made[m][side] == nil {
-			s.made[m][side] = &queue{compare: highestScoreFirst}
+			s.made[m][side] = newQueue()
 			missing[m][side] = s.made[m][side]
 			held |= holds(m)
 		}
 	}
-	parts := d.parent.directory.parts()
-	scored := make([][]scoredPosition, len(parts))
-	scanCrew.Each(len(parts), func(i int) { scored[i] = missing.score(&d.head, parts[i].scan(held)) })
-	for _, part := range scored {
-		for _, position := range part {
-			position.queue.add(position.holder)
-		}
+	var parts []iter.Seq2[unit.Address, *Account]
+	for _, part := range d.parent.directory.parts() {
+		parts = append(parts, part.scan(held))
 	}
+	missing.gather(&d.head, parts, false)
+	missing.sideBySide(func(q *queue, _ unit.Market, _ int) { q.rank() })
 	return s.made
 }
 
@@ -117,8 +153,36 @@ func (d *Draft) rankAhead() {
 func (qs queues) openFor(h *head, id poolID, a *Account) {
 	for i := range a.positions {
 		position := &a.positions[i]
-		if q := &qs[position.Market][position.ClosingSide()]; *q == nil && h.mayClose(id, position) {
-			*q = &queue{compare: highestScoreFirst}
+		if !h.mayClose(id, position) {
+			continue
+		}
+		q := &qs[position.Market][position.ClosingSide()]
+		if *q == nil {
+			*q = newQueue()
+		}
+		(*q).takers++
+	}
+}
+
+// sideBySide does work on each queue that is not nil.
+func (qs queues) sideBySide(work func(q *queue, m unit.Market, side int)) {
+	scanCrew.Each(len(qs), func(m int) {
+		for side, q := range qs[m] {
+			if q != nil {
+				work(q, unit.Market(m), side)
+			}
+		}
+	})
+}
+
+// gather scores some parts of the accounts side by side, and leaves their positions unranked in the queues.
+func (qs queues) gather(h *head, parts []iter.Seq2[unit.Address, *Account], areChanged bool) {
+	scored := make([][]scoredPosition, len(parts))
+	scanCrew.Each(len(parts), func(i int) { scored[i] = qs.score(h, parts[i]) })
+	for _, part := range scored {
+		for _, position := range part {
+			position.isRescored = areChanged
+			position.queue.unranked = grow.Append(position.queue.unranked, position.holder)
 		}
 	}
 }
@@ -198,10 +262,13 @@ func score(p *margin.Position, m *margin.Mark, equity, notional wide.Int) wide.I
 func (c *counterparties) next(m unit.Market, side unit.Side, wanted unit.Lots) (*Trader, unit.Lots) {
 	q := c.queues[m][side]
 	for {
-		t := c.draft.Trader(q.first().address)
-		if size := t.Position(m); size != 0 && q.first().isRescored == t.isRescored {
+		if len(q.front) == 0 {
+			q.advance(1)
+		}
+		t := c.draft.Trader(q.front[0].address)
+		if size := t.Position(m); size != 0 && q.front[0].isRescored == t.isRescored {
 			return t, min(wanted, max(size, -size))
 		}
-		q.dropFirst()
+		q.front = q.front[1:]
 	}
 }

@@ -23,7 +23,13 @@ func (d *Draft) deleverage(due []pool, end int) {
 		return
 	}
 	others := d.rankCounterparties(due)
-	for _, p := range due {
+	expected := max(min(2*len(due), end-len(d.fills)), 0) // Most fills close one of their two positions.
+	d.fills, d.body.Matches = slices.Grow(d.fills, expected), slices.Grow(d.body.Matches, expected)
+	for i, p := range due {
+		if len(d.fills) >= end {
+			return
+		}
+		prefetchTraders(due[i:], pool.owner)
 		if !p.health().Due() {
 			continue // it has been the counterparty to a worse pool
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -95,14 +96,21 @@ func (d directory) entry(address unit.Address) (*accountPage, *pageEntry) {
 func (d directory) scan(wanted traits) iter.Seq2[unit.Address, *Account] {
 	return func(yield func(unit.Address, *Account) bool) {
 		room := new(Account)
-		d.top.eachPage(wanted, func(p *accountPage) bool {
+		last := new(accountPage) // It is read while the next is on its way from memory.
+		yieldLast := func(next *accountPage) bool {
+			next.prefetch()
+			p := last
+			last = next
 			for i := range p.entries {
 				if e := &p.entries[i]; e.traits&wanted != 0 && !yield(e.address, p.account(e, room)) {
 					return false
 				}
 			}
 			return true
-		})
+		}
+		if d.top.eachPage(wanted, yieldLast) {
+			yieldLast(new(accountPage))
+		}
 	}
 }
 
@@ -136,6 +144,8 @@ func (n *directoryNode) eachPage(wanted traits, visit func(*accountPage) bool) b
 	case n.isPage():
 		return visit(&n.accountPage)
 	}
+	prefetch.Of(n.child[0])
+	prefetch.Of(n.child[1])
 	return n.child[0].eachPage(wanted, visit) && n.child[1].eachPage(wanted, visit)
 }
 
@@ -188,7 +198,13 @@ func (k *packer) edit(n *directoryNode, depth int, edits []addressedAccount) *di
 	if depth < parallelDepth && min(half, len(edits)-half) >= editsPerWorker {
 		return k.join(k.editSideBySide(child, depth+1, edits[:half], edits[half:]), depth)
 	}
-	child[0], child[1] = k.edit(child[0], depth+1, edits[:half]), k.edit(child[1], depth+1, edits[half:])
+	for side, own := range [...][]addressedAccount{edits[:half], edits[half:]} {
+		prefetch.Of(child[1-side]) // for join
+		if len(edits) > ahead && len(own) <= ahead {
+			prefetchPages(child[side], depth+1, own)
+		}
+		child[side] = k.edit(child[side], depth+1, own)
+	}
 	return k.join(child, depth)
 }
 
@@ -320,11 +336,14 @@ func (d *Draft) editedTrader(address unit.Address) *Trader {
 	return nil
 }
 
-// editedAccounts yields those that this block has changed, as they now are.
-func (d *Draft) editedAccounts(yield func(unit.Address, *Account) bool) {
-	for _, t := range d.edited {
-		if !yield(t.address, t.account) {
-			return
+// accountsOf yields those of some Traders, as they now are.
+func accountsOf(traders []*Trader) iter.Seq2[unit.Address, *Account] {
+	return func(yield func(unit.Address, *Account) bool) {
+		for i, t := range traders {
+			prefetchTraders(traders[i:], itself)
+			if !yield(t.address, t.account) {
+				return
+			}
 		}
 	}
 }

@@ -51,6 +51,7 @@ type Draft struct {
 	parentsQueues *sharedQueues
 	ownPlan       *sharedPlan    // of the settlement that this block begins, if it does
 	unopened      func() *Draft  // the block as it began, for Trial to copy
+	due           []pool         // nil until endTrading
 	emptied       []*Trader      // by a payment, or see listEmptied; Seal closes those that stay so
 	lostKeys      []unit.Address // see TakeLostKeys
 	records       []filledOrder  // of body.Orders; see storeRecords
@@ -229,8 +230,8 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
 		next.switches = d.switches.Freeze()
 	})
-	next.directory = d.parent.directory.with(edits)
-	next.watchlist = d.watching().with(edits)
+	hashing.Go(func() { next.watchlist = d.watching().with(edits) })
+	next.directory = d.parent.directory.with(edits) // They are sorted, so it only reads them.
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()
 	hashing.Wait()
@@ -266,23 +267,25 @@ func (d *Draft) parties() []*Trader {
 // accountEdits closes the accounts that are to close, and lists the block's changes by address.
 func (d *Draft) accountEdits() []addressedAccount {
 	closed := map[*Trader]bool{}
-	var edits []addressedAccount
+	var edits [shard.Count][]addressedAccount
+	add := func(edit addressedAccount) {
+		edits[shard.Of(edit.address)] = grow.Append(edits[shard.Of(edit.address)], edit)
+	}
 	for _, t := range d.emptied {
 		if t.account.empty() {
 			d.setWallets(t, nil)
 			d.reserveKey(t)
 			closed[t] = true
-			edits = append(edits, addressedAccount{address: t.address})
+			add(addressedAccount{address: t.address})
 		}
 	}
-	edits = slices.Grow(edits, len(d.edited))
 	for _, t := range d.edited {
 		if !closed[t] {
-			edits = append(edits, addressedAccount{t.address, t.account})
+			add(addressedAccount{t.address, t.account})
 		}
 	}
-	slices.SortFunc(edits, addressedAccount.compare)
-	return edits
+	crewFor(len(d.edited)).Each(shard.Count, func(i int) { slices.SortFunc(edits[i], addressedAccount.compare) })
+	return slices.Concat(edits[:]...)
 }
 
 // Reset is the block that declares the book lost. It voids every ID that could

@@ -54,8 +54,8 @@ func byOwner(a, b alarm) int {
 
 // with returns the index after some edits, which it reorders.
 func (x dueIndex) with(edits []alarmEdit) dueIndex {
-	x.byAccount = x.byAccount.with(edits)
-	x.byLevel = x.byLevel.with(edits)
+	copied := slices.Clone(edits)
+	crewFor(len(edits)).Do(func() { x.byLevel = x.byLevel.with(copied) }, func() { x.byAccount = x.byAccount.with(edits) })
 	return x
 }
 
@@ -81,17 +81,27 @@ func (x dueIndex) appendEdits(edits []alarmEdit, address unit.Address, alarms []
 	return edits
 }
 
-// ringing lists the owner of each alarm that rings at the markets' marks. It reads one more in each class that has any.
-func (x dueIndex) ringing(markets []market) (owners []watched) {
+// ringing lists the owner of each alarm that rings at the markets' marks, and did not at the earlier ones, of which there may be fewer.
+// In a crash the same 100,000 would otherwise be listed in every block. It reads up to two more in each class that has any.
+func (x dueIndex) ringing(markets []market, earlier []margin.Mark) (owners []watched) {
 	for next, isLast := (alarm{level: math.MaxInt64}), false; !isLast; {
 		isLast = true
 		x.byLevel.ascend(next, func(a alarm) bool {
-			if a.level < markets[a.market].mark.Worth(a.class).Int64() {
-				next, isLast = alarm{market: a.market, class: a.class + 1, level: math.MaxInt64}, false
-				return false
+			worth := markets[a.market].mark.Worth(a.class).Int64()
+			rangBefore, earlierWorth := false, int64(0)
+			if a.level >= worth && int(a.market) < len(earlier) {
+				earlierWorth = earlier[a.market].Worth(a.class).Int64()
+				rangBefore = a.level >= earlierWorth
 			}
-			owners = grow.Append(owners, watched{address: a.address})
-			return true
+			switch {
+			case a.level < worth, rangBefore && earlierWorth <= worth:
+				next, isLast = alarm{market: a.market, class: a.class + 1, level: math.MaxInt64}, false
+			case rangBefore:
+				next, isLast = alarm{market: a.market, class: a.class, level: earlierWorth - 1}, false
+			default:
+				owners = grow.Append(owners, watched{address: a.address})
+			}
+			return isLast
 		})
 	}
 	return owners

@@ -44,8 +44,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		return
 	}
 	d.liquidated = true
-	d.shutOut = d.mayHaveShutOutTakers()
-	due := d.duePools()
+	due := d.endTrading()
 	if d.liquidationsWait() {
 		d.offerTheRest()
 		return
@@ -54,10 +53,11 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	lastEnd := min(len(d.fills)+share, block.MaxMatches)
 	// Half the room is kept for deleveraging.
 	end := len(d.fills) + min(maxLiquidationFills, (block.MaxMatches-len(d.fills))/2)
-	for _, p := range due {
+	for i, p := range due {
 		if len(d.fills) == end {
 			break
 		}
+		prefetchTraders(due[i:], pool.owner)
 		if !p.health().Due() {
 			continue // it has been the maker to a worse pool
 		}
@@ -69,6 +69,39 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	}
 	d.offerTheRest()
 	d.deleverage(due, lastEnd)
+}
+
+// endTrading lists the pools to liquidate, unless it has already. No trade may follow it.
+func (d *Draft) endTrading() []pool {
+	if d.due == nil {
+		d.offerAllTrades()
+		d.shutOut = d.mayHaveShutOutTakers()
+		d.due = d.duePools()
+	}
+	return d.due
+}
+
+// An Offer is a position that Liquidate is likely to offer to the book.
+type Offer struct {
+	Market unit.Market
+	Side   unit.Side // on which it closes
+	Lots   unit.Lots
+}
+
+// ListDue takes the first step of Liquidate, and returns the first Offers, so that the caller can fetch the orders that they
+// will meet. No trade may follow it. It changes nothing but speed.
+func (d *Draft) ListDue() (offers []Offer) {
+	due := d.endTrading()
+	if d.liquidationsWait() {
+		return nil
+	}
+	for i := 0; i < len(due) && len(offers) < maxLiquidationFills/2; i++ { // Most take several fills.
+		prefetchTraders(due[i:], pool.owner)
+		for _, position := range due[i].closable() {
+			offers = append(offers, Offer{position.Market, position.ClosingSide(), position.Lots()})
+		}
+	}
+	return offers
 }
 
 // liquidationsWait reports whether the block offers no pool to the book. In a cancel-only
@@ -84,7 +117,7 @@ func (d *Draft) overdueAfter(before uint32) uint32 {
 	return min(before, d.rules.LiquidationGrace) + 1
 }
 
-// duePools lists the pools to liquidate, in order, and counts each account's wait.
+// duePools lists the pools to liquidate, in order, and counts each account's wait. The list is never nil.
 func (d *Draft) duePools() []pool {
 	worst, leftOut := d.worstDue()
 	d.listOverdue, d.unlistedRatio = 0, 0
@@ -93,20 +126,28 @@ func (d *Draft) duePools() []pool {
 		d.unlistedRatio = unit.Decimal(wide.Max(worst[len(worst)-1].ratio, wide.Zero).Int64())
 	}
 
+	addresses := make([]unit.Address, len(worst))
+	for i := range worst {
+		addresses[i] = worst[i].address
+	}
+	for _, a := range d.survey().suspects {
+		if a.overdue > 0 {
+			addresses = append(addresses, a.address)
+		}
+	}
+	traders := d.takeUp(addresses)
 	list := make([]pool, len(worst))
 	for i, p := range worst {
-		t := d.traderOf(addressedAccount{p.address, p.account})
+		prefetchTraders(traders[i:], itself)
+		t := traders[i]
 		if !t.isListed {
 			t.isListed = true
 			t.edit().overdue = d.overdueAfter(t.account.overdue)
 		}
 		list[i] = pool{p.poolID, t}
 	}
-	for _, a := range d.survey().suspects {
-		if a.overdue == 0 {
-			continue
-		}
-		if t := d.traderOf(a); !t.isListed {
+	for _, t := range traders[len(worst):] {
+		if !t.isListed {
 			t.edit().overdue = 0
 		}
 	}
@@ -242,11 +283,16 @@ func (l *Liquidation) Wants() bool {
 // liquidation goes no further: it is done, or the price is past its limit, or
 // the block has no room for the maker's request.
 func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.Lots, refusal.Code) {
+	return l.FillOrder(Order{Excerpt: maker}, available)
+}
+
+// FillOrder is Fill, and faster for an order that has its Ticket.
+func (l *Liquidation) FillOrder(maker Order, available unit.Lots) (unit.Lots, refusal.Code) {
 	d, price := l.trader.draft, maker.Action.Order.Price
 	if !l.Wants() || !l.Side.Accepts(l.Limit, price) || !d.requests.fit(wholeBlock, maker.Request) {
 		return 0, refusal.None
 	}
-	if code := d.checkLive(d.Trader(maker.Account), maker, false); code != refusal.None {
+	if code := d.checkLive(d.ownerOf(maker), maker.Excerpt, false); code != refusal.None {
 		return 0, code
 	}
 	taker := l.trader.stake(l.Market)
@@ -255,7 +301,7 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 	size := min(available, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
 
 	var resting leg
-	if code := d.checkMaker(&resting, Order{Excerpt: maker}, size, l.Account, l.Market, l.Side); code != refusal.None {
+	if code := d.checkMaker(&resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
 		return 0, code
 	}
 	if code := resting.try(size, price, max(resting.makerFee(), 0)); code != refusal.None {

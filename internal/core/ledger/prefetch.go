@@ -58,7 +58,7 @@ type pageSearch struct {
 func (d directory) findAll(addresses []unit.Address, room *[ahead]pageSearch) []pageSearch {
 	searches := room[:len(addresses)]
 	clear(searches)
-	d.findPages(addresses, searches)
+	findPages(d.top, 0, addresses, searches)
 	findEntries(addresses, searches)
 	for _, s := range searches {
 		if e := s.found; e != nil && e.isPacked {
@@ -76,15 +76,17 @@ func (d directory) findAll(addresses []unit.Address, room *[ahead]pageSearch) []
 	return searches
 }
 
-func (d directory) findPages(addresses []unit.Address, searches []pageSearch) {
+// findPages descends from top, which is so deep, to the page of each address.
+func findPages(top *directoryNode, depth int, addresses []unit.Address, searches []pageSearch) {
 	for i := range searches {
-		searches[i].node = d.top
+		searches[i].node = top
 	}
-	for depth, descending := 0, true; descending; depth++ {
+	for descending := true; descending; depth++ {
 		descending = false
 		for i := range searches {
-			if n := searches[i].node; n != nil && n.child != [2]*directoryNode{} {
+			if n := searches[i].node; n != nil && (n.child[0] != nil || n.child[1] != nil) {
 				searches[i].node, descending = n.child[bitOf(&addresses[i], depth)], true
+				prefetch.Line(searches[i].node)
 			}
 		}
 	}
@@ -93,6 +95,29 @@ func (d directory) findPages(addresses []unit.Address, searches []pageSearch) {
 			searches[i].high = len(n.entries)
 		}
 	}
+}
+
+// prefetchPages prepares for copying the pages of up to ahead edits, which belong below a node of that depth.
+func prefetchPages(n *directoryNode, depth int, edits []addressedAccount) {
+	var addresses [ahead]unit.Address
+	var searches [ahead]pageSearch
+	for i := range edits {
+		addresses[i] = edits[i].address
+	}
+	findPages(n, depth, addresses[:len(edits)], searches[:len(edits)])
+	for i := range edits {
+		prefetch.Of(edits[i].Account)
+		if page := searches[i].node; page != nil {
+			page.prefetch()
+		}
+	}
+}
+
+// prefetch prepares for reading the whole page.
+func (p *accountPage) prefetch() {
+	prefetch.Slice(p.entries)
+	prefetch.Slice(p.positions)
+	prefetch.Slice(p.unpacked)
 }
 
 func findEntries(addresses []unit.Address, searches []pageSearch) {

@@ -96,7 +96,23 @@ func (d *Draft) Confirm() {
 	s.signatures.offer(d.parent.charters.TermsAt(d.height), orders)
 }
 
-// offerTheRest gives the shadow the remaining trades and the liquidations. It deleverages by itself, while d does.
+// offerAllTrades gives the shadow the remaining trades. It lists the due pools by itself, while d does.
+func (d *Draft) offerAllTrades() {
+	if s := d.shadow; s != nil {
+		orders, matches := d.body.Orders, d.body.Matches
+		hints := d.hintsForShadow()
+		s.offer(func() error {
+			s.draft.hints = hints
+			if err := s.draft.replayTrades(orders, matches); err != nil {
+				return err
+			}
+			s.draft.endTrading()
+			return nil
+		})
+	}
+}
+
+// offerTheRest gives the shadow the liquidations too. It deleverages by itself, while d does.
 func (d *Draft) offerTheRest() {
 	if s := d.shadow; s != nil {
 		orders, matches := d.body.Orders, d.body.Matches

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -23,8 +24,9 @@ const (
 // It may list others too, so validators' lists can differ, and it is no part of the ledger's root.
 type watchlist struct {
 	index    dueIndex
-	accounts []watched // by address; some may have closed
-	floors   floors    // see cushion.go
+	accounts []watched     // by address; some may have closed
+	marks    []margin.Mark // by market: it lists every account with an alarm that rings at these
+	floors   floors        // see cushion.go
 }
 
 type watched struct {
@@ -89,7 +91,7 @@ func (d *Draft) BeginSurvey() {
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.
 func (d *Draft) takeSurvey() survey {
-	ringing := d.parent.watchlist.index.ringing(d.markets)
+	ringing := d.parent.watchlist.index.ringing(d.markets, d.parent.watchlist.marks)
 	slices.SortFunc(ringing, func(a, b watched) int { return compareAddresses(a.address, b.address) })
 	valued := mergeWatched(d.parent.watchlist.accounts, ringing)
 
@@ -124,6 +126,10 @@ func (d *Draft) takeSurvey() survey {
 func (d *Draft) renewWatchlist() watchlist {
 	s := d.survey()
 	next := watchlist{index: d.parent.watchlist.index, accounts: make([]watched, 0, len(s.valued)), floors: s.floors}
+	next.marks = make([]margin.Mark, len(d.markets))
+	for i := range d.markets {
+		next.marks[i] = d.markets[i].mark
+	}
 	suspects := s.suspects
 	var alarms []alarm
 	var edits []alarmEdit

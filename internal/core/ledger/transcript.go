@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -17,9 +18,14 @@ type transcript struct {
 	notes  []FillNote
 	leaves []unit.Hash // of the tree of fills
 
-	places   map[holdingKey]int32 // in holdings
-	holdings []notedHolding
-	encoded  []byte // scratch
+	holdings [shard.Count]holdings
+}
+
+// holdings are those of one shard's accounts.
+type holdings struct {
+	places map[holdingKey]int32 // in noted
+	noted  []notedHolding
+	_      shard.Padding
 }
 
 type holdingKey struct {
@@ -41,10 +47,16 @@ func (d *Draft) transcribe() {
 
 // hashFills adds the leaves that are lacking.
 func (t *transcript) hashFills(fills []block.Fill) {
-	t.leaves = slices.Grow(t.leaves, cap(fills)-len(t.leaves))
-	for i := len(t.leaves); i < len(fills); i++ {
-		t.leaves = append(t.leaves, merkle.LeafOf(&fills[i], &t.encoded))
-	}
+	first := len(t.leaves)
+	t.leaves = slices.Grow(t.leaves, cap(fills)-first)[:len(fills)]
+	lacking := len(fills) - first
+	crew := crewFor(lacking)
+	crew.Each(int(crew), func(part int) {
+		var encoded []byte
+		for i := first + lacking*part/int(crew); i < first+lacking*(part+1)/int(crew); i++ {
+			t.leaves[i] = merkle.LeafOf(&fills[i], &encoded)
+		}
+	})
 }
 
 // treeOf is that of all a block's fills. It may run beside noteFills.
@@ -55,15 +67,27 @@ func (t *transcript) treeOf(fills []block.Fill) merkle.Tree {
 
 // noteFills adds the notes that are lacking, and returns them all. It takes the fills again, on copies of the positions alone.
 func (t *transcript) noteFills(h *head, body *block.Body, fills []block.Fill, before accountFinder) []FillNote {
-	if t.places == nil {
-		t.places, t.notes = make(map[holdingKey]int32, cap(fills)), make([]FillNote, 0, cap(fills))
+	first := len(t.notes)
+	if t.notes == nil {
+		t.notes = make([]FillNote, 0, cap(fills))
 	}
-	for i := len(t.notes); i < len(fills); i++ {
-		f, match := &fills[i], &body.Matches[i]
-		lotValue := margin.LotValue(h.markets[f.Market].spec, f.Price)
-		var n FillNote
-		n.Maker = t.holding(holdingKey{f.Maker.Account, f.Market}, before).trade(-f.TakerSide.Signed(f.Size), lotValue)
-		n.Taker = t.holding(holdingKey{f.Taker.Account, f.Market}, before).trade(f.TakerSide.Signed(f.Size), lotValue)
+	t.notes = append(t.notes, make([]FillNote, len(fills)-first)...)
+	crew := crewFor(len(fills) - first)
+	crew.Each(int(crew), func(part int) {
+		for i := first; i < len(fills); i++ {
+			f, n := &fills[i], &t.notes[i]
+			note := func(effect *Effect, account unit.Address, change unit.Lots) {
+				if own := shard.Of(account); own%int(crew) == part {
+					holding := t.holdings[own].find(holdingKey{account, f.Market}, before, cap(fills)/shard.Count)
+					*effect = holding.trade(change, margin.LotValue(h.markets[f.Market].spec, f.Price))
+				}
+			}
+			note(&n.Maker, f.Maker.Account, -f.TakerSide.Signed(f.Size))
+			note(&n.Taker, f.Taker.Account, f.TakerSide.Signed(f.Size))
+		}
+	})
+	for i := first; i < len(fills); i++ {
+		f, match, n := &fills[i], &body.Matches[i], &t.notes[i]
 		if f.Kind != block.Deleverage {
 			n.Maker.ClientID = body.Orders[match.Maker].Action.Order.ClientID
 		}
@@ -75,23 +99,25 @@ func (t *transcript) noteFills(h *head, body *block.Body, fills []block.Fill, be
 			n.Taker.ClientID = taker.ClientID
 			n.Taker.Slice = taker.IsTWAP()
 		}
-		t.notes = append(t.notes, n)
 	}
 	return t.notes
 }
 
-// holding is valid until the next call.
-func (t *transcript) holding(key holdingKey, before accountFinder) *notedHolding {
-	place, seen := t.places[key]
+// find returns a holding that is valid until the next call. The first call makes room for as many as are expected.
+func (hs *holdings) find(key holdingKey, before accountFinder, expected int) *notedHolding {
+	if hs.places == nil {
+		hs.places = make(map[holdingKey]int32, expected)
+	}
+	place, seen := hs.places[key]
 	if !seen {
 		var p margin.Position
 		if a, ok := before(key.account); ok {
 			p = a.position(key.market)
 		}
-		place = int32(len(t.holdings))
-		t.places[key], t.holdings = place, grow.Append(t.holdings, notedHolding{p.Size, p.Cost})
+		place = int32(len(hs.noted))
+		hs.places[key], hs.noted = place, grow.Append(hs.noted, notedHolding{p.Size, p.Cost})
 	}
-	return &t.holdings[place]
+	return &hs.noted[place]
 }
 
 func (h *notedHolding) trade(change unit.Lots, lotValue unit.Micros) Effect {

@@ -56,13 +56,8 @@ func (r *reviewer) expireLastChances(d *desk) {
 
 // tidyAccounts restores those rules, and the limits on open orders, for the accounts that this block has touched.
 func (r *reviewer) tidyAccounts() {
-	for _, f := range r.draft.Fills() {
-		if f.Kind == block.Deleverage {
-			r.trader(f.Maker.Account).mayBePoorer = true
-			r.trader(f.Taker.Account).mayBePoorer = true
-		}
-	}
 	r.byShard(func(d *desk) {
+		r.noteDeleveraged(d)
 		r.expireLastChances(d)
 		r.listReviews(d)
 	})
@@ -78,6 +73,13 @@ func (r *reviewer) tidyAccounts() {
 		for _, c := range r.desks[i].cuts {
 			r.book.Cut(c.order, c.lots)
 		}
+	}
+}
+
+// noteDeleveraged marks a desk's parties to the fills that no order was behind.
+func (r *reviewer) noteDeleveraged(d *desk) {
+	for _, t := range d.deleveraged {
+		t.mayBePoorer = true
 	}
 }
 
@@ -110,9 +112,12 @@ func (r *reviewer) needsReview(t *trader) bool {
 	case !touched && !t.restedReduceOnly:
 		return false
 	}
-	for market := range t.MarketsUsed() {
-		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			if touched && r.mayBeUnbacked(t, market, side) || r.exceedsPosition(t, market, side) {
+	for market, resting := range t.MarketsUsed() {
+		for side := range unit.Side(len(resting)) {
+			if resting[side] == (book.Totals{}) {
+				continue
+			}
+			if touched && r.mayBeUnbacked(t, market, side, resting[side].Untied) || r.exceedsPosition(t, market, side, resting[side].Tied) {
 				return true
 			}
 		}
@@ -235,9 +240,9 @@ func (r *reviewer) watchKeys(t *trader) {
 // as a taker would meet them, and drops those that could not fill after the ones before.
 func (r *reviewer) dropUnbacked(t *trader) {
 	var doubtful map[ladderName][]book.Handle
-	for market := range t.MarketsUsed() {
+	for market, resting := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			if !r.mayBeUnbacked(t, market, side) {
+			if !r.mayBeUnbacked(t, market, side, resting[side].Untied) {
 				continue
 			}
 			if doubtful == nil {
@@ -265,9 +270,8 @@ func (r *reviewer) dropUnbacked(t *trader) {
 	}
 }
 
-// mayBeUnbacked reports whether a trader's orders on one side must be tried one by one.
-func (r *reviewer) mayBeUnbacked(t *trader, market unit.Market, side unit.Side) bool {
-	resting := t.Resting(market, side).Untied
+// mayBeUnbacked reports whether a trader's orders on one side, which rest with so many untied lots, must be tried one by one.
+func (r *reviewer) mayBeUnbacked(t *trader, market unit.Market, side unit.Side, resting unit.Lots) bool {
 	if resting == 0 {
 		return false
 	}
@@ -295,18 +299,17 @@ func (r *reviewer) sweepSide(t *trader, market unit.Market, side unit.Side, orde
 
 // fitReduceOnly cuts a trader's resting reduce-only orders down to its positions.
 func (r *reviewer) fitReduceOnly(t *trader) {
-	for market := range t.MarketsUsed() {
+	for market, resting := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			if r.exceedsPosition(t, market, side) {
+			if r.exceedsPosition(t, market, side, resting[side].Tied) {
 				r.fitSide(t, market, side, r.reducible(t, market, side))
 			}
 		}
 	}
 }
 
-// exceedsPosition reports whether a trader's resting reduce-only orders on one side add up to more than they could reduce.
-func (r *reviewer) exceedsPosition(t *trader, market unit.Market, side unit.Side) bool {
-	resting := t.Resting(market, side).Tied
+// exceedsPosition reports whether the lots of a trader's resting reduce-only orders on one side are more than they could reduce.
+func (r *reviewer) exceedsPosition(t *trader, market unit.Market, side unit.Side, resting unit.Lots) bool {
 	return resting > 0 && resting > r.reducible(t, market, side)
 }
 

@@ -91,6 +91,7 @@ type desk struct {
 	filledInBrackets []bracketNote // for settleExits
 	maybeOrphaned    []bracketNote // for dropOrphans
 	lastChances      []lastChance  // for expireLastChances
+	deleveraged      []*trader     // for noteDeleveraged
 	cuts             []cut         // for reviewAt
 	shrunk           []subject     // for cutShrunk
 

@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -42,7 +43,6 @@ const maxOrdersPerTaker = 12
 
 // fetchMakers makes the forecasts, and fetches their orders.
 func (r *forecaster) fetchMakers() {
-	r.lastForeseen = r.book.Arrivals()
 	demands := make([]demand, len(r.forecasts))
 	takers := 0
 	for i := range demands {
@@ -54,17 +54,51 @@ func (r *forecaster) fetchMakers() {
 	if takers == 0 {
 		return
 	}
-	r.book.LinkPostponed()                                           // so that the forecasts only read the ladders
 	ordersPerTaker := min(1+r.room.trades/takers, maxOrdersPerTaker) // so the work is bounded, as that of the trades is
-	r.crew.Each(len(demands), func(i int) {
-		r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], demands[i].takers*ordersPerTaker)
+	makers := r.foreseeAll(demands, func(takers int) int { return takers * ordersPerTaker })
+	r.draft.ExpectTrades(makers, takers)
+	r.fetchForeseen(func(d *desk, unfetched map[book.Handle]*expectedMaker) {
+		r.fetchNewMakers(d, unfetched)
+		r.fetchLateMakers(d)
 	})
-	makers := 0
+}
+
+// leastOffersForeseen is how many positions must be on offer for a second forecast to be worth its while.
+const leastOffersForeseen = 64
+
+// fetchMakersForLiquidations is fetchMakers for the positions that the ledger is about to offer to the book. No trade may follow it.
+func (r *forecaster) fetchMakersForLiquidations() {
+	offers := r.draft.ListDue()
+	if len(offers) < leastOffersForeseen {
+		return
+	}
+	r.forget()
+	demands := make([]demand, len(r.forecasts))
+	for _, o := range offers {
+		demands[demandIndex(o.Market, o.Side)].add(o.Side, demand{takers: 1, lots: o.Lots, limit: r.draft.BandEdge(o.Market, o.Side)})
+	}
+	r.foreseeAll(demands, func(takers int) int {
+		return 1 + min(takers*block.MaxLiquidations/len(offers), takers*maxOrdersPerTaker)
+	})
+	r.fetchForeseen(func(d *desk, _ map[book.Handle]*expectedMaker) { clear(d.lateMakers) })
+}
+
+// foreseeAll makes the forecasts, each of at most as many orders as limit gives for its takers. It returns how many they have.
+func (r *forecaster) foreseeAll(demands []demand, limit func(takers int) int) (makers int) {
+	r.lastForeseen = r.book.Arrivals()
+	r.book.LinkPostponed() // so that the forecasts only read the ladders
+	r.crew.Each(len(demands), func(i int) {
+		r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], limit(demands[i].takers))
+	})
 	for i := range r.forecasts {
 		makers += len(r.forecasts[i].orders)
 	}
-	r.draft.ExpectTrades(makers, takers)
-	r.byShard(r.fetchMakersAt)
+	return makers
+}
+
+// fetchForeseen fetches the forecasts' orders. Each desk first calls fetchNew, which may take some from unfetched.
+func (r *forecaster) fetchForeseen(fetchNew func(d *desk, unfetched map[book.Handle]*expectedMaker)) {
+	r.byShard(func(d *desk) { r.fetchMakersAt(d, fetchNew) })
 	for i := range r.forecasts {
 		r.forecasts[i].advanceTo(0)
 	}
@@ -92,7 +126,7 @@ func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Sid
 	r.book.ExpectTakersUpTo(market, ladder, last)
 }
 
-func (r *forecaster) fetchMakersAt(d *desk) {
+func (r *forecaster) fetchMakersAt(d *desk, fetchNew func(*desk, map[book.Handle]*expectedMaker)) {
 	var orders []book.Handle
 	unfetched := map[book.Handle]*expectedMaker{}
 	for i := range r.forecasts {
@@ -102,8 +136,7 @@ func (r *forecaster) fetchMakersAt(d *desk) {
 			unfetched[f.orders[j]] = &f.makers[j]
 		}
 	}
-	r.fetchNewMakers(d, unfetched)
-	r.fetchLateMakers(d)
+	fetchNew(d, unfetched)
 	orders = slices.DeleteFunc(orders, func(h book.Handle) bool { return unfetched[h] == nil })
 	for orders := range slices.Chunk(orders, placementsAhead) {
 		r.prefetchResting(d, orders)

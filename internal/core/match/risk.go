@@ -15,8 +15,9 @@ import (
 // A liquidator clears what a move of the index leaves behind: orders beyond the band, and positions below their margin.
 type liquidator struct {
 	*frame
-	exits  *exitKeeper
-	walker *walker
+	forecaster *forecaster
+	exits      *exitKeeper
+	walker     *walker
 }
 
 // dropStranded drops the bids that a fall of the index has left above the band,
@@ -58,6 +59,8 @@ func (r *liquidator) dropStranded() {
 // liquidate offers the book each position that the ledger says must be closed.
 func (r *liquidator) liquidate() {
 	end := r.walker.evicted + r.room.evictions
+	trades := len(r.draft.Fills())
+	r.forecaster.fetchMakersForLiquidations()
 	r.draft.Liquidate(func(l *ledger.Liquidation) {
 		if r.walker.evicted >= end || r.stranded(l.Market, l.Side.Opposite()) {
 			return
@@ -66,6 +69,30 @@ func (r *liquidator) liquidate() {
 		r.walker.applySteps()
 		r.exits.settleExits()
 		r.trader(l.Account).mayBePoorer = true
+	})
+	r.takeUpParties(r.draft.Fills()[trades:])
+}
+
+// takeUpParties has the desks list the parties to those of some fills that no order was behind. A block can have 65,000.
+func (r *liquidator) takeUpParties(fills []block.Fill) {
+	first := slices.IndexFunc(fills, func(f block.Fill) bool { return f.Kind == block.Deleverage })
+	if first < 0 {
+		return
+	}
+	var parties [shard.Count][]unit.Address
+	for i := first; i < len(fills); i++ { // Those come last.
+		for _, account := range [...]unit.Address{fills[i].Maker.Account, fills[i].Taker.Account} {
+			parties[shard.Of(account)] = grow.Append(parties[shard.Of(account)], account)
+		}
+	}
+	r.enlargeCrew(len(fills) - first)
+	r.byShard(func(d *desk) {
+		for some := range slices.Chunk(parties[d.shard], dropsAhead) {
+			r.book.PrefetchAccounts(some)
+			for _, account := range some {
+				d.deleveraged = grow.Append(d.deleveraged, r.trader(account))
+			}
+		}
 	})
 }
 
@@ -82,5 +109,5 @@ func (l liquidation) paysForSteps() bool { return false }
 func (l liquidation) treat(book.Handle) treatment { return metAsUsual }
 
 func (l liquidation) fill(maker ledger.Order, offered unit.Lots) (unit.Lots, refusal.Code) {
-	return l.Fill(maker.Excerpt, offered)
+	return l.FillOrder(maker, offered)
 }

@@ -68,7 +68,7 @@ func newRun(f *frame) *run {
 	r.walker = &walker{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits, protector: r.protector}
 	r.placer = &placer{frame: f, capacity: r.capacity, forecaster: r.forecaster, exits: r.exits, walker: r.walker, protector: r.protector}
 	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
-	r.liquidator = &liquidator{frame: f, exits: r.exits, walker: r.walker}
+	r.liquidator = &liquidator{frame: f, forecaster: r.forecaster, exits: r.exits, walker: r.walker}
 	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches}
 	return r
 }
@@ -92,6 +92,7 @@ func (r *run) openBlock(in Input) {
 	r.draft.Open(in.Reports, r.impact.impacts())
 	r.genesis = r.draft.Terms()
 	r.draft.Fold(r.closedSpans())
+	r.liquidator.takeUpParties(r.draft.OpeningFills())
 	r.exits.settleExits() // opening a block can close bankrupt positions
 }
 
