@@ -293,21 +293,6 @@ func (b *Book) SetHidden(h Handle, hidden bool) {
 	}
 }
 
-func (b *Book) changeVisibility(h Handle, to Visibility) {
-	rec := b.orders.at(ref(h))
-	was := rec.Visibility
-	if was == to || was == Dead {
-		return
-	}
-	a := b.owner(rec.account)
-	d := b.linked(rec)
-	b.sectionOf(a.slot).log(a, change{kind: marked, order: ref(h), left: rec.Left, evidence: rec.evidence, was: was})
-	d.changes = grow.Append(d.changes, ladderChange{kind: marked, order: ref(h), was: was})
-	b.digest -= rec.mix(a)
-	b.setVisibility(d, ref(h), to)
-	b.digest += rec.mix(a)
-}
-
 // Arrival is an order's number among all that were ever added.
 func (b *Book) Arrival(h Handle) uint64 {
 	rec := b.orders.at(ref(h))

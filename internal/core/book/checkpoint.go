@@ -75,17 +75,6 @@ func (b *Book) setLeft(d *ladder, r ref, left unit.Lots) {
 	rec.Left = left
 }
 
-// setVisibility changes an order's visibility, out of sight of any checkpoint.
-func (b *Book) setVisibility(d *ladder, r ref, to Visibility) {
-	rec := b.orders.at(r)
-	oldLots, oldCount := rec.shown(rec.Left)
-	b.saveSizes(r)
-	rec.Visibility = to
-	lots, count := rec.shown(rec.Left)
-	l := b.resize(d, d.rank(rec.Price), rec.level, lots-oldLots)
-	l.orders += count - oldCount
-}
-
 // saveSizes gives each checkpoint an order's sizes, so that none reads them from its record again.
 func (b *Book) saveSizes(r ref) {
 	for _, c := range b.captures {

@@ -319,12 +319,32 @@ func (b *Book) CountDue(now unit.Time, limit int) (due int) {
 	return due
 }
 
-// Deadlines yields a shard's deadlines in a scope that are after one time and not after another. None may be set meanwhile.
-func (b *Book) Deadlines(shard int, scope Scope, after, upTo unit.Time) iter.Seq2[unit.Address, unit.Time] {
-	return func(yield func(unit.Address, unit.Time) bool) {
+// A Deadline is that of an account in a scope.
+type Deadline struct {
+	Account unit.Address
+	Scope   Scope
+	Time    unit.Time
+}
+
+// Deadlines yields a shard's deadlines that are after one time and not after another, up to so many together.
+// Each list is valid only until the next. No deadline may be set meanwhile.
+func (b *Book) Deadlines(shard int, after, upTo unit.Time, together int) iter.Seq[[]Deadline] {
+	return func(yield func([]Deadline) bool) {
+		var some []Deadline
 		b.deadlines[shard].byTime.Ascend(note{id: unit.ID(after + 1)}, func(n note) bool {
-			return n.id.Time() <= upTo && (n.scope != scope || yield(n.account, n.id.Time()))
+			if n.id.Time() > upTo {
+				return false
+			}
+			if some = append(some, Deadline{n.account, n.scope, n.id.Time()}); len(some) < together {
+				return true
+			}
+			full := some
+			some = some[:0]
+			return yield(full)
 		})
+		if len(some) > 0 {
+			yield(some)
+		}
 	}
 }
 

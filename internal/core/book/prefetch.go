@@ -48,6 +48,30 @@ func (b *Book) PrefetchAccounts(addresses []unit.Address) {
 	}
 }
 
+// PrefetchOrders prepares for going through the orders of accounts that have few.
+func PrefetchOrders(accounts []*Account) {
+	for _, a := range accounts {
+		prefetch.Of(a)
+	}
+	for _, a := range accounts {
+		prefetch.Slice(a.ids.tail)
+	}
+}
+
+// prefetchOwners prepares for reading orders and their accounts.
+func (b *Book) prefetchOwners(orders []Handle) {
+	for _, h := range orders {
+		prefetch.Of(b.orders.at(ref(h)))
+	}
+	for _, h := range orders {
+		slot := b.orders.at(ref(h)).account
+		prefetch.Line(&b.sectionOf(slot).slots[slot/shard.Count])
+	}
+	for _, h := range orders {
+		prefetch.Of(b.owner(b.orders.at(ref(h)).account))
+	}
+}
+
 // prefetchEntries prepares for finding each hint's ID in its account's list, and sets its run.
 func prefetchEntries(hints []Hint) {
 	for i := range hints {
@@ -174,13 +198,10 @@ func (a *Account) PrefetchTotals() { prefetch.Slice(a.totals.sides) }
 // PrefetchEvidence prepares for reading the evidence of orders. Within ByShard they must all be
 // of the caller's shard.
 func (b *Book) PrefetchEvidence(orders []Handle) {
-	for _, h := range orders {
-		prefetch.Of(b.orders.at(ref(h)))
-	}
+	b.prefetchOwners(orders)
 	for _, h := range orders {
 		rec := b.orders.at(ref(h))
 		view := &b.sectionOf(rec.account).view
-		prefetch.Of(b.owner(rec.account))
 		prefetch.Slice(rec.evidence.own.in(view))
 		if rec.evidence.common.length > 0 {
 			prefetch.Slice(rec.evidence.common.in(view))

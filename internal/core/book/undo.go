@@ -43,7 +43,7 @@ func (b *Book) undoLadder(d *ladder, to ladderLengths) {
 				rec.Size += c.by
 			}
 		case marked:
-			b.setVisibility(d, c.order, c.was)
+			b.showOrHide(d, b.setVisibility(c.order, c.was))
 		case removed:
 			b.requeue(d, c.order)
 		}

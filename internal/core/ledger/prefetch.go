@@ -28,6 +28,18 @@ func (d *Draft) PrefetchAccounts(addresses []unit.Address) {
 	}
 }
 
+// PrefetchKeys prepares for ReadKeys with each address. Any goroutine may call it.
+func (d *Draft) PrefetchKeys(addresses []unit.Address) {
+	var room [ahead]pageSearch
+	for some := range slices.Chunk(addresses, ahead) {
+		for _, s := range d.parent.directory.findAll(some, &room) {
+			if e := s.found; e != nil && !e.isPacked {
+				prefetch.Slice(s.node.unpacked[e.first].keys)
+			}
+		}
+	}
+}
+
 // peekAll yields those of some accounts that exist, and reads ahead in them. Each is valid only until the next.
 func (d directory) peekAll(accounts []*watched) iter.Seq2[*watched, *Account] {
 	return func(yield func(*watched, *Account) bool) {

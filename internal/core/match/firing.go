@@ -109,14 +109,14 @@ func (r *switchKeeper) listLapsedOrders(d *desk) {
 		expiry  unit.Time
 	}
 	var laterKeys []laterKey
-	for _, scope := range deadlineScopes {
-		for account, deadline := range r.book.Deadlines(d.shard, scope, r.lastTime, r.time) {
-			a := r.book.Account(account)
-			if isOfKey(scope) && r.draft.ReadKeys(account, &d.keys).NextExpiry() != 0 {
+	for some := range r.book.Deadlines(d.shard, r.lastTime, r.time, envelopesAhead) {
+		for i, a := range r.fetchLapsed(d, some) {
+			lapsed := some[i]
+			if isOfKey(lapsed.Scope) && r.draft.ReadKeys(lapsed.Account, &d.keys).NextExpiry() != 0 {
 				laterKeys = append(laterKeys, laterKey{a, d.keys.NextExpiry()})
 			}
 			for h, o := range a.Before(unit.MaxID + 1) {
-				if r.isEndedBy(scope, deadline, h, o.ID, d) {
+				if r.isEndedBy(lapsed.Scope, lapsed.Time, h, o.ID, d) {
 					d.dying = grow.Append(d.dying, h)
 				}
 			}

@@ -122,6 +122,7 @@ type scratch struct {
 	hints     []book.Hint
 	expected  []ledger.Expected
 	addresses []unit.Address
+	accounts  []*book.Account
 }
 
 func newBuffers() *buffers {

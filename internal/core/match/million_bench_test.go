@@ -87,6 +87,9 @@ func BenchmarkMillionAccounts(b *testing.B) {
 				var took time.Duration
 				r, took = commit(event.index, nil)
 				worst = max(worst, took)
+				if testing.Verbose() {
+					b.Logf("block %d took %v", f.height, took)
+				}
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(worst.Seconds(), "worst-block-s")

@@ -68,6 +68,31 @@ func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
 	r.prefetchAccounts(d.addresses)
 }
 
+// fetchLapsed returns the accounts of some of a desk's deadlines, and looks over their keys and first orders. The list lasts until the next call.
+func (r *frame) fetchLapsed(d *desk, deadlines []book.Deadline) []*book.Account {
+	d.accounts, d.addresses = d.accounts[:0], d.addresses[:0]
+	for _, lapsed := range deadlines {
+		d.accounts = append(d.accounts, r.book.Account(lapsed.Account))
+		if isOfKey(lapsed.Scope) {
+			d.addresses = append(d.addresses, lapsed.Account)
+		}
+	}
+	book.PrefetchOrders(d.accounts)
+	r.draft.PrefetchKeys(d.addresses)
+	orders := make([]book.Handle, 0, envelopesAhead)
+	for i, a := range d.accounts {
+		if deadlines[i].Scope == book.DeadMan {
+			continue // It goes by the IDs alone.
+		}
+		for h := range a.Before(unit.MaxID + 1) {
+			orders = append(orders, h)
+			break
+		}
+	}
+	r.book.PrefetchEvidence(orders)
+	return d.accounts
+}
+
 // prefetchBest looks over the first orders that a taker of so many lots would meet on one side. It writes nothing.
 func (r *frame) prefetchBest(market unit.Market, side unit.Side, lots unit.Lots) {
 	orders, owners := make([]book.Handle, 0, dropsAhead), make([]unit.Address, 0, dropsAhead)

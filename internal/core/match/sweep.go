@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -216,14 +217,11 @@ func (r *sweeper) deferSweeps(d *desk) {
 
 // markDead takes out of the depth and the lists of open orders all that this block has ended and had no room to remove.
 func (r *sweeper) markDead() {
+	var dying [shard.Count][]book.Handle
 	for i := range r.desks {
-		for some := range slices.Chunk(r.desks[i].dying, dropsAhead) {
-			r.book.PrefetchEvidence(some) // and so their records and accounts
-			for _, h := range some {
-				r.book.MarkDead(h)
-			}
-		}
+		dying[i] = r.desks[i].dying
 	}
+	r.book.MarkAllDead(dying)
 	if r.expiriesLeftOver {
 		r.book.MarkExpired(r.height+1, envelope.FirstDeadline, unit.Height(r.time+r.genesis.Rules.BlockInterval))
 	}
