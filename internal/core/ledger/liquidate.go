@@ -117,6 +117,15 @@ func (d *Draft) overdueAfter(before uint32) uint32 {
 	return min(before, d.rules.LiquidationGrace) + 1
 }
 
+// waitedUnlisted is for how many blocks a pool may have been due already, and left off a full list. Its grace has run
+// meanwhile. In protocol 1 the last pools to be listed began theirs anew.
+func (d *Draft) waitedUnlisted() uint32 {
+	if d.protocol < genesis.Protocol2 {
+		return 0
+	}
+	return d.parent.listOverdue
+}
+
 // duePools lists the pools to liquidate, in order, and counts each account's wait. The list is never nil.
 func (d *Draft) duePools() []pool {
 	worst, leftOut := d.worstDue()
@@ -142,7 +151,7 @@ func (d *Draft) duePools() []pool {
 		t := traders[i]
 		if !t.isListed {
 			t.isListed = true
-			t.edit().overdue = d.overdueAfter(t.account.overdue)
+			t.edit().overdue = d.overdueAfter(max(t.account.overdue, d.waitedUnlisted()))
 		}
 		list[i] = pool{p.poolID, t}
 	}

@@ -95,8 +95,8 @@ func TestAMassLiquidationTakesABoundedShareOfEachBlockWorstFirst(t *testing.T) {
 	last := 0
 	for w.state.Market(0).OpenInterest > 0 {
 		fills := w.block(0, []unit.Ticks{start * 91 / 100}).Fills
-		// The last pools to be listed get a grace of their own, once the list is no longer full.
-		isOnTime := w.blocks <= 2*int(g.Rules.LiquidationGrace)+lots*pools/ledger.MaxForcedFills+1
+		// The grace runs once for all, even for the last pools to be listed.
+		isOnTime := w.blocks <= int(g.Rules.LiquidationGrace)+lots*pools/ledger.MaxForcedFills
 		if len(fills) > ledger.MaxForcedFills || !isOnTime || w.state.Funds().Settling {
 			t.Fatalf("block %d has %d fills", w.blocks, len(fills))
 		}

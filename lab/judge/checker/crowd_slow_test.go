@@ -31,8 +31,8 @@ func TestTheCheckerFollowsMorePoolsThanOneBlockCanDealWith(t *testing.T) {
 	}{
 		"the largest plan of one block": {80_658, 80_000, []int{32_768, 32_768, 15_123}},
 		"the smallest plan of two":      {80_659, 80_000, []int{0, 32_768, 32_768, 15_124}},
-		"more are due than are listed":  {9000, 90_000, []int{1, 0, 0, 0, 0, 8192, 0, 0, 0, 0, 0, 808}},
-		"the list stays full":           {18_000, 90_000, []int{1, 0, 0, 0, 0, 8192, 8192, 0, 0, 0, 0, 0, 1616}},
+		"more are due than are listed":  {9000, 90_000, []int{1, 0, 0, 0, 0, 8192, 808}},
+		"the list stays full":           {18_000, 90_000, []int{1, 0, 0, 0, 0, 8192, 8192, 1616}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := blankStory(t, crowd(test.pools))

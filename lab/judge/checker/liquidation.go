@@ -72,13 +72,14 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 // listDue finds the pools to liquidate, and counts how long each of their accounts has waited.
 func (l *accounts) listDue(h unit.Height) []*account {
 	due, leftOut := l.worstDue(h)
+	waited := l.waitedUnlisted(h)
 	l.crowded++
 	if !leftOut {
 		l.crowded = 0
 	}
 	overdue := map[unit.Address]uint32{}
 	for _, pool := range due {
-		overdue[pool.address] = l.overdue[pool.address] + 1
+		overdue[pool.address] = max(l.overdue[pool.address], waited) + 1
 	}
 	l.overdue = overdue
 	return due
@@ -87,15 +88,24 @@ func (l *accounts) listDue(h unit.Height) []*account {
 // holdOverdue is for a block in which liquidations wait. It starts a due account's count, and raises none.
 func (l *accounts) holdOverdue(h unit.Height) {
 	due, leftOut := l.worstDue(h)
+	waited := l.waitedUnlisted(h)
 	l.crowded = max(l.crowded, 1)
 	if !leftOut {
 		l.crowded = 0
 	}
 	overdue := map[unit.Address]uint32{}
 	for _, pool := range due {
-		overdue[pool.address] = max(l.overdue[pool.address], 1)
+		overdue[pool.address] = max(l.overdue[pool.address], waited, 1)
 	}
 	l.overdue = overdue
+}
+
+// waitedUnlisted is the count that a block's listed pools take over from the list, as the last block left that.
+func (l *accounts) waitedUnlisted(h unit.Height) uint32 {
+	if l.Genesis.IsProtocol1(h) {
+		return 0
+	}
+	return l.crowded
 }
 
 // worstDue is the pools that a block lists, and whether more are due.
