@@ -27,7 +27,7 @@ import (
 // on the real disk, as fast as they are taken. An iteration is a second of
 // trading. The index costs the difference between the two. It needs 2 GB of disk:
 //
-//	go test ./internal/store/history -run '^$' -bench Peak -benchtime 600x -cpu 4
+//	go test ./internal/store/history -run '^$' -bench Peak -benchtime 1800x -cpu 4
 func BenchmarkPeak(b *testing.B) {
 	b.Run("archive", func(b *testing.B) { newPeak().play(b, false) })
 	b.Run("indexed", func(b *testing.B) { newPeak().play(b, true) })
@@ -134,7 +134,7 @@ func (p *peak) play(b *testing.B, indexed bool) {
 	a := must(archive.Open(filepath.Join(dir, "archive"), archive.Options{KeepOutcomes: 5 * time.Second}))
 	defer a.Close()
 	x := must(Open(filepath.Join(dir, "history"), p.genesis, a, Options{
-		KeepUnfilled: 5 * time.Minute, // so that pruning counts
+		KeepUnfilled: 20 * time.Minute, // so that pruning counts
 		OpenOrders:   func(unit.Address) ([]match.OpenOrder, unit.Height, error) { return nil, a.Height(), nil },
 	}))
 	defer x.Close()
