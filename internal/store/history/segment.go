@@ -11,7 +11,8 @@ import (
 
 // maxSegmentBytes is the size at which a segment is stored, if its minute has
 // not ended before. It may be passed by one block's entries.
-const maxSegmentBytes = 32 << 20
+// A minute of the peak fits: two segments of one minute overlap, and compaction would write both again.
+const maxSegmentBytes = 80 << 20
 
 // Place is where in the chain something happened.
 type Place struct {
