@@ -153,7 +153,7 @@ func (x *Index) open() (err error) {
 	x.damage.Store(nil)
 	options := kv.Options{
 		FS: x.options.FS, Logger: x.options.Logger, OnDamage: x.damage.Store,
-		ReadOnly: x.readOnly, Salvage: x.readOnly, Tune: x.tune,
+		ReadOnly: x.readOnly, Salvage: x.readOnly, Tune: kv.ForOverlappingWrites,
 	}
 	if x.db, err = kv.Open(x.dir, options); err != nil {
 		return nameDamage(err)

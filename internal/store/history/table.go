@@ -1,8 +1,6 @@
 package history
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -48,29 +45,6 @@ var (
 	eternal  = &table{space: 'b', epoch: 64 * day}
 	fleeting = &table{space: 'd', epoch: minute, pruned: UnfilledPruned, reversed: true}
 )
-
-// tune has no file of the database span two tables, or reach from what is pruned to what is kept. The file
-// of a new epoch then overlaps none. So it goes straight to the lowest level, and is never rewritten.
-func (x *Index) tune(options *pebble.Options) {
-	kv.ForOverlappingWrites(options)
-	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, x.endOfFile(first), nil
-	}
-}
-
-// endOfFile is the first key that may not share a file with the given one, or nil if there is none.
-// There must be few such bounds, since a pruning makes a file for each that it crosses.
-func (x *Index) endOfFile(first []byte) []byte {
-	f := cmp.Or(x.floors.Load(), new(floors))
-	for _, bound := range [][]byte{
-		lasting.appendEpoch(nil, f.lasting), {eternal.space}, {metaSpace}, {fleeting.space}, fleeting.appendEpoch(nil, f.fleeting-1),
-	} {
-		if bytes.Compare(first, bound) < 0 {
-			return bound
-		}
-	}
-	return nil
-}
 
 const metaSpace = 'c'
 
