@@ -241,6 +241,15 @@ func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) 
 	}
 }
 
+// PlanLadder adds to a plan what a taker reads of a ladder before its first order.
+func (b *Book) PlanLadder(plan *prefetch.Plan, market unit.Market, kind Ladder) {
+	d := b.ladder(market, kind)
+	prefetch.Add(plan, d)
+	if rank, found := d.levels.first(); found {
+		prefetch.Add(plan, d.levels.byKey[rank>>shelfBits])
+	}
+}
+
 // PlanRemoval adds to a plan what filling or removing an order reads. Within ByShard it must be of the caller's shard.
 func (b *Book) PlanRemoval(plan *prefetch.Plan, h Handle) {
 	rec := b.orders.at(ref(h))

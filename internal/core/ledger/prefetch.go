@@ -218,6 +218,12 @@ func (k *Ticket) Plan(plan *prefetch.Plan, market unit.Market) {
 	prefetch.AddSlice(plan, a.touchedByFill(market))
 }
 
+// PlanMarket adds to a plan what every trade in a market reads of the ledger.
+func (d *Draft) PlanMarket(plan *prefetch.Plan, market unit.Market) {
+	prefetch.Add(plan, &d.markets[market])
+	prefetch.Add(plan, d.markets[market].spec)
+}
+
 // touchedByFill is the position in that market, or else those that must make room for it.
 func (a *Account) touchedByFill(market unit.Market) []margin.Position {
 	i, isHeld := a.find(market)

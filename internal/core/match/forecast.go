@@ -28,6 +28,12 @@ type forecaster struct {
 	lastForeseen uint64 // the arrival number of the last order that the forecasts could see
 }
 
+// A takerPlan is what one turn of the takers' pass will read.
+type takerPlan struct {
+	meets *forecast // nil unless it is likely to trade
+	prefetch.Plan
+}
+
 // A demand is what takers want from one side of a market.
 type demand struct {
 	takers int
@@ -76,6 +82,7 @@ func (r *forecaster) fetchTakersAt(d *desk) {
 	for i, q := range r.queue {
 		if int(q.desk) == d.shard {
 			r.takerPlans[i].Clear()
+			r.takerPlans[i].meets = nil
 		}
 	}
 	for i, p := range r.queuedAt(d, r.needsItsPlacement) {
@@ -127,13 +134,14 @@ func (r *forecaster) fetchTaker(i int, p *placement) {
 		return
 	}
 	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price})
+	r.takerPlans[i].meets = &r.forecasts[demandIndex(o.Market, o.Side)]
 	r.fetchTurn(i, p)
 }
 
 // fetchTurn fetches the placement of the queue's i-th turn, and makes the plan for that turn.
 func (r *forecaster) fetchTurn(i int, p *placement) {
 	_, turn := r.turnOf(r.queue[i])
-	t, plan := p.trader, &r.takerPlans[i]
+	t, plan := p.trader, &r.takerPlans[i].Plan
 	p.fetch()
 	prefetch.Add(plan, p)
 	prefetch.Add(plan, p.Envelope)
@@ -168,8 +176,17 @@ func planTrade(plan *prefetch.Plan, t *trader, o ledger.Order) {
 func (r *forecaster) readAheadOfTurn(i int) {
 	if next := i + ordersAhead; next < len(r.takerPlans) {
 		r.takerPlans[next].Run()
+		if f := r.takerPlans[next].meets; f != nil {
+			f.readAgainFor(next)
+		}
 	}
-	if later := i + 2*ordersAhead; later < len(r.takerPlans) {
+	if next := i + ordersAhead + 1; next < len(r.takerPlans) {
+		if f := r.takerPlans[next].meets; f != nil && f.isColdAt(next) {
+			prefetch.Of(&f.ladder)
+			prefetch.Slice(f.nextMakers())
+		}
+	}
+	if later := i + 2*ordersAhead + 1; later < len(r.takerPlans) {
 		_, turn := r.turnOf(r.queue[later])
 		prefetch.Of(turn)
 		prefetch.Of(&r.takerPlans[later])

@@ -7,7 +7,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -47,8 +46,8 @@ type buffers struct {
 	routes     []uint8      // the shard of each envelope
 	queue      []queuedTurn // in the block's order
 	steps      []step
-	takerPlans []prefetch.Plan // of each turn in the takers' queue
-	forecasts  []forecast      // by demandIndex
+	takerPlans []takerPlan // of each turn in the takers' queue
+	forecasts  []forecast  // by demandIndex
 
 	encodedStatements            [shard.Count][]byte
 	encodedTerms, encodedEndings [shard.Count][]byte // see digestsOf

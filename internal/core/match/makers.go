@@ -27,15 +27,18 @@ type expectedMaker struct {
 
 // A forecast is what takers are expected to meet on one ladder.
 type forecast struct {
-	orders  []book.Handle         // in priority
-	makers  []expectedMaker       // of those
-	byShard [shard.Count][]uint32 // their indexes, by their owners' shards
-	reach   unit.Ticks            // the price of the last; 0 if there is none
+	orders []book.Handle   // in priority
+	makers []expectedMaker // of those
+	reach  unit.Ticks      // the price of the last; 0 if there is none
 
 	// These belong to the goroutine that trades.
 	met       int                 // the index of the last that a taker has met
 	readAhead int                 // how many of the plans have been run
 	indexes   map[book.Handle]int // nil until a taker meets an order out of turn
+	warmTo    int                 // the turn from which what was last read ahead may have left the cache
+
+	ladder  prefetch.Plan         // what every trade there reads
+	byShard [shard.Count][]uint32 // the indexes of the orders, by their owners' shards
 }
 
 // maxOrdersPerTaker is several times what a taker meets on average, even on a crash day.
@@ -124,6 +127,10 @@ func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Sid
 	}
 	f.makers = make([]expectedMaker, len(f.orders))
 	r.book.ExpectTakersUpTo(market, ladder, last)
+	if len(f.orders) > 0 {
+		r.book.PlanLadder(&f.ladder, market, ladder)
+		r.draft.PlanMarket(&f.ladder, market)
+	}
 }
 
 func (r *forecaster) fetchMakersAt(d *desk, fetchNew func(*desk, map[book.Handle]*expectedMaker)) {
@@ -248,6 +255,28 @@ func (f *forecast) advanceTo(i int) {
 			prefetch.Of(&f.makers[later])
 		}
 	}
+}
+
+// warmTurns is for about how many turns memory stays in a core's own cache. With hundreds of markets, most ladders are met less often.
+const warmTurns = 32
+
+func (f *forecast) isColdAt(turn int) bool { return turn >= f.warmTo }
+
+// nextMakers are those that the ladder's next taker should meet first.
+func (f *forecast) nextMakers() []expectedMaker {
+	return f.makers[f.met:min(f.met+1+ordersAhead, len(f.makers))]
+}
+
+// readAgainFor prepares for the taker of a turn that is near.
+func (f *forecast) readAgainFor(turn int) {
+	if f.isColdAt(turn) {
+		f.ladder.Run()
+		next := f.nextMakers()
+		for i := range next {
+			next[i].plan.Run()
+		}
+	}
+	f.warmTo = turn + warmTurns
 }
 
 // forget empties the forecasts, which would otherwise hold on to this block's draft.
