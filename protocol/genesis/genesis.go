@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -83,9 +84,7 @@ func (g *Genesis) Hash() unit.Hash {
 	}
 	plain := *g
 	plain.Time = g.Time.UTC()
-	if len(g.Accounts) == 0 {
-		plain.Accounts = nil
-	}
+	plain.Accounts = nil
 	if len(g.Custodians.Keys) == 0 {
 		plain.Custodians.Keys = nil
 	}
@@ -93,10 +92,31 @@ func (g *Genesis) Hash() unit.Hash {
 		plain.EIP712 = Domains{}
 	}
 	text, _ := json.Marshal(&plain) // only a time beyond year 9999 can fail, and Validate refuses it
+	if len(g.Accounts) > 0 {        // They are the last field.
+		text = append(appendAccounts(bytes.TrimSuffix(text, []byte("null}")), g.Accounts), '}')
+	}
 	return unit.Sum(text)
 }
 
-// Freeze has Hash remember its answer, which takes a second for each million accounts. Nothing
+// accountsPerPart is how many accounts one goroutine marshals.
+const accountsPerPart = 1 << 14
+
+// appendAccounts appends what json.Marshal gives for some accounts. Every start waits for that, so parts are marshalled side by side.
+func appendAccounts(text []byte, accounts []Account) []byte {
+	parts := slices.Collect(slices.Chunk(accounts, accountsPerPart))
+	items := make([][]byte, len(parts))
+	var marshalling sync.WaitGroup
+	for i, part := range parts {
+		marshalling.Go(func() {
+			list, _ := json.Marshal(part) // An account cannot fail.
+			items[i] = list[1 : len(list)-1]
+		})
+	}
+	marshalling.Wait()
+	return slices.Concat(text, []byte("["), bytes.Join(items, []byte(",")), []byte("]"))
+}
+
+// Freeze has Hash remember its answer, which takes a second of CPU for each million accounts. Nothing
 // that the file holds may change afterwards. Call it before other goroutines have g.
 func (g *Genesis) Freeze() { g.frozen = frozenHash{g, g.Hash()} }
 

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"math"
 	"slices"
@@ -169,5 +170,17 @@ func TestTheDrawScattersNeighbours(t *testing.T) {
 	}
 	if short := longest[1] + longest[2] + longest[3] + longest[4]; short < draws*85/100 { // 90% by chance
 		t.Errorf("the longest runs of liars were of these lengths so often: %v", longest)
+	}
+}
+
+func TestTheHashIsThatOfTheCompactFileHoweverManyAccountsItHas(t *testing.T) {
+	g := &Genesis{ChainID: "null}"}
+	for _, accounts := range []int{0, 1, accountsPerPart, accountsPerPart + 1} {
+		for i := len(g.Accounts); i < accounts; i++ {
+			g.Accounts = append(g.Accounts, Account{Collateral: unit.Micros(i), Positions: make([]Position, i%2)})
+		}
+		if text, err := json.Marshal(g); err != nil || g.Hash() != unit.Sum(text) {
+			t.Errorf("with %d accounts the hash is %v, and not %v: %v", accounts, g.Hash(), unit.Sum(text), err)
+		}
 	}
 }

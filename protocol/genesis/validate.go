@@ -161,23 +161,25 @@ func (m *Market) validateTiers(c *checker) {
 
 func (g *Genesis) validateAccounts(c *checker) {
 	within(c, "insurance_fund", g.Insurance, 0, MaxMoney)
-	money, net, seen := g.Insurance, make([]unit.Lots, len(g.Markets)), map[unit.Address]bool{}
+	money, net, seen := g.Insurance, make([]unit.Lots, len(g.Markets)), make(map[unit.Address]bool, len(g.Accounts))
 	long := make([]unit.Lots, len(g.Markets))
-	for _, a := range g.Accounts {
-		c.require(!seen[a.Address], "account %v is listed twice", a.Address)
+	for n := range g.Accounts {
+		a := &g.Accounts[n]
+		address := &a.Address // A copy in each message's arguments would be allocated.
+		c.require(!seen[a.Address], "account %v is listed twice", address)
 		seen[a.Address] = true
-		c.require(a.Collateral >= 0 && a.Collateral <= MaxMoney-money, "account %v: collateral is negative, or takes the total over %v", a.Address, MaxMoney)
+		c.require(a.Collateral >= 0 && a.Collateral <= MaxMoney-money, "account %v: collateral is negative, or takes the total over %v", address, MaxMoney)
 		money += a.Collateral
 		for i, p := range a.Positions {
 			c.require(int(p.Market) < len(g.Markets) && (i == 0 || a.Positions[i-1].Market < p.Market),
-				"account %v: positions must name known markets, in rising order", a.Address)
+				"account %v: positions must name known markets, in rising order", address)
 			if c.err != nil {
 				return
 			}
 			m := &g.Markets[p.Market]
 			value, ok := m.Notional(m.StartPrice(), p.Size)
 			sum, fits := unit.Add(net[p.Market], p.Size)
-			c.require(p.Size != 0 && ok && fits && max(value, -value) <= MaxMoney, "account %v: position in %s is empty or too large", a.Address, m.Name)
+			c.require(p.Size != 0 && ok && fits && max(value, -value) <= MaxMoney, "account %v: position in %s is empty or too large", address, m.Name)
 			c.require(p.Size <= MaxOpenInterest-long[p.Market], "%s: more than %d lots are long", m.Name, MaxOpenInterest)
 			net[p.Market] = sum
 			long[p.Market] += max(p.Size, 0)
