@@ -137,7 +137,7 @@ func (f *Fleet) Close() (cpu time.Duration) {
 
 func (s *shard) start(argv []string) error {
 	s.cmd = exec.Command(argv[0], argv[1:]...)
-	s.cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	s.cmd.Env = append(os.Environ(), "GOMAXPROCS=2") // The loop keeps one even while it pauses, and commands are read on the other.
 	s.cmd.Stderr = &s.stderr
 	// In a session of its own a relay is spared Ctrl-C. And where Linux shares the CPU
 	// among sessions first, it does not queue behind the threads of every validator.

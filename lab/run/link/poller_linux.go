@@ -1,6 +1,11 @@
 package link
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // A poller says which of many descriptors can be read.
 type poller struct {
@@ -28,11 +33,23 @@ func (p *poller) ignore(fd int) {
 
 // ready appends the readable descriptors to fds, without waiting.
 func (p *poller) ready(fds []int) ([]int, error) {
-	n, err := unix.EpollWait(p.epoll, p.events, 0)
-	for _, event := range p.events[:max(0, n)] {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	if errno != 0 {
+		return fds, errno
+	}
+	for _, event := range p.events[:n] {
 		fds = append(fds, int(event.Fd))
 	}
-	return fds, err
+	return fds, nil
 }
 
 func (p *poller) close() { _ = unix.Close(p.epoll) }
+
+// pause waits for the next tick, or less if a signal comes. Like the relay's other calls it goes past Go's scheduler, for
+// which each tick would wake two threads (see package rawio).
+func pause(d time.Duration) {
+	if d > 0 {
+		length := unix.NsecToTimespec(d.Nanoseconds())
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
+	}
+}

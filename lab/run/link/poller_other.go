@@ -4,6 +4,7 @@ package link
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,3 +38,6 @@ func (p *poller) ready(fds []int) ([]int, error) {
 }
 
 func (p *poller) close() {}
+
+// pause waits for the next tick.
+func pause(d time.Duration) { time.Sleep(d) }

@@ -3,7 +3,6 @@ package link
 import (
 	"encoding/gob"
 	"io"
-	"time"
 )
 
 // A Fleet sends each of its processes one setup and then any number of commands.
@@ -50,7 +49,7 @@ func Serve(in io.Reader, out io.Writer) error {
 			err = encoder.Encode(r.snapshot())
 		default:
 			err = r.step()
-			time.Sleep(r.polled + tick - r.now())
+			pause(r.polled + tick - r.now())
 		}
 	}
 	return err
