@@ -50,8 +50,9 @@ func openDatabase(dir string, logger *slog.Logger, onDamage func(error)) (*datab
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	// CometBFT's keys do not sort by height. Compression pays, since a quarter of a quiet block repeats times and prices.
 	store, err := kv.Open(filepath.Join(dir, DatabaseDir), kv.Options{
-		Logger: logger, Tune: forBlocks, OnDamage: func(err error) { onDamage(NameDamage(err)) },
+		Logger: logger, Tune: kv.ForOverlappingWrites, OnDamage: func(err error) { onDamage(NameDamage(err)) },
 	})
 	if kv.ShowsDamage(err) || durable.IsFull(err) {
 		return nil, fmt.Errorf("opening %s: %w", dir, NameDamage(err))
@@ -66,12 +67,6 @@ func openDatabase(dir string, logger *slog.Logger, onDamage func(error)) (*datab
 		db.moveInBackground(logger)
 	}
 	return db, nil
-}
-
-// forBlocks suits CometBFT's keys, which do not sort by height, and its values, which are signatures and hashes that do not compress.
-func forBlocks(options *pebble.Options) {
-	kv.ForOverlappingWrites(options)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 }
 
 // NameDamage wraps ErrDamaged around an error that shows it.

@@ -12,7 +12,7 @@ import (
 func TestASyncedWriteCoversTheWritesToEarlierLogs(t *testing.T) {
 	const parts, partBytes = 100, 64 << 10 // enough for several logs
 	disk := vfs.NewCrashableMem()
-	store, err := kv.Open("db", kv.Options{FS: disk, Tune: forBlocks})
+	store, err := kv.Open("db", kv.Options{FS: disk, Tune: kv.ForOverlappingWrites})
 	succeed(t, err)
 	db := newDatabase(store, "", nil)
 	for part := range parts {
