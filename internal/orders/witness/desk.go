@@ -228,7 +228,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	}
 	d.matches++
 	if d.matches == 1 {
-		defer d.timeMatch(q.Height)()
+		defer d.timeMatch(q.Request)()
 	}
 	awaitSaved := d.Lanes.Save(q.Height, from, q.Cut)
 	began := time.Now()
@@ -238,7 +238,9 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	took := time.Since(began)
 	if err == nil {
 		d.Rehearse(d.proposer, head.State, matched.Result) // The check runs while the outcomes are written.
+		d.savingOutcomes.Lock()
 		err = d.SaveOutcomes(matched)
+		d.savingOutcomes.Unlock()
 	}
 	if err := errors.Join(err, awaitSaved()); err != nil {
 		return nil, 0, err

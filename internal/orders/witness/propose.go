@@ -103,8 +103,11 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 	if err := s.awaitEarliest(ctx, head); err != nil {
 		return nil, 0, fmt.Errorf("no cut is due yet: %w", err)
 	}
-	cut := s.cutAfter(head)
-	q := &Request{slot: slotAfter(head), Time: max(unit.TimeOf(time.Now()), head.Earliest()), Cut: cut}
+	q := s.orphanedRequest(slotAfter(head))
+	if q == nil {
+		cut := s.cutAfter(head)
+		q = &Request{slot: slotAfter(head), Time: max(unit.TimeOf(time.Now()), head.Earliest()), Cut: cut}
+	}
 	s.Control.Broadcast(mesh.KindRequest, q.Append(nil))
 	matched, refused := make(chan *match.Result, 1), make(chan error, 1)
 	s.desks[s.Self].ask(q, func(own *match.Result, err error) {

@@ -106,6 +106,8 @@ type Service struct {
 	noting    sync.Mutex                // held to change witnessed
 	witnessed *watch.Value[[]unit.Hash] // headers, newest first
 
+	savingOutcomes sync.Mutex // Two desks get one block at once if a cut is adopted, and it is written only once.
+
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early
 }

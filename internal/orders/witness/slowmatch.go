@@ -17,19 +17,22 @@ const (
 	// A proposer allows its own match at most firstMatchLimit before it offers an empty block. Each of those in a row doubles the limit.
 	firstMatchLimit   = 8 * time.Second
 	maxMatchDoublings = 8
+	// Another's cut is adopted only while it is younger than orphanLife, which leaves most of cutLife for the turn to begin.
+	orphanLife = time.Second
 )
 
 // A timedMatch is this validator's match of the first cut of a turn. It is immutable.
 type timedMatch struct {
 	height       unit.Height
 	began, ended time.Time // ended is zero while the match runs
+	request      *Request
 }
 
 // timeMatch notes a match that begins now. The caller calls ended when it ends.
-func (d *desk) timeMatch(height unit.Height) (ended func()) {
+func (d *desk) timeMatch(q *Request) (ended func()) {
 	began := time.Now()
-	d.firstMatch.Store(&timedMatch{height: height, began: began})
-	return func() { d.firstMatch.Store(&timedMatch{height, began, time.Now()}) }
+	d.firstMatch.Store(&timedMatch{height: q.Height, began: began, request: q})
+	return func() { d.firstMatch.Store(&timedMatch{q.Height, began, time.Now(), q}) }
 }
 
 // matchTime is how long this validator has spent on the proposer's cut for that height.
@@ -53,6 +56,25 @@ func (s *Service) IsMatching(proposer unit.Validator) bool {
 
 func (s *Service) matchLimit() time.Duration {
 	return firstMatchLimit << min(s.Head.Load().Idle, maxMatchDoublings)
+}
+
+// orphanedRequest returns a request for that slot which this book is still matching, though its proposer has crashed
+// or declined. To name the same cut costs the books nothing, and any other would wait for this match and then take
+// as long again. It is nil if there is none, or if liars may have made it to spoil the turn.
+func (s *Service) orphanedRequest(next slot) *Request {
+	if outlook := s.Outlook(next.Height); outlook.FailedRounds > 0 || outlook.MustBeCareful {
+		return nil
+	}
+	for _, d := range s.seatedDesks() {
+		m := d.firstMatch.Load()
+		if m == nil || !m.ended.IsZero() || m.request.slot != next {
+			continue
+		}
+		if age := time.Since(m.request.Time.Clock()); 0 <= age && age < orphanLife {
+			return m.request
+		}
+	}
+	return nil
 }
 
 // queueTime is how long the match of this validator's own cut has waited for that of an earlier round's. That must not

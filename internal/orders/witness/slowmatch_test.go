@@ -110,3 +110,34 @@ func TestACutThatHasBeenKeptIsOutdated(t *testing.T) {
 		}
 	}
 }
+
+func TestACutThatIsStillBeingMatchedOutlivesItsProposer(t *testing.T) {
+	n := newNetwork(t)
+	v := n.validators[1]
+	for name, c := range map[string]struct {
+		age                      time.Duration
+		outlook                  Outlook
+		otherParent, ended, want bool
+	}{
+		"its proposer has crashed": {want: true},
+		"its match is over":        {ended: true},
+		"it follows another block": {otherParent: true},
+		"it is old":                {age: orphanLife},
+		"it is dated ahead":        {age: -time.Hour},
+		"a round has failed":       {outlook: Outlook{FailedRounds: 1}},
+		"liars may be at work":     {outlook: Outlook{MustBeCareful: true}},
+	} {
+		v.outlook.Store(c.outlook)
+		next := n.first()
+		q := &Request{slot: next, Time: unit.TimeOf(time.Now().Add(-c.age))}
+		if c.otherParent {
+			q.Parent[0]++
+		}
+		if end := v.desks[0].timeMatch(q); c.ended {
+			end()
+		}
+		if got := v.orphanedRequest(next) == q; got != c.want {
+			t.Errorf("if %s, that the cut is adopted is %v", name, got)
+		}
+	}
+}
