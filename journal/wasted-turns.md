@@ -71,7 +71,7 @@ The fault was in the adversary's own wiretap, which went on routing packets to a
 Of the fourteen undone fixes, it found eleven within 100 seeds each. It did not find `2-clogged-lane` or `3-relayed-height` in 440 seeds, [as it seldom will](adversary.md), or `5-evidence-flood` in 260.
 
 Those searches met **a real failure, in seed 443.** A proposer crashed just after a cut that took 5 s to match. The next one's match queued behind it and ran out of its 8 s, so the block was empty and no cut came for 15 s.
-That wait no longer counts against a proposer, and the seed passes. Its height still takes 11 s, which is two such matches.
+That wait no longer counts against a proposer, and the seed passes. Its height still took 11 s, which is two such matches, until [the next proposer adopted the cut](liars-on-slow-hosts.md).
 
 `make faults` kept every promise on 22 busy cores, with links late by 270 ms at the median. It once went 13.1 s without a fill there, during the lies, and 10 s after them it had all of its earlier pace.
 
