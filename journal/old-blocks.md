@@ -21,6 +21,9 @@ The links of a block follow from its parent's header alone, as the rota does. So
 The price is the proof's size: about 60 headers and 120 more for each year, or 50 to 150 KB, against 1 KB. It is paid once for each 32 old blocks, and only after a third of the seats have changed.
 A receipt does not carry that proof, because its anchor would be outlived in its turn.
 
+Measured on three cores of a busy machine, once each: a block's links take 0.24 µs (`BenchmarkLinksOfABlock`), and a client checks a page of 256 headers in 2.1 ms (`BenchmarkExtendByAPage`).
+No network was timed with and without them.
+
 ## What the anchor is
 
 The first idea was to trace from the old set's own handover, which every client already holds. But that set signs it. It can sign a second one, to the true heirs, above a forged past,

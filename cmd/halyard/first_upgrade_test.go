@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -105,7 +107,31 @@ func (u *user) findsAllUpgraded() (signal func(syscall.Signal) error) {
 			u.t.Errorf("this release made block %d by protocol 1", height)
 		}
 	}
+	u.tracesItsReceipt()
 	return signal
+}
+
+// tracesItsReceipt ties the receipt of protocol 1 to the newest block, as a client must once the founders have retired.
+func (u *user) tracesItsReceipt() {
+	g, err := config.ReadGenesis(filepath.Join(u.home, "devnet", config.GenesisFile))
+	must(u.t, err)
+	var receipt client.WithdrawalReceipt
+	must(u.t, json.Unmarshal([]byte(read(u.t, filepath.Join(u.home, "receipt.json"))), &receipt))
+	old, err := handover.ParseHeader(g.ChainID, receipt.SignedHeader)
+	must(u.t, err)
+	height := unit.Height(old.Height)
+	ancestry := func(from unit.Height) [][]byte {
+		var answer struct{ Headers [][]byte }
+		must(u.t, answers.Call(fmt.Sprint("http://127.0.0.1:", u.apiPort), "GetAncestry", fmt.Sprintf(`{"height":%d,"fromHeight":%d}`, height, from), &answer))
+		return answer.Headers
+	}
+	newest, err := handover.ParseHeader(g.ChainID, ancestry(0)[0])
+	must(u.t, err)
+	lineage := handover.NewLineage(newest)
+	for lineage.Nearest(height) != height {
+		must(u.t, lineage.Extend(ancestry(lineage.Nearest(height))...))
+	}
+	must(u.t, lineage.Check(height, old.Hash()))
 }
 
 func TestDevnetsThatTheSecondReleaseLeftOpenWhole(t *testing.T) {

@@ -149,14 +149,14 @@ func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) 
 	return true, err
 }
 
-// beginReceiptPass does nothing while the archive has every block, and so every header.
+// beginReceiptPass does nothing while the archive has every block, and so every header, and is to keep them.
 // Nor does it under protocol 1, when peers may run a release that knows no such question.
 func (b *Backfill) beginReceiptPass() error {
 	head := b.Head.Load()
 	if head.State.Withdrawals() == 0 {
 		return nil
 	}
-	if wholeFrom, err := b.archive.WholeFrom(false); err != nil || wholeFrom == 1 {
+	if wholeFrom, err := b.archive.WholeFrom(false); err != nil || wholeFrom == 1 && !b.archive.Prunes() {
 		return err
 	}
 	record, err := b.archive.Block(head.Height)

@@ -274,6 +274,9 @@ func (a *Archive) holds(s *store, key []byte) (bool, error) {
 // KeptFrom is the lowest height whose block is to be kept now.
 func (a *Archive) KeptFrom() unit.Height { return a.keptFrom(a.Height()) }
 
+// Prunes reports whether old blocks are dropped in time.
+func (a *Archive) Prunes() bool { return a.keepBlocks > 0 }
+
 func soughtKey(part Part) []byte { return []byte{metaSpace, 's', byte(part)} }
 
 // soughtStores are those that note how far a part has been sought. A store whose log is damaged loses its newest
