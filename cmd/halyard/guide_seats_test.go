@@ -97,7 +97,7 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 
 	// Two move at once, so neither can dial the other until it has read the new address. With
 	// a third stopped, each then needs the other for a quorum, without which it answers nothing.
-	load.aroundAHalt("two moves", func() {
+	load.throughAHalt("two moves", func() {
 		for i, m := range []*machine{cy, di} {
 			from, to := g.apiPort+(2+i)*portsEach, g.apiPort+(6+i)*portsEach
 			for offset := 2; offset < portsEach; offset++ {

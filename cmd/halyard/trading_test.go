@@ -29,6 +29,7 @@ import (
 const (
 	// In each turn so many buys and sells cross, and each trader replaces so many quotes.
 	pairsAtOnce, quotesAtOnce = 20, 100
+	orderSize                 = 100
 	// longestGap between blocks allows for a proposer's timeout, on a loaded laptop.
 	longestGap = 10 * time.Second
 )
@@ -46,8 +47,9 @@ type trading struct {
 	stopping         atomic.Bool
 	crossing, others sync.WaitGroup
 	turns            atomic.Int64
-	pauses           chan chan struct{} // between two turns, until the inner one is closed
-	traded           unit.Lots          // by each side, as its orders' outcomes say
+	halts            chan chan struct{}  // begins one between two turns, until the inner one is closed
+	halted           [2][]*client.Ticket // the orders of halts, by side
+	traded           unit.Lots           // by each side, as its orders' outcomes say
 
 	mu     sync.Mutex
 	fills  []client.Fill // as they were streamed
@@ -58,7 +60,7 @@ type trading struct {
 func startTrading(u *user, network string, custodian ed25519.PrivateKey) *trading {
 	t := u.t
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	l := &trading{user: u, ctx: ctx, pauses: make(chan chan struct{})}
+	l := &trading{user: u, ctx: ctx, halts: make(chan chan struct{})}
 	t.Cleanup(func() { cancel(); l.crossing.Wait(); l.others.Wait() })
 	var directory config.Directory
 	must(t, json.Unmarshal([]byte(read(t, filepath.Join(network, "network.json"))), &directory))
@@ -111,30 +113,37 @@ func (l *trading) background(group *sync.WaitGroup, work func() error) {
 
 // cross requires every order to fill, and to fill once.
 func (l *trading) cross() error {
-	const size = 100
 	for ; !l.stopping.Load(); l.turns.Add(1) {
 		select {
-		case resumed := <-l.pauses:
-			<-resumed
+		case over := <-l.halts:
+			if err := l.crossThroughHalt(over); err != nil {
+				return err
+			}
 		default:
 		}
 		var tickets []*client.Ticket
-		for side, c := range l.traders {
-			order := client.Place(envelope.Order{Side: unit.Side(side), Price: l.genesis.Markets[0].StartPrice(), Size: size})
-			sent, err := c.Send(l.ctx, append(l.quotes(unit.Side(side)), slices.Repeat([]envelope.Action{order}, pairsAtOnce)...)...)
+		for side := range l.traders {
+			sent, err := l.sendTurn(unit.Side(side), 0)
 			if err != nil {
 				return err
 			}
-			tickets = append(tickets, sent[len(sent)-pairsAtOnce:]...)
+			tickets = append(tickets, sent...)
 		}
 		for _, ticket := range tickets {
-			if r, err := ticket.Wait(l.ctx); err != nil || r.Status != block.Filled || r.Filled != size {
+			if r, err := ticket.Wait(l.ctx); err != nil || r.Status != block.Filled || r.Filled != orderSize {
 				return fmt.Errorf("an order ended as %+v, %v", r, err)
 			}
 		}
-		l.traded += pairsAtOnce * size
+		l.traded += pairsAtOnce * orderSize
 	}
 	return nil
+}
+
+// sendTurn replaces one side's quotes, and gives the tickets of its orders that cross in a market.
+func (l *trading) sendTurn(side unit.Side, market unit.Market) ([]*client.Ticket, error) {
+	order := client.Place(envelope.Order{Market: market, Side: side, Price: l.genesis.Markets[market].StartPrice(), Size: orderSize})
+	sent, err := l.traders[side].Send(l.ctx, append(l.quotes(side), slices.Repeat([]envelope.Action{order}, pairsAtOnce)...)...)
+	return sent[max(0, len(sent)-pairsAtOnce):], err
 }
 
 func (l *trading) quotes(side unit.Side) []envelope.Action {
@@ -182,28 +191,6 @@ func (l *trading) through(what string, do func()) {
 	}
 }
 
-// aroundAHalt is through for something that loses the quorum. Orders may then rightly be shed or dropped, so none
-// is sent until blocks trade again. The resting order and the limit on the gap between blocks are still held to.
-func (l *trading) aroundAHalt(what string, do func()) {
-	l.t.Helper()
-	l.through(what, func() {
-		resumed := make(chan struct{})
-		defer close(resumed)
-		select {
-		case l.pauses <- resumed:
-		case <-l.ctx.Done():
-			l.t.Fatal("the last turn before ", what, " never ended")
-		}
-		do()
-		settled := unit.TimeOf(time.Now()) + 2*unit.Second
-		l.await("blocks that trade after "+what, func() bool {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			return !l.newest.Empty && !l.newest.Header.CancelOnly && l.newest.Time > settled
-		})
-	})
-}
-
 // finish stops the load, and holds every validator to what the clients were told.
 func (l *trading) finish() {
 	l.stopping.Store(true)
@@ -214,8 +201,9 @@ func (l *trading) finish() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		fills, newest = l.fills, l.newest
-		return sizeOf(fills) >= l.traded
+		return sizeOf(slices.DeleteFunc(slices.Clone(fills), func(f client.Fill) bool { return f.Market == haltMarket })) >= l.traded
 	})
+	l.traded += l.judgeHalted(fills)
 	l.mu.Lock()
 	l.t.Logf("%d fills in %d blocks, at most %v apart", len(fills), newest.Height, l.gap)
 	if sizeOf(fills) != l.traded || l.gap > longestGap {
