@@ -17,15 +17,30 @@ import { quotes } from "./checks/quotes.mjs";
 import { receipts, verified } from "./checks/receipts.mjs";
 import { spells } from "./checks/spells.mjs";
 import { accountFeed, indexFeed } from "./checks/streams.mjs";
-import { DEADLINE, ENTRY_EXIT, FOK, IOC, MONEY, POST_ONLY, REASONS, STOP, isCancel, micros, settledSince } from "./wire.mjs";
+import {
+  DEADLINE,
+  ENTRY_EXIT,
+  FOK,
+  IOC,
+  MONEY,
+  POST_ONLY,
+  REASONS,
+  STOP,
+  isCancel,
+  micros,
+  seatsAt,
+  settledSince,
+  trust,
+} from "./wire.mjs";
 
 export const ENDS = ["filled", "cancelled", "expired", "dropped"];
 const abs = (n) => (n < 0n ? -n : n);
 
 // cancelsHaveFlowed says whether a block's body has a quorum's fresh reports that they are settled, so that a long gap was no halt.
-function cancelsHaveFlowed({ validators, rules }, body, time) {
+function cancelsHaveFlowed(record, body, height, time) {
+  const validators = seatsAt(trust(record), height);
   const power = (list) => list.reduce((sum, v) => sum + Number(v.power), 0),
-    settled = settledSince(body, time - Math.min(2e6, rules.halt_gap_us / 2));
+    settled = settledSince(body, time - Math.min(2e6, record.genesis.rules.halt_gap_us / 2));
   return 3 * power(settled.map((v) => validators[v])) > 2 * power(validators);
 }
 
@@ -246,7 +261,7 @@ function replay(j) {
       );
     } else if (!header.reset) {
       const mayBeSlow = lastGap && lastTime - lastGap <= 20e6 && time - lastTime <= 20e6;
-      if (followsGap && !(mayBeSlow && body && cancelsHaveFlowed(record.genesis, body, time)))
+      if (followsGap && !(mayBeSlow && body && cancelsHaveFlowed(record, body, height, time)))
         check(52, false, "no cancel-only block after a halt", () => `${at}, ${(time - lastTime) / 1e6} s after the last cut`);
       if (cancelOnlySince) {
         check(52, true);

@@ -159,7 +159,7 @@ func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 		wanted = 70*(slot-1) + uint64(draw)%uint64(71-len(r.actions))
 	}
 	switch {
-	case slot > 1 || slot == 1 && r.signer == r.account: // No workload's account has two API wallets at once.
+	case slot > 1 || (slot == 0) != (r.signer == r.account): // No workload's account has two API wallets at once.
 		return nil, errors.New("its slot is not its signer's")
 	case !signedBy(r.signer, digest, signature):
 		return nil, errors.New("its signature is not its signer's")
