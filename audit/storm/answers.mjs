@@ -26,6 +26,16 @@ function numbered(keyOf) {
   };
 }
 
+// withFlatCandles gives each quiet interval between two candles one at the last close, by docs/api/hyperliquid-calls.md.
+function withFlatCandles(keys, span) {
+  const startOf = (key) => Number(key.split(":")[0]);
+  return keys.flatMap((key, i) => {
+    const close = key.split("/")[3];
+    const length = keys[i + 1] ? (startOf(keys[i + 1]) - startOf(key)) / span - 1 : 0;
+    return [key, ...Array.from({ length }, (_, n) => `${startOf(key) + (n + 1) * span}:${Array(4).fill(close).join("/")}/0/0`)];
+  });
+}
+
 // A node's history may take so long to open, or to read a block.
 const HISTORY_LAG_MS = 15_000;
 
@@ -497,7 +507,7 @@ export function answers(j) {
         const { coin, startTime, endTime } = query.req,
           m = marketOf(coin),
           got = answer.map((c) => candleKey(m, c.t * 1000, [c.o, c.h, c.l, c.c], c.v, c.n)),
-          at = (h) => candles(m, 60, startTime * 1000, endTime ? endTime * 1000 + 999 : 0, h);
+          at = (h) => withFlatCandles(candles(m, 60, startTime * 1000, endTime ? endTime * 1000 + 999 : 0, h), 60e6);
         let fits = false;
         for (let h = newest; h >= oldest - 8 && !fits; h--) fits = same(got, at(h));
         check(
