@@ -27,6 +27,6 @@ type knownCharters struct {
 
 // knowsRulesOf reports whether this validator has judged a batch by a charter that it has reached. If it has not, the batch may
 // look void only because it uses what that charter adds, and so proves no lie.
-func (g *Gossip) knowsRulesOf(c *lane.Checked) bool {
+func (g *holdings) knowsRulesOf(c *lane.Checked) bool {
 	return !c.Undecided && c.Charter() <= g.charters.Load().next
 }

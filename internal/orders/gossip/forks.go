@@ -22,7 +22,7 @@ const (
 
 // expose reports a fork that this validator has found, and tells the others. That
 // includes the origin, which may be one of two copies run by mistake.
-func (g *Gossip) expose(f *lane.Fork, now unit.Time) {
+func (g *holdings) expose(f *lane.Fork, now unit.Time) {
 	g.noteFork(f)
 	origin := &g.peers[f.Origin()]
 	if now < origin.exposedUntil {
@@ -35,13 +35,13 @@ func (g *Gossip) expose(f *lane.Fork, now unit.Time) {
 // explainForks sends everyone the proof of each open fork. A cut may leave those
 // lanes out, and a witness must know why. The proofs and the request to witness
 // take the same connection, so the proofs come first.
-func (g *Gossip) explainForks() {
+func (g *holdings) explainForks() {
 	if open := g.store.Forks(); len(open) > 0 {
 		g.cfg.Control.Broadcast(mesh.KindForks, (&forks{open}).Append(nil))
 	}
 }
 
-func (g *Gossip) onForks(from unit.Validator, m *forks) {
+func (g *holdings) onForks(from unit.Validator, m *forks) {
 	for _, f := range m.proofs {
 		if !g.worthChecking(from, &f) {
 			continue
@@ -58,7 +58,7 @@ func (g *Gossip) onForks(from unit.Validator, m *forks) {
 }
 
 // worthChecking reports whether a proof would be news, and if so charges its sender for the check.
-func (g *Gossip) worthChecking(from unit.Validator, f *lane.Fork) bool {
+func (g *holdings) worthChecking(from unit.Validator, f *lane.Fork) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.store.IsNews(f) {
@@ -67,7 +67,7 @@ func (g *Gossip) worthChecking(from unit.Validator, f *lane.Fork) bool {
 	return g.peers[from].forkChecks.AllowN(time.Now(), 1)
 }
 
-func (g *Gossip) noteFork(f *lane.Fork) {
+func (g *holdings) noteFork(f *lane.Fork) {
 	g.store.NoteFork(f)
 	if f.IsLie() {
 		g.accuse(conduct.ForkedLane, &f[0].Header, f[0].Append(nil), f[1].Append(nil))

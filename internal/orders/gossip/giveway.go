@@ -19,7 +19,7 @@ const (
 
 // GiveWay leaves the cores to a match: no round of verification begins until resume is called. But one
 // begins after longestGiveWay, or as soon as a Read waits or a sender's queue is half full.
-func (g *Gossip) GiveWay() (resume func()) {
+func (g *intake) GiveWay() (resume func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	isBehind := g.inbox.work > mostWorkToGiveWay || g.givingWay()
@@ -42,7 +42,7 @@ func (g *Gossip) GiveWay() (resume func()) {
 
 // Hurry has batches verified as they come, and not gathered first, until relax is called. It is for the next proposer,
 // whose cut can read only what it has verified.
-func (g *Gossip) Hurry() (relax func()) {
+func (g *intake) Hurry() (relax func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.hurrying++
@@ -56,10 +56,10 @@ func (g *Gossip) Hurry() (relax func()) {
 
 // givingWay lasts until the first round after the match has ended. Till then this validator seems to
 // lack batches that its peers have, though they are in its inbox.
-func (g *Gossip) givingWay() bool { return g.giveWayUntil != 0 }
+func (g *intake) givingWay() bool { return g.giveWayUntil != 0 }
 
 // awaitMatch returns when verification may go on. It reports whether it had been asked to give way.
-func (g *Gossip) awaitMatch(ctx context.Context) (gaveWay bool) {
+func (g *intake) awaitMatch(ctx context.Context) (gaveWay bool) {
 	for {
 		g.mu.Lock()
 		gaveWay = g.givingWay()
@@ -78,7 +78,7 @@ func (g *Gossip) awaitMatch(ctx context.Context) (gaveWay bool) {
 }
 
 // caughtUp follows the first round after a match. That round is larger than most, and seldom leaves anything.
-func (g *Gossip) caughtUp() {
+func (g *intake) caughtUp() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.giveWayUntil = 0

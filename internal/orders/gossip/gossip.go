@@ -117,39 +117,23 @@ type Stats struct {
 }
 
 // Gossip is one validator's end of all lanes. Any goroutine may call its methods.
+//
+// Each of its parts has one job. The Gossip itself runs them, advertises what they hold, and chooses and reads cuts.
 type Gossip struct {
-	*Publisher
-
-	cfg       Config
-	started   time.Time
-	checkWake signal // there is something to verify
-	checkNow  signal // and it should not wait for more
-	pullWake  signal
-	diskWake  signal // the book may need batches that were saved before the last start
-
-	forwardUpload *rate.Limiter // in bytes
+	*holdings
+	*intake
+	*relayer
+	*puller
+	*server
+	*reloader
 
 	abstains atomic.Bool // see Abstain
+	seatedBy seatedBy    // only Committed uses it
 
-	mu      sync.Mutex
-	store   *lane.Store
-	credits lane.Credits // as of the last block
-	peers   []peer
-	inbox   inbox
-	parking bool // the book trails, so pushed batches are not verified
-	readers []*reader
-	router  *router
-	repair  repair
-	ration  ration
-	doubt   doubt
-	stats   Stats
-
-	seatedBy seatedBy // only Committed uses it
-
-	bookGivenUp  bool        // since Forgotten said so, and until there is another book
-	hurrying     int         // calls of Hurry that have not ended
-	giveWayUntil unit.Time   // or 0; see giveway.go
-	reloaded     unit.Height // the last block whose batches have been read back from the disk; see disk.go
+	// Guarded by mu.
+	credits     lane.Credits // as of the last block
+	doubt       doubt
+	bookGivenUp bool // since Forgotten said so, and until there is another book
 }
 
 // New registers gossip's handlers, so call it before starting the meshes.
@@ -161,19 +145,22 @@ func New(cfg Config) *Gossip {
 	cfg.Capacity = budget.Capacity(cfg.Capacity, cores.Count(), cfg.Genesis.Rules.BlockInterval)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n, now := len(cfg.Genesis.Validators), time.Now()
-	g := &Gossip{
-		cfg: cfg, started: now,
-		checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(), diskWake: newSignal(),
-		store:  lane.NewStore(n).AtPace(cfg.Genesis.Rules.Pace()),
-		peers:  newPeers(n),
-		inbox:  newInbox(n),
-		ration: newRation(n),
-		repair: repair{requests: map[stretch]*request{}},
-		router: newRouter(cfg.Genesis.Validators, cfg.Self),
-
-		forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
+	held := &holdings{cfg: cfg, started: now, store: lane.NewStore(n).AtPace(cfg.Genesis.Rules.Pace()), peers: newPeers(n)}
+	held.Publisher = newPublisher(&held.cfg, now)
+	g := &Gossip{holdings: held}
+	g.server = &server{holdings: held, ration: newRation(n)}
+	g.reloader = &reloader{holdings: held, diskWake: newSignal()}
+	g.intake = &intake{holdings: held, checkWake: newSignal(), checkNow: newSignal(), inbox: newInbox(n)}
+	g.puller = &puller{
+		holdings: held, intake: g.intake, reloader: g.reloader,
+		pullWake: newSignal(), repair: repair{requests: map[stretch]*request{}},
 	}
-	g.Publisher = newPublisher(&g.cfg, now)
+	g.onAnswered = g.answered
+	g.relayer = &relayer{
+		holdings: held, intake: g.intake,
+		router: newRouter(cfg.Genesis.Validators, cfg.Self), forwardUpload: rate.NewLimiter(maxForwardRate, maxForwardBurst),
+	}
+
 	g.handle(cfg.Orders, mesh.KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	g.handle(cfg.Orders, mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
 	g.handle(cfg.Orders, mesh.KindEntrust, mesh.Decoded(g.onEntrusted))
@@ -234,13 +221,6 @@ func (g *Gossip) Fallback(from block.Cut, credits lane.Credits, room lane.Work) 
 	return g.store.Fallback(from, credits, room)
 }
 
-// A reader is a call of Read that is waiting.
-type reader struct {
-	walk   *lane.Walk
-	source unit.Validator
-	done   signal
-}
-
 // Read returns what the lanes carry after from and up to to. It waits until all
 // of that is here, pulling from source first and then from others. Every batch has
 // been verified, unless a committed block vouches for it. Judge refuses a cut with one of those.
@@ -270,15 +250,6 @@ func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Valid
 	batches, err := r.walk.Batches()
 	g.mu.Unlock()
 	return lane.MergeAmong(batches, len(to), g.seats().Sitting()), err
-}
-
-// wakeReaders must follow every addition to the store.
-func (g *Gossip) wakeReaders() {
-	for _, r := range g.readers {
-		if r.walk.Done() {
-			r.done.raise()
-		}
-	}
 }
 
 // Judge, after a Read of the same cuts, returns ErrNotLevel if to leaves out
@@ -361,11 +332,6 @@ func (g *Gossip) Stats() Stats {
 	stats.Backlog, stats.Loose, stats.RetainedBytes = backlog, g.store.LooseWork(), g.store.RetainedBytes()
 	return stats
 }
-
-// now is a monotonic clock, for every time that is not signed.
-func (g *Gossip) now() unit.Time { return unit.TimeOf(g.started) + span(time.Since(g.started)) }
-
-func span(d time.Duration) unit.Time { return unit.Time(d.Microseconds()) }
 
 // A signal wakes one goroutine. Raising it twice is the same as raising it once.
 type signal chan struct{}

@@ -17,7 +17,7 @@ const lagAfter = 1500 * unit.Millisecond
 
 // holding returns the time of arrival before which a validator advertises every batch of those runs. The validator
 // lags if it lacks old batches in the lanes of f+1 origins, since liars' lanes are too few for that.
-func (g *Gossip) holding(v unit.Validator, runs []lane.Run) (until unit.Time, lags bool) {
+func (g *holdings) holding(v unit.Validator, runs []lane.Run) (until unit.Time, lags bool) {
 	validators, now := g.seats(), g.now()
 	var lacking int64
 	until = now
@@ -35,7 +35,7 @@ func (g *Gossip) holding(v unit.Validator, runs []lane.Run) (until unit.Time, la
 }
 
 // runsAfter leaves a forked lane's run empty, since adverts do not tell branches apart.
-func (g *Gossip) runsAfter(from block.Cut) []lane.Run {
+func (g *holdings) runsAfter(from block.Cut) []lane.Run {
 	runs := make([]lane.Run, len(from))
 	for origin := range unit.Validator(len(runs)) {
 		if !g.store.Forked(origin) {
@@ -46,7 +46,7 @@ func (g *Gossip) runsAfter(from block.Cut) []lane.Run {
 }
 
 // aThirdLags reports whether more of those who are heard from lag than there can be liars.
-func (g *Gossip) aThirdLags(from block.Cut) bool {
+func (g *holdings) aThirdLags(from block.Cut) bool {
 	validators, runs := g.seats(), g.runsAfter(from)
 	var lagging int64
 	for v := range unit.Validator(len(validators)) {
@@ -62,7 +62,7 @@ func (g *Gossip) aThirdLags(from block.Cut) bool {
 //
 // Every lane stops at the same time of arrival, which keeps the cut level. Liars could put that time off for
 // ever by advertising nothing, so it is at most longest ago.
-func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits {
+func (g *holdings) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	from = from.Resized(len(g.peers))
@@ -89,7 +89,7 @@ func (g *Gossip) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, l
 }
 
 // possibleHolders lists the validators that may save a block's batches, and says how much of their power must.
-func (g *Gossip) possibleHolders(voters []bool) (holders []unit.Validator, enough int64) {
+func (g *holdings) possibleHolders(voters []bool) (holders []unit.Validator, enough int64) {
 	validators := g.seats()
 	var heard, voting []unit.Validator
 	var heardPower, votingPower int64
@@ -110,6 +110,6 @@ func (g *Gossip) possibleHolders(voters []bool) (holders []unit.Validator, enoug
 	return heard, min(validators.TwoHonest()+mostFaulty, heardPower)
 }
 
-func (g *Gossip) isHeard(v unit.Validator) bool {
+func (g *holdings) isHeard(v unit.Validator) bool {
 	return v == g.cfg.Self || g.now()-g.peers[v].advertised <= advertLife
 }

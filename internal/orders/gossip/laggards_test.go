@@ -134,7 +134,8 @@ func TestOnlyALaneThatSpoilsASecondCutIsHeldBackForLong(t *testing.T) {
 // have grown for 85 s. The others wait 350 ms for that and the match.
 func BenchmarkCarefulCutAfterAHalt(b *testing.B) {
 	const size, batches = 60, 85 * 25
-	g := &Gossip{cfg: Config{Genesis: &genesis.Genesis{}}, started: time.Now(), store: lane.NewStore(size), peers: newPeers(size)}
+	g := &Gossip{holdings: &holdings{cfg: Config{Genesis: &genesis.Genesis{}}, started: time.Now(), store: lane.NewStore(size), peers: newPeers(size)}, puller: new(puller)}
+	g.puller.holdings = g.holdings
 	for v := range size {
 		g.cfg.Genesis.Validators = append(g.cfg.Genesis.Validators, genesis.Validator{Power: 1})
 		origin := lanetest.Origin{Self: unit.Validator(v), Key: testkit.ValidatorKey(v), Tip: block.Tip{Incarnation: 1}}

@@ -7,14 +7,14 @@ import (
 )
 
 // BatchesOf returns the batches of a committed block, for an observer. It waits for none and pulls none.
-func (g *Gossip) BatchesOf(height unit.Height) ([]lane.Checked, error) {
+func (g *holdings) BatchesOf(height unit.Height) ([]lane.Checked, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.store.Committed(height)
 }
 
 // BatchesBetween is BatchesOf for a cut that this validator has matched and that has not committed.
-func (g *Gossip) BatchesBetween(from, to block.Cut) ([]lane.Checked, error) {
+func (g *holdings) BatchesBetween(from, to block.Cut) ([]lane.Checked, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.store.Between(from, to)

@@ -69,7 +69,7 @@ func newPeers(n int) []peer {
 // two adverts ago, in the lanes of f+1 origins. Its own cut would then not be level,
 // and it cannot judge another's. One lane would not do: liars could give theirs
 // to a single honest peer, and so have all the others stand aside.
-func (g *Gossip) Behind() bool {
+func (g *holdings) Behind() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	validators, now := g.seats(), g.now()
@@ -101,7 +101,7 @@ func (g *Gossip) Behind() bool {
 }
 
 // holdsAll reports whether every lane has come as far as a peer has claimed to hold it.
-func (g *Gossip) holdsAll(claimed []place) bool {
+func (g *holdings) holdsAll(claimed []place) bool {
 	for origin, claim := range claimed {
 		if head, _ := g.store.Head(unit.Validator(origin)); head.Before(claim.tip()) {
 			return false
@@ -111,7 +111,7 @@ func (g *Gossip) holdsAll(claimed []place) bool {
 }
 
 // BookHeight is the height of the book that peer last advertised, or 0.
-func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
+func (g *holdings) BookHeight(peer unit.Validator) unit.Height {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if int(peer) >= len(g.peers) {
@@ -121,12 +121,12 @@ func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
 }
 
 // quorumBookHeight is the greatest height that a quorum's books claim to have reached.
-func (g *Gossip) quorumBookHeight() unit.Height {
+func (g *holdings) quorumBookHeight() unit.Height {
 	return reachedByQuorum(g.seats(), func(v int) unit.Height { return g.peers[v].book })
 }
 
 // quorumHeard is the latest time since which a quorum has been heard from, this validator included. It is 0 if none ever has.
-func (g *Gossip) quorumHeard() unit.Time {
+func (g *holdings) quorumHeard() unit.Time {
 	now := time.Now()
 	return reachedByQuorum(g.seats(), func(v int) unit.Time {
 		if v == int(g.cfg.Self) {

@@ -42,7 +42,7 @@ func (p *prober) latency() unit.Time {
 // answersAreSlow reports whether this validator, or most of its peers, are short of processors or bandwidth. Any lane
 // may then come late, with no liar's help. What defends a turn against liars is more messages and older cuts, which
 // would only lose the next turn too. So gossip then chases no lane, holds none back, and does not hurry its adverts.
-func (g *Gossip) answersAreSlow() bool { return g.repair.latency() >= slowAnswers }
+func (g *puller) answersAreSlow() bool { return g.repair.latency() >= slowAnswers }
 
 func (p *prober) note(answered probe, now unit.Time) {
 	if i := slices.Index(p.open[:], answered); i >= 0 && answered.sent != 0 {
@@ -52,7 +52,7 @@ func (p *prober) note(answered probe, now unit.Time) {
 	}
 }
 
-func (g *Gossip) probe(tick int) {
+func (g *puller) probe(tick int) {
 	n := len(g.seats())
 	if tick%probeTicks != 0 || n == 1 {
 		return

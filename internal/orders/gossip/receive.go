@@ -32,13 +32,28 @@ const (
 	penalty = 10 * unit.Second
 )
 
-func (g *Gossip) onBatch(from unit.Validator, route lane.Route, raw []byte) {
+// An intake takes batches from their arrival, through their verification, into the store.
+type intake struct {
+	*holdings
+	// onAnswered is called, with the lock, once all of a peer's answer to a pull is in the store.
+	onAnswered func(from unit.Validator, sent, now unit.Time)
+
+	checkWake signal // there is something to verify
+	checkNow  signal // and it should not wait for more
+
+	inbox        inbox
+	parking      bool      // the book trails, so pushed batches are not verified; see trailing.go
+	hurrying     int       // calls of Hurry that have not ended
+	giveWayUntil unit.Time // or 0; see giveway.go
+}
+
+func (g *intake) onBatch(from unit.Validator, route lane.Route, raw []byte) {
 	b, _ := lane.Parse(raw)
 	g.takeIn(from, route, b, len(raw))
 }
 
 // takeIn queues a batch of so many bytes for its verdict. The batch is nil if it was malformed or forged.
-func (g *Gossip) takeIn(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) {
+func (g *intake) takeIn(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) {
 	parked := g.enqueue(from, route, b, bytes)
 	if parked {
 		g.overhear(b)
@@ -46,7 +61,7 @@ func (g *Gossip) takeIn(from unit.Validator, route lane.Route, b *lane.Batch, by
 }
 
 // enqueue does the part of takeIn that needs the lock, and reports whether it parked the batch.
-func (g *Gossip) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) (parked bool) {
+func (g *intake) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) (parked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stats.Received++
@@ -86,18 +101,18 @@ func (g *Gossip) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, b
 	return d.overheard
 }
 
-func (g *Gossip) countDuplicate(b *lane.Batch) {
+func (g *intake) countDuplicate(b *lane.Batch) {
 	g.stats.Duplicates++
 	g.stats.DuplicateBytes += uint64(len(b.Raw))
 }
 
-func (g *Gossip) onServed(from unit.Validator, s *served) {
+func (g *intake) onServed(from unit.Validator, s *served) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.deliver(&delivery{from: from, route: lane.Relayed, served: s})
 }
 
-func (g *Gossip) deliver(d *delivery) bool {
+func (g *intake) deliver(d *delivery) bool {
 	idle := g.inbox.work == 0
 	if !g.inbox.put(d, g.now()) {
 		return false
@@ -112,7 +127,7 @@ func (g *Gossip) deliver(d *delivery) bool {
 }
 
 // punish is for a peer that sent what no honest validator would have kept.
-func (g *Gossip) punish(from unit.Validator) {
+func (g *holdings) punish(from unit.Validator) {
 	g.stats.Forged++
 	if p := &g.peers[from]; g.now() >= p.ignoredUntil {
 		p.ignoredUntil = g.now() + penalty
@@ -120,7 +135,7 @@ func (g *Gossip) punish(from unit.Validator) {
 	}
 }
 
-func (g *Gossip) verifyLoop(ctx context.Context) {
+func (g *intake) verifyLoop(ctx context.Context) {
 	gathered := time.NewTimer(gatherTime)
 	defer gathered.Stop()
 	for g.checkWake.wait(ctx) {
@@ -148,7 +163,7 @@ func verifyCores() int {
 }
 
 // verifyRound verifies and stores about so much of the inbox for each core, and reports whether it left any.
-func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
+func (g *intake) verifyRound(cores int, each lane.Work) (more bool) {
 	g.mu.Lock()
 	deliveries := g.inbox.take(each * lane.Work(cores))
 	more = g.inbox.work > 0
@@ -180,7 +195,7 @@ func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
 }
 
 // markDuplicates sees that a batch which several peers have sent is verified once.
-func (g *Gossip) markDuplicates(deliveries []*delivery) {
+func (g *intake) markDuplicates(deliveries []*delivery) {
 	originals := make(map[unit.Hash]*delivery, len(deliveries))
 	for _, d := range deliveries {
 		if !d.unverified() {
@@ -196,7 +211,7 @@ func (g *Gossip) markDuplicates(deliveries []*delivery) {
 
 // tellQueue lets admission know what other lanes carry. A batch that the store has refused will reach no block, and
 // costs its sender no credit, so admission must keep nothing of it either.
-func (g *Gossip) tellQueue(deliveries []*delivery, carried lane.Work) {
+func (g *intake) tellQueue(deliveries []*delivery, carried lane.Work) {
 	var news []*lane.Checked
 	for _, d := range deliveries {
 		isNews := d.kept && !d.overheard
@@ -213,10 +228,10 @@ type pool struct {
 	work    lane.Work
 }
 
-func (g *Gossip) verify(p *pool) { lane.Verify(g.charters.Load().History, g.cfg.Known, p.batches) }
+func (g *intake) verify(p *pool) { lane.Verify(g.charters.Load().History, g.cfg.Known, p.batches) }
 
 // pool divides the batches into about as many pools as there is work for cores. The suspects all share one.
-func (g *Gossip) pool(deliveries []*delivery, cores int) (pools []*pool) {
+func (g *intake) pool(deliveries []*delivery, cores int) (pools []*pool) {
 	var total lane.Work
 	for _, d := range deliveries {
 		if d.unverified() {
@@ -251,10 +266,10 @@ func (p *pool) add(d *delivery) {
 }
 
 // isSuspect reports whether a batch's lane has lately had bad signatures, which would slow the others of its pool.
-func (g *Gossip) isSuspect(d *delivery) bool { return g.now() < g.peers[d.checked.Origin].suspectUntil }
+func (g *intake) isSuspect(d *delivery) bool { return g.now() < g.peers[d.checked.Origin].suspectUntil }
 
 // chargeSenders takes the work of new batches from their senders' shares, and returns how much of it those cover.
-func (g *Gossip) chargeSenders(deliveries []*delivery) (covered lane.Work) {
+func (g *intake) chargeSenders(deliveries []*delivery) (covered lane.Work) {
 	now := time.Now()
 	for _, d := range deliveries {
 		if d.unverified() && !g.isSuspect(d) && g.peers[d.from].share.AllowN(now, int(d.work())) {
@@ -277,7 +292,7 @@ func poolSize(total lane.Work, cores int, hurried bool) lane.Work {
 // waited is how long a batch has been in the inbox, from whichever peer. A witness that gives way to a match must not
 // add that time to the hiding of a cancel. A longer wait does not count, since the proposer may be as far behind, and a
 // liar can prolong it. But all the time for which the batch was parked does.
-func (g *Gossip) waited(d *delivery, now unit.Time) unit.Time {
+func (g *intake) waited(d *delivery, now unit.Time) unit.Time {
 	if d.served != nil {
 		return 0
 	}
@@ -292,7 +307,7 @@ func (g *Gossip) waited(d *delivery, now unit.Time) unit.Time {
 	return longest
 }
 
-func (g *Gossip) accept(d *delivery, now unit.Time) {
+func (g *intake) accept(d *delivery, now unit.Time) {
 	d.checked.Waited = g.waited(d, now)
 	g.inbox.done(d)
 	if d.vouched {
@@ -307,7 +322,7 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 		d.checked = d.original.checked
 	}
 	if d.served != nil {
-		g.answered(d.from, d.served.sent, now)
+		g.onAnswered(d.from, d.served.sent, now)
 		return
 	}
 	if d.route == lane.Own {
@@ -345,7 +360,7 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 }
 
 // accuse reports something that the origin of a batch signed and should not have.
-func (g *Gossip) accuse(kind conduct.Kind, h *lane.Header, proof ...[]byte) {
+func (g *holdings) accuse(kind conduct.Kind, h *lane.Header, proof ...[]byte) {
 	if g.cfg.Caught == nil {
 		return
 	}

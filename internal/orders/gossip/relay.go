@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -79,8 +81,17 @@ func hasCancel(b lane.Checked) bool {
 	return b.Contents != nil && slices.ContainsFunc(b.Contents.Envelopes, (*envelope.Envelope).HasCancel)
 }
 
+// A relayer sends this validator's batches on their way, and forwards those that others entrust to it.
+type relayer struct {
+	*holdings
+	intake *intake
+
+	router        *router
+	forwardUpload *rate.Limiter // in bytes
+}
+
 // push sends a batch on its way to every peer.
-func (g *Gossip) push(d departure) {
+func (g *relayer) push(d departure) {
 	b := d.batch
 	if d.isDirect {
 		g.cfg.Orders.Broadcast(mesh.KindPush, b.Raw)
@@ -100,10 +111,10 @@ func (g *Gossip) push(d departure) {
 }
 
 // onEntrusted forwards a batch, and then takes it like any other push.
-func (g *Gossip) onEntrusted(origin unit.Validator, m *entrusted) {
+func (g *relayer) onEntrusted(origin unit.Validator, m *entrusted) {
 	b, err := lane.Parse(m.batch)
 	if err != nil || b.Origin != origin {
-		g.takeIn(origin, lane.Direct, nil, len(m.batch))
+		g.intake.takeIn(origin, lane.Direct, nil, len(m.batch))
 		return
 	}
 	allowed := g.chargeCheck(origin) && g.chargeForwarding(b, len(m.recipients))
@@ -114,12 +125,12 @@ func (g *Gossip) onEntrusted(origin unit.Validator, m *entrusted) {
 			}
 		}
 	}
-	g.takeIn(origin, lane.Direct, b, len(m.batch))
+	g.intake.takeIn(origin, lane.Direct, b, len(m.batch))
 }
 
 // chargeForwarding charges a batch to its origin's and this relay's allowances, and reports whether they
 // cover it. An origin's is what its lane could commit, so a liar cannot spend much of a relay's upload.
-func (g *Gossip) chargeForwarding(b *lane.Batch, copies int) bool {
+func (g *relayer) chargeForwarding(b *lane.Batch, copies int) bool {
 	now := time.Now()
 	g.mu.Lock()
 	withinShare := g.peers[b.Origin].entrustable.AllowN(now, int(b.Work()))
@@ -137,41 +148,41 @@ func (g *Gossip) chargeForwarding(b *lane.Batch, copies int) bool {
 //
 // A true batch is charged to its origin and not to the relay. An honest relay
 // forwards for liars too, and their batches must not use up the room for others'.
-func (g *Gossip) onForwarded(relay unit.Validator, raw []byte) {
+func (g *relayer) onForwarded(relay unit.Validator, raw []byte) {
 	b, err := lane.Parse(raw)
 	if err != nil || int(b.Origin) >= len(g.seats()) {
-		g.takeIn(relay, lane.Direct, nil, len(raw))
+		g.intake.takeIn(relay, lane.Direct, nil, len(raw))
 		return
 	}
 	if !g.deservesCheck(relay, b) {
 		return
 	}
 	if !b.SignedByOrigin(g.seating.Load()) {
-		g.takeIn(relay, lane.Direct, nil, len(raw))
+		g.intake.takeIn(relay, lane.Direct, nil, len(raw))
 		return
 	}
 	g.mu.Lock()
 	g.peers[b.Origin].relayChecks.Reserve()
 	g.mu.Unlock()
-	g.takeIn(b.Origin, lane.Direct, b, len(raw))
+	g.intake.takeIn(b.Origin, lane.Direct, b, len(raw))
 }
 
 // deservesCheck reports whether to check the signature of a forwarded batch. It is false
 // for one that would not be kept, so that no relay can spend an origin's allowance with copies.
-func (g *Gossip) deservesCheck(relay unit.Validator, b *lane.Batch) bool {
+func (g *relayer) deservesCheck(relay unit.Validator, b *lane.Batch) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if b.Origin == g.cfg.Self || g.now() < g.peers[relay].ignoredUntil {
 		return false
 	}
-	if g.inbox.holds(b.Origin, b.Hash) || !g.store.Admits(b) {
+	if g.intake.inbox.holds(b.Origin, b.Hash) || !g.store.Admits(b) {
 		return false
 	}
 	return g.peers[b.Origin].relayChecks.Tokens() >= 1
 }
 
 // chargeCheck charges a peer for the check of one signature, and reports whether it is due one.
-func (g *Gossip) chargeCheck(peer unit.Validator) bool {
+func (g *relayer) chargeCheck(peer unit.Validator) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := &g.peers[peer]
@@ -182,7 +193,7 @@ func (g *Gossip) chargeCheck(peer unit.Validator) bool {
 }
 
 // complain tells an origin that its batch had to be pulled. The origin knows whether a relay is to blame.
-func (g *Gossip) complain(b *lane.Batch, now unit.Time) {
+func (g *holdings) complain(b *lane.Batch, now unit.Time) {
 	origin := &g.peers[b.Origin]
 	if now < origin.complainedUntil || unit.TimeOf(time.Now())-b.Stamp > complaintAge {
 		return
@@ -191,7 +202,7 @@ func (g *Gossip) complain(b *lane.Batch, now unit.Time) {
 	g.cfg.Control.Send(int(b.Origin), mesh.KindMissed, (&place{b.Incarnation, b.Number}).Append(nil))
 }
 
-func (g *Gossip) onMissed(from unit.Validator, missed *place) {
+func (g *relayer) onMissed(from unit.Validator, missed *place) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.router.complaint(from, *missed, g.now())

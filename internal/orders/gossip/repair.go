@@ -35,6 +35,16 @@ const (
 	farAhead unit.Height = 8
 )
 
+// A puller asks peers for the batches that this validator lacks, and times their answers.
+type puller struct {
+	*holdings
+	intake   *intake
+	reloader *reloader
+
+	pullWake signal
+	repair   repair
+}
+
 // repair is the state of the pulls. There are two reasons for one. A gap is
 // something that a cut names by hash. A lead is a peer's claim to have more of
 // a lane than we do.
@@ -62,7 +72,7 @@ type request struct {
 }
 
 // answered runs once all that from sent in answer to a pull has been stored.
-func (g *Gossip) answered(from unit.Validator, sent, now unit.Time) {
+func (g *puller) answered(from unit.Validator, sent, now unit.Time) {
 	g.repair.note(probe{from, sent}, now)
 	for _, r := range g.repair.requests {
 		if r.peer == from && r.sent == sent && !r.answered {
@@ -74,22 +84,22 @@ func (g *Gossip) answered(from unit.Validator, sent, now unit.Time) {
 
 // A round is one look at all that is missing, and the pulls that it calls for.
 type round struct {
-	*Gossip
+	*puller
 	now, latency unit.Time
 	nextBlock    unit.Height // the first of which the book lacks a batch, or 0
 	wants        map[unit.Validator][]lane.Want
 }
 
-func (g *Gossip) pull() {
+func (g *puller) pull() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := round{Gossip: g, now: g.now(), latency: g.repair.latency(), wants: map[unit.Validator][]lane.Want{}}
+	r := round{puller: g, now: g.now(), latency: g.repair.latency(), wants: map[unit.Validator][]lane.Want{}}
 	gaps := g.store.AppendGaps(nil)
 	if len(gaps) > 0 {
 		r.nextBlock = gaps[0].Height
 	}
 	for _, gap := range gaps {
-		if !g.awaitsReload(gap) {
+		if !g.reloader.awaitsReload(gap) {
 			r.fillGap(gap, g.cfg.Self)
 		}
 	}
@@ -142,7 +152,7 @@ func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 // What a proposer had when it cut should arrive about as soon as its request does, and votes are waiting for it. So
 // unless it is here and waiting to be verified, or answers are slow just now, it is pulled almost at once.
 func (r *round) graceFor(gap lane.Gap, source unit.Validator) unit.Time {
-	isUrgent := source != r.cfg.Self && r.latency < promptLatency && r.inbox.find(gap.To.Hash) == nil
+	isUrgent := source != r.cfg.Self && r.latency < promptLatency && r.intake.inbox.find(gap.To.Hash) == nil
 	if isUrgent {
 		return gapGrace
 	}
@@ -177,7 +187,7 @@ func (r *round) leaders() (leaders []unit.Validator) {
 func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
 	key := stretch{origin: origin}
 	head, room := r.store.Head(origin)
-	if !room || r.parking {
+	if !room || r.intake.parking {
 		return
 	}
 	if q := r.repair.requests[key]; q != nil && head.Before(q.want.To) {
@@ -185,7 +195,7 @@ func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
 			return
 		}
 	}
-	if r.givingWay() && len(r.inbox.queues[origin].deliveries) > 0 {
+	if r.intake.givingWay() && len(r.intake.inbox.queues[origin].deliveries) > 0 {
 		return // what seems to be missing has most likely come
 	}
 	for _, id := range leaders {

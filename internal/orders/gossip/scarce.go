@@ -27,7 +27,7 @@ const (
 var errTooFarAhead = errors.New("too many books have yet to fetch the blocks that this validator holds")
 
 // scarce reports whether at most half of the power says that its book has followed a block.
-func (g *Gossip) scarce(height unit.Height) bool {
+func (g *holdings) scarce(height unit.Height) bool {
 	validators := g.seats()
 	var followed int64
 	for i := range g.peers {
@@ -40,7 +40,7 @@ func (g *Gossip) scarce(height unit.Height) bool {
 
 // awaited reports whether f+1 that are in touch say that they have yet to follow a block. If they do not, then f+1
 // honest books have followed it, whatever liars say, and those can give anyone else a checkpoint.
-func (g *Gossip) awaited(height unit.Height) bool {
+func (g *holdings) awaited(height unit.Height) bool {
 	validators := g.seats()
 	var waiting int64
 	for i := range g.peers {
@@ -91,7 +91,7 @@ func (s *supply) measure(bytes int, took, now unit.Time) {
 }
 
 // noteSupplied credits a peer with a batch that has just been stored, if a committed block needs it.
-func (g *Gossip) noteSupplied(from unit.Validator, b *lane.Batch) {
+func (g *holdings) noteSupplied(from unit.Validator, b *lane.Batch) {
 	if g.store.Settled(b) {
 		g.peers[from].supply.bytes += len(b.Raw)
 	}

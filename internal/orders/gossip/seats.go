@@ -25,12 +25,12 @@ func (g *Gossip) handle(network mesh.Network, kind mesh.Kind, handler func(from 
 }
 
 // isAheadOfLedger reports whether a seat is known only from a handover. Its batches cannot be judged yet.
-func (g *Gossip) isAheadOfLedger(v unit.Validator) bool {
+func (g *holdings) isAheadOfLedger(v unit.Validator) bool {
 	return len(g.charters.Load().Newest().Validators) <= int(v) && int(v) < len(g.seats())
 }
 
 // hasRetired reports whether a seat's lane has closed. Its key may have leaked, so what it still pushes is not worth a look.
-func (g *Gossip) hasRetired(v unit.Validator) bool {
+func (g *holdings) hasRetired(v unit.Validator) bool {
 	known := g.charters.Load()
 	return known.Terms(known.next).Validators.IsRetired(v)
 }

@@ -28,7 +28,14 @@ const (
 	remindAfter = 300 * unit.Millisecond
 )
 
-func (g *Gossip) onPull(from unit.Validator, p *pull) {
+// A server sends peers the batches that they lack, from the store or the disk.
+type server struct {
+	*holdings
+
+	ration ration
+}
+
+func (g *server) onPull(from unit.Validator, p *pull) {
 	if len(p.wants) > 0 && g.canServe(from) {
 		for _, b := range g.answer(from, p.wants) {
 			g.cfg.Orders.Send(int(from), mesh.KindRelay, b.Raw)
@@ -38,11 +45,11 @@ func (g *Gossip) onPull(from unit.Validator, p *pull) {
 	g.cfg.Orders.Send(int(from), mesh.KindServed, (&served{p.sent}).Append(nil))
 }
 
-func (g *Gossip) canServe(to unit.Validator) bool {
+func (g *server) canServe(to unit.Validator) bool {
 	return g.cfg.Orders.Connected(int(to)) && g.cfg.Orders.Queued(int(to)) < maxAnswerBytes
 }
 
-func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.Batch) {
+func (g *server) answer(to unit.Validator, wants []lane.Want) (batches []*lane.Batch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now, allowance := time.Now(), g.peers[to].allowance
@@ -68,7 +75,7 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 // Remind sends a proposer the batches for which Judge refused the last cut, so that
 // its own can hold them. Pulling is not enough: a liar may have given them
 // to this validator alone, while other liars keep the proposer's pulls busy.
-func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits) {
+func (g *server) Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits) {
 	if proposer == g.cfg.Self || !g.canServe(proposer) {
 		return
 	}
@@ -78,7 +85,7 @@ func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut, credits lan
 }
 
 // toRemindOf picks this validator's share of what a cut left out.
-func (g *Gossip) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Want {
+func (g *server) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Want {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	validators := g.seats()
@@ -101,7 +108,7 @@ func (g *Gossip) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Wan
 
 // honestHolders estimates how many honest validators hold b, counting this one,
 // if a third of all validators claim to and do not.
-func (g *Gossip) honestHolders(b *lane.Batch) int {
+func (g *server) honestHolders(b *lane.Batch) int {
 	claims := 0
 	for i := range g.peers {
 		if g.advertised(i, b) {
@@ -114,7 +121,7 @@ func (g *Gossip) honestHolders(b *lane.Batch) int {
 // Spread passes on the batches between two cuts that few others have. A witness
 // calls it before it prevotes, since it may be their only honest holder, and books would
 // have to wait if it went down. It sends nothing for batches that came straight from their origins in good time.
-func (g *Gossip) Spread(from, to block.Cut) {
+func (g *server) Spread(from, to block.Cut) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	rare := g.store.Rare(from, to, g.now()-rareAfter, g.common)
@@ -135,7 +142,7 @@ func (g *Gossip) Spread(from, to block.Cut) {
 }
 
 // common reports whether some honest validator other than this one has advertised b.
-func (g *Gossip) common(b *lane.Batch) bool {
+func (g *server) common(b *lane.Batch) bool {
 	var power int64
 	for i := range g.peers {
 		if i != int(g.cfg.Self) && g.advertised(i, b) {
@@ -147,6 +154,46 @@ func (g *Gossip) common(b *lane.Batch) bool {
 
 // advertised reports whether a peer claims to hold b. Adverts carry no hashes,
 // so on a forked lane they prove nothing.
-func (g *Gossip) advertised(peer int, b *lane.Batch) bool {
+func (g *server) advertised(peer int, b *lane.Batch) bool {
 	return !g.store.Forked(b.Origin) && g.peers[peer].reaches(b.Origin, b.Tip())
+}
+
+// answerFromDisk sends a peer the saved batches that it wants, where the store has none. It reads without the lock.
+func (g *server) answerFromDisk(to unit.Validator, wants []lane.Want) {
+	sent := 0
+	for _, want := range wants {
+		if want.To.Hash == (unit.Hash{}) || !g.onlyDiskCanServe(to, want) {
+			continue
+		}
+		for b := range g.cfg.Cuts.Find(want) {
+			g.cfg.Orders.Send(int(to), mesh.KindRelay, b.Raw)
+			sent += len(b.Raw)
+			hasMore := g.chargeForSaved(to, len(b.Raw))
+			if !hasMore || sent >= maxAnswerBytes {
+				return
+			}
+		}
+	}
+}
+
+// onlyDiskCanServe reports whether the store has nothing of want, and the peer has some allowance left.
+func (g *server) onlyDiskCanServe(to unit.Validator, want lane.Want) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for range g.store.Find(want) {
+		return false
+	}
+	return g.peers[to].allowance.Tokens() > 0 && g.ration.hasCredit(to, time.Now())
+}
+
+// chargeForSaved counts bytes that have been read for a peer, and reports whether it may have more.
+// They are charged afterwards, because a refusal would not undo the reading.
+func (g *server) chargeForSaved(to unit.Validator, bytes int) (hasMore bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	g.stats.ServedBytes += uint64(bytes)
+	g.peers[to].allowance.ReserveN(now, bytes)
+	g.ration.charge(to, bytes, now)
+	return g.peers[to].allowance.TokensAt(now) > 0 && g.ration.hasCredit(to, now)
 }

@@ -11,7 +11,7 @@ func TestVerificationStopsAlthoughBatchesKeepComing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for range 50 {
-		g := &Gossip{checkWake: newSignal(), checkNow: newSignal()}
+		g := &intake{checkWake: newSignal(), checkNow: newSignal()}
 		g.checkWake.raise()
 		stopped := make(chan struct{})
 		go func() {

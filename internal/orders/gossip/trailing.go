@@ -15,11 +15,11 @@ import (
 const parkAfter = unit.Second
 
 // park reports false if the sender has too much waiting already.
-func (g *Gossip) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
+func (g *intake) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
 
 // overhear tells admission of a parked batch. Without that, a validator that trails would take no cancel
 // of a new order for urgent, and would carry every copy of an envelope that it was holding for another lane.
-func (g *Gossip) overhear(b *lane.Batch) {
+func (g *intake) overhear(b *lane.Batch) {
 	if envelopes, ok := b.Unverified(); ok {
 		g.overheard(b, envelopes)
 	}
@@ -27,7 +27,7 @@ func (g *Gossip) overhear(b *lane.Batch) {
 
 // reviewParked must follow every move of the ledger or the book. It starts and stops the parking,
 // and has those batches verified which cannot expect a block to vouch for them any longer.
-func (g *Gossip) reviewParked() {
+func (g *intake) reviewParked() {
 	lag, trails := g.store.BookLag(g.now())
 	g.parking = trails && (g.parking || lag > parkAfter)
 	due := func(d *delivery) bool { return !g.parking || !g.store.MayBeVouched(d.checked.Batch) }
@@ -40,7 +40,7 @@ func (g *Gossip) reviewParked() {
 
 // takeVouched stores b unchecked if a committed block vouches for it, and reports whether it did.
 // The batches before b are then vouched for too, and it takes those that wait in the inbox.
-func (g *Gossip) takeVouched(b *lane.Batch, route lane.Route) bool {
+func (g *intake) takeVouched(b *lane.Batch, route lane.Route) bool {
 	next, taken := g.addVouched(b, route)
 	if taken {
 		g.takeVouchedFromInbox(next)
@@ -50,13 +50,13 @@ func (g *Gossip) takeVouched(b *lane.Batch, route lane.Route) bool {
 }
 
 // takeVouchedFromInbox follows a lane backwards from tip, for as long as the inbox has its batches.
-func (g *Gossip) takeVouchedFromInbox(tip block.Tip) {
+func (g *intake) takeVouchedFromInbox(tip block.Tip) {
 	for d := g.inbox.find(tip.Hash); d != nil; d = g.inbox.find(tip.Hash) {
 		tip, d.vouched = g.addVouched(d.checked.Batch, d.route)
 	}
 }
 
-func (g *Gossip) addVouched(b *lane.Batch, route lane.Route) (next block.Tip, taken bool) {
+func (g *intake) addVouched(b *lane.Batch, route lane.Route) (next block.Tip, taken bool) {
 	rival := g.store.Rival(b)
 	next, taken = g.store.AddVouched(b, route, g.now())
 	if !taken || route == lane.Own {

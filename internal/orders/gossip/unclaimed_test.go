@@ -20,9 +20,9 @@ func (alwaysHeard) LastHeard(int) time.Time { return time.Now() }
 // Liars do. Among 60 they are too many to be shunned all at once, so it must get its turn without that.
 func TestAPeerThatDoesNotClaimABlockIsAskedOnceThoseWhoDoHaveGivenNothing(t *testing.T) {
 	const holder, height = 3, 5
-	g := &Gossip{started: time.Now(), peers: newPeers(4)}
+	g := &holdings{started: time.Now(), peers: newPeers(4)}
 	g.cfg = Config{Genesis: lanetest.Genesis(meshtest.New(t, 4).Keys), Orders: alwaysHeard{}}
-	r := round{Gossip: g, now: g.now()}
+	r := round{puller: &puller{holdings: g}, now: g.now()}
 	for _, liar := range []unit.Validator{1, 2} {
 		g.peers[liar].oldest, g.peers[liar].book = 1, height
 		g.peers[liar].supply.measure(0, unit.Second, r.now)
@@ -42,12 +42,12 @@ func TestLiarsThatClaimABlockCannotTakeEveryPull(t *testing.T) {
 	const latency = 150 * unit.Millisecond
 	g := testkit.Genesis(validators, 1)
 	findsHolder := func(self unit.Validator) bool {
-		r := round{Gossip: &Gossip{started: time.Now(), peers: newPeers(validators)}}
+		r := round{puller: &puller{holdings: &holdings{started: time.Now(), peers: newPeers(validators)}}}
 		r.cfg = Config{Genesis: g, Self: self, Orders: alwaysHeard{}}
 		for liar := range liars {
 			r.peers[liar].oldest, r.peers[liar].book = 1, height
 		}
-		began := r.Gossip.now()
+		began := r.holdings.now()
 		for r.now = began; r.now-began < shortDoubt; {
 			asked, _ := r.bestSupplier(lane.Gap{Height: height})
 			if asked == holder {
