@@ -30,6 +30,11 @@ func (p *Player) leaveSlow(l *line, batch []*request, receipts []record.Receipt)
 		for _, resend := range resends {
 			a.submit(resend)
 		}
+		for i := range a.takers {
+			if taker := &a.takers[i]; slices.Contains(resends, taker.request) {
+				taker.since = now
+			}
+		}
 		p.Record.Add(&record.Failover{
 			At: unit.TimeOf(now), Account: uint32(a.Number), From: l.validator, To: a.lines[0].validator,
 			Cause: record.Slow, Resent: uint32(len(resends)),
