@@ -34,8 +34,18 @@ Each is one run, on a machine whose other cores were busy. The gaps are the long
 | The same | 16 | 84 / 1,011 | 10.6, 2.7, 3.6, 2.8, 0.8 | 19 or more | Passed. The 10.6 is from warming memory |
 | And f+1, no warming, [smaller relays](lab-relays.md) and cheaper gossip | 16 | 3 / 30 | 1.0, 1.0, 1.2, 3.2, 0.8 | 20 | Passed |
 | The same | 10 | 10 / 124 | 3.8, 2.1, 2.3, 11.5, 3.5 | 11 | Passed |
+| And adopted cuts | 13 | 6 / 63 | 1.3, 1.7, 1.8, 2.5, 1.5 | 17 | **Failed** on its pace afterwards: 1.8 blocks a second against 2.5 |
+| The same, with profiles | 13 | 6 / 66 | 0.9, 1.5, 2.5, 3.2, 0.8 | 17 | Passed, with 2.4 against 2.5 |
+| 53435e0b | 16 | 3 / 32 | 1.4, 1.5, 1.3, 2.6, 1.7 | 19 | Passed, with 2.5 against 2.6 |
 
-The run that failed is the one that showed the 21st prevote. After the crash two honest cuts were refused, the second by one witness, and seven dead validators had turns. Ten seconds of cancel-only blocks followed.
+From the third run on the relays had no priority, as is likely on the machine that first failed.
+
+The first run that failed is the one that showed the 21st prevote. After the crash two honest cuts were refused, the second by one witness, and seven dead validators had turns. Ten seconds of cancel-only blocks followed.
+
+For the second failure we looked for a cost that outlasts the lies. Profiles of the first and the last ten seconds of the next run showed none.
+A linter was running on all cores during the span that failed, which is the likely cause but not a proven one. On a full machine the pace follows whatever else runs there.
+
+The adversary passed 300 new seeds before cuts were adopted, and 200 others after.
 
 ## What is left
 
