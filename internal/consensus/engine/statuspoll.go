@@ -513,7 +513,9 @@ func (p *statusPoll) survey(height int64) (proven int64, holders []int) {
 func (p *statusPoll) gone() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.status.Gone(p.guard.Open(), time.Now())
+	seats := p.seating.at(max(p.status.Proven(), p.guard.Open()))
+	hasRetired := func(peer int) bool { return peer < len(seats) && seats[peer].Power == 0 }
+	return p.status.Gone(p.guard.Open(), hasRetired, time.Now())
 }
 
 // progress fills in all of a Progress but what concerns the remote signer.

@@ -154,10 +154,10 @@ func (s *SyncStatus) Proven() int64 {
 	return s.proven
 }
 
-// Gone reports whether every peer has just said that it cannot serve a block.
-func (s *SyncStatus) Gone(height int64, now time.Time) bool {
-	answered := func(peer int) bool { return now.Sub(s.peers[peer].Asked) < freshFor }
-	return s.powers.All(answered) && len(s.Holders(height)) == 0
+// Gone reports whether every peer has just said that it cannot serve a block. One that has retired may be silent.
+func (s *SyncStatus) Gone(height int64, hasRetired func(peer int) bool, now time.Time) bool {
+	owesNoAnswer := func(peer int) bool { return hasRetired(peer) || now.Sub(s.peers[peer].Asked) < freshFor }
+	return s.powers.All(owesNoAnswer) && len(s.Holders(height)) == 0
 }
 
 // Holders lists the peers that say they can serve a block.

@@ -55,11 +55,31 @@ func TestABlockIsGoneOnlyOnEveryPeersFreshWord(t *testing.T) {
 	pruned := PeerStatus{Asked: epoch, Base: 50, Height: 114}
 	s.Hear(1, pruned)
 	s.Hear(2, pruned)
-	if s.Gone(3, epoch) {
+	if s.Gone(3, nobody, epoch) {
 		t.Error("it is gone, though one peer has not answered")
 	}
 	s.Hear(3, PeerStatus{Asked: epoch, Base: 1, Height: 2})
-	if !s.Gone(3, epoch) || s.Gone(2, epoch) || s.Gone(3, epoch.Add(freshFor)) {
+	if !s.Gone(3, nobody, epoch) || s.Gone(2, nobody, epoch) || s.Gone(3, nobody, epoch.Add(freshFor)) {
 		t.Error("it is not gone, or one that a peer holds is, or old answers count")
+	}
+}
+
+func nobody(int) bool { return false }
+
+func TestARetiredPeerNeedNotSayThatABlockIsGone(t *testing.T) {
+	s := NewSyncStatus(equalPowers(4), 2)
+	hasRetired := func(peer int) bool { return peer == 3 }
+	pruned := PeerStatus{Asked: epoch, Base: 50, Height: 114}
+	s.Hear(1, pruned)
+	if s.Gone(3, hasRetired, epoch) {
+		t.Error("it is gone, though a sitting peer has not answered")
+	}
+	s.Hear(2, pruned)
+	if !s.Gone(3, hasRetired, epoch) {
+		t.Error("the retired peer is waited for")
+	}
+	s.Hear(3, PeerStatus{Asked: epoch, Base: 1, Height: 20})
+	if s.Gone(3, hasRetired, epoch) {
+		t.Error("it is gone, though the retired peer holds it")
 	}
 }
