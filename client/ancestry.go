@@ -89,6 +89,9 @@ func (v *Verifier) Trace(ctx context.Context, node halyardv1connect.ExchangeClie
 			}
 			continue
 		}
+		if l.Nearest(from) != from {
+			continue // Another Trace has gone so far meanwhile that the hash was forgotten.
+		}
 		if err := l.Extend(headers...); err != nil {
 			return badProof("the ancestry of block %d: %v", height, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -257,5 +258,24 @@ func TestALongTraceOutlastsTheClientsPatience(t *testing.T) {
 	}}
 	if _, err := clientWith(t, g, real.Handovers, patient, node).VerifyReceipt(deadline(t), receipt); err != nil || calls != 4 {
 		t.Errorf("after %d calls: %v", calls, err)
+	}
+}
+
+// One trace waits for a page, while another goes so far that the client forgets the hash with which that page begins.
+func TestATraceThatIsOvertakenBlamesNoHonestNode(t *testing.T) {
+	g, real := councilChain(20_000)
+	old, recent := withdrawAt(g, real, 5, 1), withdrawAt(g, real, 9001, 1)
+	real.HandOver(handovertest.Of(4, 5, 6, 7))
+	real.GrowTo(9500)
+	var c *Client
+	var calls atomic.Int32
+	c = clientWith(t, g, real.Handovers, patient, &validator{ancestry: real.Ancestry, beforeAncestry: func() (err error) {
+		if calls.Add(1) == 3 { // after the newest header, and one page
+			_, err = c.VerifyReceipt(deadline(t), old)
+		}
+		return err
+	}})
+	if _, err := c.VerifyReceipt(deadline(t), recent); err != nil {
+		t.Error(err)
 	}
 }

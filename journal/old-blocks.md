@@ -36,8 +36,25 @@ A node cannot do the same. One decree may retire a seat with most of the power, 
 The TypeScript client judged a set by which keys still sat, and Go by how much power each had lost. Retired keys could have slipped in a set that gave one sitting liar nearly all the power,
 and TypeScript would have called it safe. Both now use Go's rule.
 
+## A second reading
+
+It found no way to have a forgery believed, but these ways to have a true receipt refused:
+
+| Fault | Remedy |
+|---|---|
+| A node that was newly told to prune dropped its whole past within 16 blocks, while it was still copying headers from it | It holds its blocks for its first pass, but not for so long that the disk fills |
+| A new disk said that it was whole before it had the headers, so operators who took turns could replace every copy | The pass counts towards `Whole past` |
+| Two traces share a client's hashes. One could crowd out the hash that the other was waiting on, which then called an honest node a liar | It asks again |
+| A node with a cold store would have walked protocol 1 at one read of the store for each header: 58 hours a month at 20 ms, by arithmetic | It copies the headers, as one that prunes does |
+| A store that was down made `GetAncestry` say `not_kept` | It gives the store's error |
+| A false header in a restored copy hid the true one in its block's record | The record comes first, unless it may be in a cold store |
+| The pass asked its peers in turn, of which one in 60 may have protocol 1 | It stays with a peer that gives whole pages |
+
+To tie a restored copy's blocks by hashes was weighed again, and not built. A forger need only leave out one header, and its block is untraced rather than false. So it gains nothing unless untraced blocks are withheld, true ones too.
+
 ## What is left
 
+- A client keeps its hashes only in memory, so each run walks protocol 1 again. A node that gives just one page within each patience can keep it to that pace.
 - A client or node that has not seen the retirement.
 - A receipt of protocol 1, once every node has pruned a block between it and the upgrade. It is refused, and a new node does not copy it.
 - The old blocks of a restored copy, which are still checked by their commits. To set aside what cannot be traced could lose the last copy of a true block.

@@ -135,6 +135,7 @@ export class Conn {
         await this.#withHandovers(() => this.#verifier.anchor(headers[0]!, height));
         continue;
       }
+      if (!lineage.hashAt(from)) continue; // Another trace has gone so far meanwhile that the hash was forgotten.
       lineage.extend(headers);
       const reached = lineage.nearest(height);
       if (reached >= from) throw badProof(`the ancestry of block ${height} does not move on from block ${from}`);

@@ -106,6 +106,25 @@ type receiptPass struct {
 	hasSkipped      bool
 	notBefore       time.Time
 	isOver          bool
+	isAwaited       bool // see expectReceiptPass
+}
+
+// expectReceiptPass keeps a node that prunes from losing the last copy of a header before its pass has ended or failed.
+// Until then it does not say that it is whole, on which the next operator would replace a disk. And before its first pass
+// it holds its blocks, which it would else drop within seconds of being told to prune.
+func (b *Backfill) expectReceiptPass() {
+	if !b.archive.Prunes() || b.loaded.State.Withdrawals() == 0 {
+		return
+	}
+	b.receiptPass = receiptPass{from: b.loaded.Height, isAwaited: true}
+	if done, _ := b.archive.SoughtTo(archive.Headers); done == 0 { // The pass reports an error.
+		b.archive.HoldBlocks()
+	}
+}
+
+func (b *Backfill) stopAwaitingReceiptPass() {
+	b.receiptPass.isAwaited = false
+	b.archive.ReleaseBlocks()
 }
 
 // traceReceipts takes a step of the pass, and reports whether there was one to take.
@@ -122,6 +141,7 @@ func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) 
 		return false, nil
 	case p.next < p.last:
 		*p = receiptPass{top: p.top, isOver: true}
+		b.stopAwaitingReceiptPass()
 		return false, b.archive.SetSoughtTo(archive.Headers, p.top)
 	}
 
@@ -129,12 +149,15 @@ func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) 
 	if err != nil || p.inVain > len(b.sources()) {
 		p.next, p.inVain, p.hasSkipped = p.next-1, 0, true
 		p.notBefore = time.Now().Add(b.askAgainAfter)
+		b.stopAwaitingReceiptPass()
 		return false, nil // The archive reports its own damage.
 	}
 	if p.from <= height {
 		p.next--
 		return true, nil
 	}
+	p.from = p.lineage.Nearest(p.from) // which is another only if a peer's needless headers have crowded its hash out
+	turn := b.headersTurn
 	headers, _ := b.archive.Ancestry(p.from, height) // What cannot be read is asked for.
 	if len(headers) == 0 || p.lineage.Extend(headers...) != nil {
 		if headers, stepped = b.askNextForHeaders(ctx, p.lineage, p.from, height); !stepped {
@@ -144,32 +167,41 @@ func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) 
 	}
 	reached, err := b.archive.KeepAncestry(p.from, height, headers)
 	if err == nil && reached < p.from {
+		if p.from-reached >= handover.MaxAncestry {
+			b.headersTurn = turn // That peer is asked again, since it may be the only one with the blocks of protocol 1.
+		}
 		p.from, p.inVain = reached, 0
 	}
 	return true, err
 }
 
-// beginReceiptPass does nothing while the archive has every block, and so every header, and is to keep them.
+// beginReceiptPass does nothing while the archive has every block, and so every header, and is to keep them on its own disk.
 // Nor does it under protocol 1, when peers may run a release that knows no such question.
 func (b *Backfill) beginReceiptPass() error {
 	head := b.Head.Load()
 	if head.State.Withdrawals() == 0 {
 		return nil
 	}
-	if wholeFrom, err := b.archive.WholeFrom(false); err != nil || wholeFrom == 1 && !b.archive.Prunes() {
+	if wholeFrom, err := b.archive.WholeFrom(false); err != nil || wholeFrom == 1 && !b.archive.Prunes() && !b.archive.HasStore() {
 		return err
 	}
 	record, err := b.archive.Block(head.Height)
 	if err != nil {
+		if len(b.Status().Gone) > 0 { // It may never come.
+			b.stopAwaitingReceiptPass()
+		}
 		return nil // The node has just jumped to it.
 	}
 	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
 	if err != nil || !handover.HasLinks(&header) {
+		b.receiptPass.isAwaited = false // Blocks are still held, since the upgrade may be a few away.
 		return nil
 	}
 	// The last that was done is done again. The way to all earlier ones joins its way, in which a jump may have left a hole.
 	done, err := b.archive.SoughtTo(archive.Headers)
 	top := head.State.Withdrawals()
-	b.receiptPass = receiptPass{lineage: handover.NewLineage(header), from: head.Height, top: top, next: top, last: max(done, 1)}
+	b.receiptPass = receiptPass{
+		lineage: handover.NewLineage(header), from: head.Height, top: top, next: top, last: max(done, 1), isAwaited: b.receiptPass.isAwaited,
+	}
 	return err
 }

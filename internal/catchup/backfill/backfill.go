@@ -118,6 +118,7 @@ func New(node peering.Node, a *archive.Archive, txs archive.TxsSource, peers int
 	if node.Seats != nil {
 		b.retired = node.Seats
 	}
+	b.expectReceiptPass()
 	b.ranking = peering.NewRanking(pageTerms)
 	for _, part := range searchOrder {
 		s := &search{
@@ -267,6 +268,9 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		if ready {
 			due = append(due, s)
 		}
+	}
+	if p := &b.receiptPass; p.isAwaited {
+		status.Fetching = append(status.Fetching, Lack{archive.Headers, uint64(p.from)})
 	}
 	status.LookedTo = unit.Height(last) // A pass that has just ended may have begun well below lastHeight.
 	b.status.Store(status)

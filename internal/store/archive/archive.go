@@ -110,9 +110,10 @@ type Archive struct {
 	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.
 	uncheckedTo unit.Height
 
-	sweeping sync.Mutex
-	gathered atomic.Uint64 // see Gathered
-	sealedAt unit.Height   // when Offload last sealed volumes
+	sweeping  sync.Mutex
+	gathered  atomic.Uint64 // see Gathered
+	sealedAt  unit.Height   // when Offload last sealed volumes
+	heldUntil atomic.Uint64 // see HoldBlocks
 	// withdrewAt is the newest saved height that may have a withdrawal. It belongs to whoever saves.
 	withdrewAt unit.Height
 

@@ -40,15 +40,21 @@ func (a *Archive) Ancestry(from, to unit.Height) (headers [][]byte, err error) {
 	return nil, err
 }
 
+// header prefers a block's record to a header of a restored copy, since only the record has a commit to be checked by.
+// But it does not go to a cold store for that, where a walk through protocol 1 would take days.
 func (a *Archive) header(h unit.Height) ([]byte, error) {
-	if kept, err := a.ledgerStore.get(numbered(headerSpace, h)); kept != nil || err != nil {
+	kept, err := a.ledgerStore.get(numbered(headerSpace, h))
+	if err != nil || kept != nil && (uint64(h) > a.distrustedTo.Load() || a.hasStore) {
 		return kept, err
 	}
 	record, err := a.blockOrReceipt(h)
-	if err != nil {
-		return nil, err
+	switch {
+	case err == nil:
+		return handover.WithoutCommit(record.Commit), nil
+	case kept != nil:
+		return kept, nil
 	}
-	return handover.WithoutCommit(record.Commit), nil
+	return nil, err
 }
 
 // KeepAncestry keeps for ever what some node's Ancestry gave for those heights. The caller must have verified the headers.

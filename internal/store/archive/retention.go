@@ -35,10 +35,22 @@ func (a *Archive) mayPrune() bool {
 	return needed == nil || !(*needed)()
 }
 
+// leastGrace is the least number of blocks for which HoldBlocks lasts.
+const leastGrace = 256
+
+// HoldBlocks has Save prune no block until ReleaseBlocks, or for an eighth of KeepBlocks at most,
+// so that a holder which is stuck cannot fill the disk.
+func (a *Archive) HoldBlocks() {
+	a.heldUntil.Store(uint64(a.Height() + max(a.keepBlocks/8, leastGrace)))
+}
+
+// ReleaseBlocks ends HoldBlocks.
+func (a *Archive) ReleaseBlocks() { a.heldUntil.Store(0) }
+
 // pruneBlocks adds to a batch the dropping of old blocks, if that is due at this height.
 func (a *Archive) pruneBlocks(b *batch, head unit.Height) {
 	from := a.keptFrom(head)
-	if from == 1 || head%pruneEvery != 0 || !a.mayPrune() {
+	if from == 1 || head%pruneEvery != 0 || uint64(head) < a.heldUntil.Load() || !a.mayPrune() {
 		return
 	}
 	for _, space := range []byte{blockSpace, txsSpace, notesSpace} {

@@ -38,7 +38,10 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 func (a *Archive) blockOrReceipt(h unit.Height) (*Record, error) {
 	record, err := a.Block(h)
 	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, coldstore.ErrUnavailable) {
-		return a.readReceipt(h)
+		receipt, failure := a.readReceipt(h)
+		if _, hasNone := errors.AsType[*NotKeptError](failure); !hasNone {
+			return receipt, failure
+		}
 	}
 	return record, err
 }
