@@ -317,3 +317,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 630, 631 | [Adopting a stop that had fired armed it again, and the treasury had a false statement](checking-desks.md#what-went-wrong) | fixed |
 | 632 | [Voters held a certificate against the founders, whoever sat](bug-632-certificates-of-the-founders.md) | fixed |
 | 633 | [After a short stall, a TWAP's slice took quotes whose cancels were waiting](bug-633-slices-passed-cancels.md) | fixed |
+| 680 | [A validator on an old disk waited for a retired seat](bug-680-waiting-for-a-retired-seat.md) | fixed |

@@ -964,3 +964,44 @@ But a pardon must be known to all, so the 41 honest validators of that test now 
 
 We first blamed rests for missed commits, which had been tried and set aside. The likely cause is the rest for strain: a book that replays its blocks is fully busy, which by
 the formula earns the longest rest, of two minutes. That was worked out and not traced. A validator that has caught up should probably not rest for so long.
+
+## Slots, links, slow hosts and the last fixes
+
+A reviewer who wrote none of them read every change to an existing test, checker, model and rig from bcc6ed08 to e4d0cb90. No workload or seed changed.
+
+### Weaker
+
+| Test | What was lost | What was done |
+|---|---|---|
+| The storm's P53 | Its 22 s begin again after each halt in which no quorum could vote. The commit says that P53 never covered those, but its "≤f" counts liars and not crashes | **Left, and P53 is marked as narrowed.** P52 owes each such halt its cancel-only blocks, so no system could pass both. The excuse needs both a gap and a lost quorum, and trades are forbidden as before |
+| The lab's check of a wallet's IDs | An API wallet's request passed with its slot or with none, so one signature had two good sets of IDs | **Restored.** It must have its slot. `eip712` passes |
+| `TestAdvertsASecondDoNotGrowWithTheValidatorsAndReachEveryPeer` | A peer among 60 may wait 12 ticks and not 6, and the row for 150 is gone | The rule changed, by design. It allows fewer adverts than before |
+| `TestAReceiptCarriesItsHandovers` | A client with later handovers now needs a node | The rule changed, and P233 says so. Offline, such a client must now refuse |
+| The lab's clients, where seats change | A block that its sender fails to trace is no forgery, as one whose handovers it fails to list already was not | **Left.** An honest node can stop between two calls |
+
+### These stand
+
+| Test | Verdict |
+|---|---|
+| `make faults` pardons nobody | **Strict again.** The honest validators run the shipped binary, and every lie must still be told |
+| More and smaller relays, and their system calls | Each link has the same delay. Where relays have no priority, links are no longer late by accident, so a run there is easier than it was, and is what its file says. The adversary's new `starved` has slow hosts on purpose |
+| The lab's clients leave a validator that says that it is slow | They follow the shipped clients, and stay with a liar that needs them. Latency still counts from the first sending. Figures with laggards cannot be compared with earlier ones as if only validators had changed |
+| The checker's and the ledger's tests of a mass liquidation | They follow the new rule, and are as exact. The deadline is earlier |
+| `TestRetiredKeysCannotServeAnotherPast`; the guide's receipt; a handover's own height | Stricter. Each requires a refusal where there was a trusted node, a warning or nothing |
+| The storm's P279 | New, and written by the author of the links. It has two controls |
+| Slots in the test kit, the matcher's traffic and the thief | The same draws and assertions. Wallets' IDs differ, so seeds have new histories |
+| The simulator's endorsement at f+1; the adversary's rows; the read index's rigs | They follow the engine, or keep their limits |
+| Three channels exempt from `TestEveryChannelHearsOfATrade` | They are new, and have their own tests |
+| The larger header, the new argument of `Gone`, the split of gossip, the liar's `slow` in TypeScript, and moved helpers | No assertion changed |
+
+### That reviewer's own changes
+
+| Change | Why |
+|---|---|
+| `TestTheGuideToChangingValidators` sends through its halt again | It had sent nothing. An order may now be refused as in a halt, dropped by a cancel-only block, or left without a counterpart. Each must agree with the streamed fills, and no buy and sell may rest together |
+| The storm expects flat candles in `candleSnapshot` | It failed a documented answer after an outage of 131 s. It now requires exactly those candles |
+| The storm weighs settled reports by the seats of their height | It used the founders, and would have crashed on a later seat's report |
+| The bridge's payments take `-seed` | The usual run is unchanged |
+
+The guide's first version called a buy and a sell crossed even if one was cancelled before the other came, and failed once for that. One earlier failure's message was not kept, and may have had the same cause.
+Its old limit of 10 s between blocks spans a halt that the test itself causes. Under the race detector that gap was 1.8 to 7.5 s before the change, and 2.0 to 8.9 s after it, mostly on starved cores.

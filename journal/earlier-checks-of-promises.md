@@ -510,3 +510,49 @@ A lab's three numbers are its validators, scale and variety.
 | 3968a0d4 and the fix of ee92d890 | `storm --schedule flap,records,flap,splits --seconds 150 --delay 20` | 205941 | Passed |
 | 3968a0d4 and the fix of ee92d890 | `storm --schedule flap,frenzy,hasty --observers 1 --seconds 150 --delay 20` | 487870 | Passed |
 | 3968a0d4 and the fix of ee92d890 | `storm --schedule flap --seconds 150 --delay 20` | 340568 | Passed |
+
+## The runs before the last check
+
+These looked for combinations and promises that the check of ee92d890 had left out. They ran two or three at a time on a busy machine, while the code still moved. Each seed was drawn at random and run once.
+Seven more seeds never started, because the copy of the rig was incomplete. Meanwhile the storm gained the schedule `resize`, `l4Book`, the streams of the index and of an account, and receipts that are verified from the genesis.
+
+| Commit | Run | Seed | Result |
+|---|---|---|---|
+| bcc6ed08 | `storm --schedule boundaries,store,power,observers --observers 2 --local-blocks 64 --seconds 140 --delay 10 --sync-after 32` | 868165 | Passed |
+| bcc6ed08 | `storm --schedule calm --seconds 40`, and its 70 controls | 316011 | Passed |
+| bcc6ed08 | `storm --schedule resize --observers 1 --seconds 140 --delay 10 --sync-after 32` | 780813 | P265: the new check took an empty list for prices. The same record passes the mended check |
+| bcc6ed08 | `storm --schedule seats,decrees,snapshot,eio --funding --observers 1 --seconds 150 --delay 10 --sync-after 32` | 336976 | The same |
+| bcc6ed08 | `storm --schedule boundaries,survivor,damage,store --local-blocks 64 --round-trip 2ms --seconds 130 --sync-after 32` | 718544 | **P96:** see below |
+| bcc6ed08 | `lab overload-and-halt 4 0.02 2` | 424519 | Passed |
+| bcc6ed08 | `lab audit/observers 4 0.005 2` | 671864 | Passed, and missed the target on refused cancels |
+| bcc6ed08 | `lab lies/checkpoints 7 0.004 2` | 757490 | Failed, since `drip_chunks` was never told |
+| bcc6ed08 | `lab floods 4 0.01 1` | 260881 | Passed |
+| bcc6ed08 | `lab disasters/wiped-quorum 4 0.01 0` | 369280 | Passed |
+| bcc6ed08 | `lab eip712 4 0.01 2` | 256966 | Passed |
+| 4224a6e3 | `storm --schedule resize,lies,rollback --validators 7 --seconds 130 --delay 10 --sync-after 32` | 964077 | Passed |
+| 4224a6e3 | `storm --schedule resize,outage,fees,hang --observers 2 --seconds 130 --delay 10 --sync-after 32` | 548538 | P88: the storm did not know [flat candles](changed-tests.md#that-reviewers-own-changes). The same record passes the mended check. The outage left no time for a decree |
+| 4224a6e3 | `make upgrade ARGS='-trials killed,stopped'` | | Passed |
+| The same | The Go tests of `make test-bridge`, with `-seed` | 871472 | Passed |
+| The same | `make adversary SEEDS=2`, with `-extra=framing` and `-extra=starved` | 266750, 541716 | Passed |
+| The same | `lab eip712 4 0.01 2`, a tree of 16 observers, and the probe `mainnet` | 746230, 330183, 992198 | Passed |
+| 542da465 | `storm --schedule seats,seats,rolling,resize --keep-blocks 64 --observers 1 --seconds 150 --delay 10 --sync-after 32` | 605435 | Passed |
+| 542da465 | `storm --schedule boundaries,boundaries,survivor,observers,store --observers 2 --local-blocks 64 --seconds 150 --delay 10` | 824187 | **P3, P36, P48, P96, P121 and P279:** see below. It also showed **[bug 680](bug-680-waiting-for-a-retired-seat.md)** |
+| 542da465 | `storm --schedule resize,resize,bookless,rollback --observers 1 --seconds 150 --delay 10` | 983623 | Passed |
+| 542da465, then b5aa1d16 | `storm --schedule flicker,halts,decrees,power --observers 1 --seconds 130 --delay 10` | 868728 | Passed, by the narrowed P53. The binary was replaced as it ran |
+| b5aa1d16 | `lab crash-day 4 0.02 4` | 411289 | Passed |
+| b5aa1d16 | `storm --schedule seats,seats,boundaries,decrees,frenzy --observers 2 --seconds 150 --delay 10` | 888629 | Passed |
+| b5aa1d16 | `lab audit/restarts-in-a-crash 4 0.03 2` | 467390 | Passed, and its last phase was not normal |
+| b5aa1d16 | `lab changing-network 7 0.006 2` | 997342 | Passed |
+| b5aa1d16 | `storm --schedule flap,records,splits,lag --seconds 110 --delay 20` | 340196 | Passed |
+| 4139910c | `storm --schedule resize,fees --observers 1 --seconds 130 --delay 10 --sync-after 32` | 693159 | Passed |
+| e4d0cb90 | `storm --schedule rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 170363 | Passed |
+
+**Two runs lost part of the past, and neither cause is fixed.** In both, `survivor` wiped three validators just after the fourth had jumped over blocks, and before it had fetched all that it missed. No answer was wrong, and the gaps were stated.
+
+- In 718544, a flipped bit in the survivor's consensus log had set its archive aside too, 8 s earlier. It had all the blocks and receipts again, but the others never got the finished orders of the first 119 s.
+- In 824187, the survivor had jumped 2.6 s earlier. No validator had blocks 22 to 272, or their receipts. One observer still served every block, and validators do not ask observers.
+
+The storm deals its next fault once every node votes, and does not wait for `Whole past: yes`. It was left so, and [the limitations](../docs/limitations.md) now name the case. P3 asks for more, since it stands whenever any copy of a block survives.
+To keep it, a validator would have to fetch from its observers, from its own data that is set aside, and from others' volumes in a store. Seed 824187 passed after the fix of bug 680, but that only moved the jump.
+
+The reviewer also read the seats, the saved book's deltas, the order feed, statements, fee tiers, wallets' slots and the links to old blocks, and found no wrong answer.
