@@ -36,6 +36,7 @@ func (g *holdings) holding(v unit.Validator, runs []lane.Run) (until unit.Time, 
 
 // runsAfter leaves a forked lane's run empty, since adverts do not tell branches apart.
 func (g *holdings) runsAfter(from block.Cut) []lane.Run {
+	from = from.Resized(len(g.peers)) // Its block may add a seat, and not have committed yet.
 	runs := make([]lane.Run, len(from))
 	for origin := range unit.Validator(len(runs)) {
 		if !g.store.Forked(origin) {
@@ -65,7 +66,6 @@ func (g *holdings) aThirdLags(from block.Cut) bool {
 func (g *holdings) OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	from = from.Resized(len(g.peers))
 	runs := g.runsAfter(from)
 	validators := g.seats()
 	holders, enough := g.possibleHolders(voters)

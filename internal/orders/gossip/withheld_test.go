@@ -3,6 +3,7 @@ package gossip
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
@@ -172,5 +173,19 @@ func TestLargeBatchesAreNotReadJustForBeingOld(t *testing.T) {
 	give(4)
 	if !s.readsItAfterAWastedTurn() {
 		t.Error("they are left out, though an honest lane is as rare, and so it is the peers that lag")
+	}
+}
+
+// A proposer may begin its block on a parent that adds a seat, before that has committed and gossip has heard of the seat.
+func TestACutMayHaveALaneThatGossipDoesNotKnowYet(t *testing.T) {
+	const size, late = 7, 6
+	g, _ := recorded(size)
+	g.noteWithheld([]unit.Validator{late}, slowPull)
+	from, credits := make(block.Cut, size+1), slices.Repeat(lane.Credits{lane.MaxBlockWork}, size+1)
+	credits = g.OnlySpread(from, g.OnlyHeld(from, credits, nil, time.Second))
+	for _, cut := range []block.Cut{g.Choose(from, credits, lane.MaxBlockWork), g.Fallback(from, credits, lane.MaxBlockWork)} {
+		if !slices.Equal(cut, from) {
+			t.Errorf("with nothing to read, the cut is %v", cut)
+		}
 	}
 }
