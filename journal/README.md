@@ -318,3 +318,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 632 | [Voters held a certificate against the founders, whoever sat](bug-632-certificates-of-the-founders.md) | fixed |
 | 633 | [After a short stall, a TWAP's slice took quotes whose cancels were waiting](bug-633-slices-passed-cancels.md) | fixed |
 | 680 | [A validator on an old disk waited for a retired seat](bug-680-waiting-for-a-retired-seat.md) | fixed |
+| 681 | [A proposer panics if its early cut has a lane that gossip lacks](bug-681-early-cut-with-a-new-lane.md) | fixed |

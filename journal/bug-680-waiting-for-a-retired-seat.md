@@ -1,6 +1,6 @@
 # Bug 680: a validator on an old disk waited for a retired seat
 
-**Status: fixed** in 4139910c. It cost time, and broke P220's "nobody waits for it".
+**Status: fixed.** The fix is 4139910c. The bug cost time, and broke P220's "nobody waits for it".
 
 **How it showed.** In a storm with a cold store (seed 824187), a validator came back on a disk from before a change of seats, 56 blocks behind. It stood still for 51 s, until it was far enough behind to jump.
 

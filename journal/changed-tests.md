@@ -1005,3 +1005,17 @@ A reviewer who wrote none of them read every change to an existing test, checker
 
 The guide's first version called a buy and a sell crossed even if one was cancelled before the other came, and failed once for that. One earlier failure's message was not kept, and may have had the same cause.
 Its old limit of 10 s between blocks spans a halt that the test itself causes. Under the race detector that gap was 1.8 to 7.5 s before the change, and 2.0 to 8.9 s after it, mostly on starved cores.
+
+Another reviewer, who wrote none of them, read these and the storm's new checks (1d770cec, b5aa1d16, 03d725ea, 4224a6e3 and 9bdb3b7e). It planted no defect. None loosens what was checked just before it, but two check less than they seem to. Those gaps are open.
+
+| Change | Verdict |
+|---|---|
+| The guide's halt | Stricter than sending nothing, with the same 10 s, resting order and audit. **It is not yet as strict as was asked.** `endOfHalted` calls every open ticket "untaken", and does not ask whether a block had said `resting`. So an order that outlived its cancel passes, as do a buy and a sell that rest together for good. An order that was received and then lost passes too, and none has to fill. It should require that an open ticket has no first outcome |
+| Flat candles | The storm was wrong, by `docs/api/hyperliquid-calls.md`. As strict: the lists must still be equal, and a flat candle that is missing, misplaced or at another price fails. It has no control of its own |
+| Reports weighed by their seats | The storm was wrong. It now weighs as the validators do, and judges as before while seats are fixed |
+| A wallet's slot in the lab | Stricter. It would wrongly refuse a granted key or a wallet of protocol 1, which have no slot, if a workload had them sign such requests |
+| The bridge's `-seed` | Sound. Seed 1 draws as before. Another deals the same ten faults in a new order, to the same audit |
+| `l4Book` | Sound. It is held to the replay at every height, and each diff must follow from the copy. Only the comparison of arrival numbers is skipped, since it has none |
+| `resize`, and the split of `replaceSeat` | The older schedules have the same faults, draws and limits |
+| The streams of the index and of an account (P265) | Sound for what is delivered. A stream's error is not recorded, so a node that never resumes one passes |
+| Receipts from the genesis (P233) | **It can hardly fail.** `halyard receipt get` itself verifies from the genesis, and the storm drops its failures uncounted. So only receipts that have passed once reach the judge, and the control spoils the record after that point. The count does show that so many verified. It should record each failure, and excuse only a node that is away. It never tries a client that has seen the signers retire |

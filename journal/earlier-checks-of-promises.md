@@ -556,3 +556,83 @@ The storm deals its next fault once every node votes, and does not wait for `Who
 To keep it, a validator would have to fetch from its observers, from its own data that is set aside, and from others' volumes in a store. Seed 824187 passed after the fix of bug 680, but that only moved the jump.
 
 The reviewer also read the seats, the saved book's deltas, the order feed, statements, fee tiers, wallets' slots and the links to old blocks, and found no wrong answer.
+
+## The check of ee92d890
+
+**No run forked the chain, lost a fill, a payment or a book that it owed, gave a wrong answer or had a book drift.** Two of the 49 runs failed. One broke P53, in a way that the limitations list. In the other, a lie was never told.
+`git show 13b2f093:audit/results.md` has its verdict on each promise.
+
+This is the project's own check, and not a third party's. Its author wrote none of the product but the fixes of bugs 630 to 633, which [the runs before these](#the-runs-before-the-check-of-ee92d890) and trials by hand had found.
+All runs are of **ee92d890**, but for two storms of 79fbdd14. Later commits are not checked here. Each seed was drawn at random and run once. Ten runs at a time shared 20 cores and one disk with other work. The records are not in the repository.
+
+### The runs
+
+**[The storm](../audit/storm/README.md):** `make storm ARGS='--schedule … --seed SEED'`. A seed fixes the faults, and not the load. The counts on this page are of the first 20, which had 72,444 fills, 39 power cuts and 24 changes of seats.
+
+| Schedule and flags | Seed | Result |
+|---|---|---|
+| `damage,eio,hang --seconds 110 --delay 5 --sync-after 32` | 974738 | Passed |
+| `rollback,snapshot,reboot --volumes --seconds 110 --delay 10` | 635035 | Passed |
+| `frenzy,power,beyond --observers 1 --seconds 110 --delay 20 --sync-after 32` | 949532 | Passed |
+| `flap,records,splits --seconds 130 --delay 20` | 696476 | Passed |
+| `seats,bookless,survivor,fees --observers 1 --seconds 150 --delay 10 --sync-after 32` | 913115 | Passed |
+| `lies,power,fees --seconds 120 --delay 10` | 458211 | Passed |
+| `power,within,seats --round-trip 2ms --seconds 100` | 294321 | Passed |
+| `power,term,fees --observers 1 --seconds 110 --delay 10 --funding` | 310491 | Passed |
+| `boundaries --observers 2 --seconds 140 --delay 10 --sync-after 32` | 946038 | Passed |
+| `rolling,damage,power,store --local-blocks 64 --seconds 130 --delay 10 --sync-after 32` | 161190 | Passed |
+| `forgeries --seconds 60 --delay 10` | 286052 | Passed |
+| `observers,halts,splits --observers 3 --seconds 110 --delay 20` | 392932 | Passed |
+| `full,crashloop,signers --seconds 110 --delay 10` | 848898 | Passed |
+| `blackout,bookless,books --observers 1 --seconds 110 --delay 10` | 210838 | Passed |
+| `ports,flap,stutter,lag,links --seconds 110 --delay 20` | 878668 | Passed |
+| `boundaries,lies,rollback --validators 7 --seconds 130 --delay 10` | 308490 | Passed |
+| `hasty,within,long --observers 1 --seconds 100 --delay 20 --sync-after 32` | 302864 | Passed |
+| `rolling,records,seats --seconds 110 --delay 10 --sync-after 32 --keep-blocks 64` | 896499 | Passed |
+| `boundaries,power,bookless --seconds 140 --delay 20` | 594367 | Passed |
+| `decrees,power,flicker --observers 1 --seconds 130 --delay 10 --sync-after 32` | 900781 | Failure 1 |
+| `boundaries,crashloop,fees --observers 1 --seconds 100 --delay 10 --sync-after 32` | 357979 | Passed, on 79fbdd14 |
+| `seats,power,flap --seconds 100 --delay 20` | 731426 | Passed, on 79fbdd14 |
+
+**[The lab](../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+
+| Workload | N | S | V | Seed | Result |
+|---|---|---|---|---|---|
+| `audit/restarts-in-a-settlement` | 4 | 1 | 2 | 317999 | Passed |
+| `audit/desks` | 4 | 0.03 | 2 | 378083 | Passed |
+| `crash-day` | 4 | 0.02 | 4 | 402297 | Passed |
+| `audit/all-crash` | 7 | 0.005 | 2 | 335907 | Passed |
+| `lies/wasted-turns` | 7 | 0.005 | 2 | 775082 | Passed |
+| `audit/drawn-4` | 4 | 0.02 | 2 | 894475 | Passed |
+| `lies/false-fills` | 7 | 0.004 | 1 | 235346 | Passed |
+| `changing-network` | 7 | 0.006 | 2 | 510785 | Passed |
+| `observer-faults` | 4 | 0.01 | 2 | 890230 | Passed |
+| `disasters/restored-quorum` | 4 | 0.01 | 0 | 908168 | Passed |
+| `lies/false-order` | 7 | 0.004 | 1 | 298106 | Passed |
+| `audit/one-book-left` | 4 | 0.01 | 0 | 595310 | Passed |
+| `audit/halts` | 4 | 0.01 | 2 | 255665 | Passed |
+| `price-jump` | 4 | 0.03 | 4 | 184083 | Passed |
+| `faults-in-brief` | 13 | 0.02 | 2 | 498072 | Passed |
+| `audit/desks` | 4 | 0.25 | 2 | 740071 | Failure 2 |
+
+**The others** all passed.
+
+| Command | Seeds |
+|---|---|
+| `make upgrade ARGS='-trials killed,stopped'`, from db3998e8's own binary | None |
+| `make tree ARGS='-observers 16 -hubs 3 -kill 0.25 -seed SEED'` | 521431 |
+| `make adversary SEEDS=12 ARGS='-extra=seats -first SEED'` | 853523 |
+| `node audit/storm/probe.mjs CASE SEED`: `exit-status`, `overtaken`, `held-stops`, `requotes` | 326340, 105985, 226108, 609341 |
+| The same: `mainnet`, `late-cancels`, `dead-orders`, `crumbs` | 273027, 157645, 186208, 158497 |
+
+**The checks can fail.** Shortly before, the storm noticed all 64 of its spoiled records, and the lab all six bugs that `make planted` puts in a market maker's actions.
+
+### The failures
+
+No check was loosened for these, so the same seeds may fail again.
+
+1. **P53: blocks were cancel-only for over 23 s.** All validators lost power five times in 23 s. P52 requires cancel-only blocks after each halt, so both cannot hold through halts in a row. None of those blocks had a trade.
+2. **No violation in 82,342 fills at 30,000 messages a second,** but the lab fails a run in which a lie is never told. The liar found no chance to ignore a cancel in its 20 s.
+
+Five runs of the lab missed one of [its targets](../docs/internals/lab-report.md#targets), which are not promises. `desks` (twice) and `all-crash`, which kill every validator, had useful cancels refused.
+The last phase was not normal in `halts`, where it begins as a split ends, nor in `restarts-in-a-settlement`, where traders lack margin after its moves.
