@@ -7,8 +7,7 @@ things stood when it was written; [docs/](../docs/internals/architecture.md) say
 | Theme | Entries |
 |---|---|
 | Gossip and cuts | [spreading batches](spreading-batches.md), [repairing lanes](gossip-repair.md), [saving witnessed cuts](saving-witnessed-cuts.md), [level cuts](level-cuts.md), [keeping the level check on](level-check-always-on.md), [what peers can cost](peer-bounds.md), [slow links and dead ones](mesh-links.md) |
-| Consensus | [the time to a fill](fill-latency.md), [its slowest hundredth](the-calm-tail.md), [a slow host and its traders](slow-hosts.md), [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the rota](the-rota.md), [wasted turns](wasted-turns.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
-| Consensus | [the time to a fill](fill-latency.md), [its slowest hundredth](the-calm-tail.md), [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the rota](the-rota.md), [wasted turns](wasted-turns.md), [liars and laggards on slow hosts](liars-on-slow-hosts.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
+| Consensus | [the time to a fill](fill-latency.md), [its slowest hundredth](the-calm-tail.md), [a slow host and its traders](slow-hosts.md), [slow hosts in a bare quorum](slow-hosts-in-a-bare-quorum.md), [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the rota](the-rota.md), [wasted turns](wasted-turns.md), [liars and laggards on slow hosts](liars-on-slow-hosts.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
 | The book | [a market maker's actions](market-makers-actions.md), [feeds and statements](feeds-and-statements.md), [fee tiers and adopted stops](fee-tiers.md), [its layout](book-layout.md), [order ids](order-ids.md), [funding and fast makers](funding-and-fast-makers.md), [the setting signed last](last-setting-stands.md), [makers before takers](makers-before-takers.md), [exits](exits.md), [TWAP orders](twap.md), [bounds on matching](matching-bounds.md), [sharing a block](sharing-a-block.md), [real depth and funding](real-depth.md), [outcomes that name their envelope](outcome-fingerprints.md), [the speed of matching](matching-speed.md), [matching on several cores](parallel-matching.md), [winning back what new rules cost](winning-back-the-peak.md), [placements on several cores](parallel-placements.md), [cheaper fills](cheaper-fills.md), [giving way to a match](giving-way-to-a-match.md) |
 | The ledger | [its state](ledger-state.md), [a million accounts](million-accounts.md), [a shorter crash](shorter-crash.md), [records of orders, and the price of a gigabyte](order-records.md), [liquidation](liquidation.md), [the rules of risk](risk-rules.md), [where prices come from](prices.md), [what each theft gained](attack-gains.md), [a second review of the money](second-money-review.md), [a third](third-money-review.md) and [a fourth](fourth-money-review.md), [stops in a reopening book](reopening.md) |
 | Coming back | [the first upgrade](first-upgrade.md), [trying it by hand](upgrade-by-hand.md), [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [one database](one-database.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [what a block commits to](block-digests.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md), [restarts at the peak](restarts-at-the-peak.md), [one way to rank peers and write files](ranking-peers.md) |

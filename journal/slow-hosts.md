@@ -61,3 +61,5 @@ A validator that freezes sends no receipt, so its traders still wait their 2 s. 
 ## A question for separate machines
 
 Does `one-city.toml` now meet 300 ms on 30 machines, and do `peak.toml` and `down-and-lagging.toml` keep their figures on 60? One machine has no uneven hosts, and gives the peak to nine validators at most.
+
+In [one run of each](slow-hosts-in-a-bare-quorum.md), the first just did and the second did. The third did not.
