@@ -122,7 +122,10 @@ func (d *desk) quote(ctx context.Context) error {
 		}
 		actions = append(actions, client.Quote(unit.Market(market), ladder...)...)
 	}
-	tickets, err := d.client.Send(ctx, actions...)
+	// A Send that is interrupted withdraws its orders, and their tickets then stay open until they are too old to commit.
+	sending, cancel := context.WithTimeout(context.WithoutCancel(ctx), switchTimeout)
+	defer cancel()
+	tickets, err := d.client.Send(sending, actions...)
 	if len(tickets) > 0 {
 		d.rounds = append(d.rounds, tickets)
 		d.sent++
