@@ -1019,3 +1019,21 @@ Another reviewer, who wrote none of them, read these and the storm's new checks 
 | `resize`, and the split of `replaceSeat` | The older schedules have the same faults, draws and limits |
 | The streams of the index and of an account (P265) | Sound for what is delivered. A stream's error is not recorded, so a node that never resumes one passes |
 | Receipts from the genesis (P233) | **It can hardly fail.** `halyard receipt get` itself verifies from the genesis, and the storm drops its failures uncounted. So only receipts that have passed once reach the judge, and the control spoils the record after that point. The count does show that so many verified. It should record each failure, and excuse only a node that is away. It never tries a client that has seen the signers retire |
+
+### The storm's receipts and retired keys
+
+A reviewer who wrote none of the product added these. They close the gap in P233 above, and alter no fault, draw or limit. Nobody else has checked them yet.
+
+| Change | Seen |
+|---|---|
+| Every receipt is fetched and verified after the faults, and failures are recorded (P233) | 485 cases in `within`, seed 1, for 2.5 s more |
+| Retired quorums sign eight forgeries (P232, P278) | `seats`, seed 1, 80 s: all 32 refused. The first run failed by the storm's mistakes. It read the error's code as JSON, and expected a new home to believe a receipt that its own handovers outlive |
+| The probe `custodians` (P166) | 66 deposits credited on the old custodian's word before the charter, and none after |
+| The probe `move` (P235) | Kept, in its one run: the fill was seen 26 s after the peers were told, which ended a halt. Its drafts never changed the ports. Two were not exercised, and two saw no fill because they gave the mover false addresses for its peers |
+
+**They led to a defect of the client, which is not fixed, and which the storm does not catch.** A retired quorum can sign a handover to a stranger within its own time, and the stranger one back.
+`History.Add` takes the pair as filling a gap, though it holds every true handover. From a receipt's file the command saves neither. But after a mock node had served them, its home had 8 handovers in place of 6,
+and it refused the true receipt between them with `bad_proof`. That breaks P232 and P233. No false receipt was believed.
+
+**One run broke P39:** `boundaries --seed 1 --observers 1 --keep-blocks 64 --seconds 60` had no block for 11.4 s. One of four validators was cut off for 10.9 s just as a newcomer started with no record of signatures to rely on, and a block came 0.3 s after the cut.
+The storm excuses such a wait after a lost record, but notes a newcomer's start only as a `wipe`, so it counted one faulty validator. That looks like the storm's mistake. The rule is unchanged, and the run was not repeated.

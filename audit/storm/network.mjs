@@ -1,5 +1,5 @@
 // Real `halyard node` processes on loopback, and the calls of docs/api/native.md.
-import { execFileSync, fork, spawn } from "node:child_process";
+import { execFile, execFileSync, fork, spawn } from "node:child_process";
 import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
@@ -10,6 +10,12 @@ const agent = new http.Agent({ keepAlive: true, timeout: 20_000 });
 
 // A validator marks its record of signatures in its machine's memory. With this, a folder in each home stands for that memory.
 process.env.HALYARD_RUNTIME_DIR = "runtime";
+
+// runCommand gives a command's error, output and complaints. It keeps what it learns of handovers in `home`.
+export function runCommand(binary, home, words) {
+  const options = { maxBuffer: 2 ** 28, env: { ...process.env, HALYARD_HOME: home } };
+  return new Promise((resolve) => execFile(binary, words, options, (...result) => resolve(result)));
+}
 
 // A Process is a program with a home and a log. Its `words` method gives its arguments.
 export class Process {

@@ -11,8 +11,9 @@ import os from "node:os";
 import path from "node:path";
 import { makeNetwork, sleep } from "./network.mjs";
 import { seeded } from "./schedules.mjs";
+import { NOTICE_BLOCKS, enact } from "./schedules/decrees.mjs";
 import { request, walletFromSeed } from "./wallet.mjs";
-import { IOC, LIMIT, POST_ONLY, STOP, envelope, hex, keyFromSeed, uint } from "./wire.mjs";
+import { IOC, LIMIT, POST_ONLY, STOP, attest, envelope, hex, keyFromSeed, uint } from "./wire.mjs";
 
 const CHAIN = "probe",
   BUY = 0,
@@ -549,6 +550,85 @@ async function overtaken() {
   );
 }
 
+// P166. The old custodian's deposits before the charter, and the new one's after it, show that they are well made.
+async function custodians() {
+  const [payee, retiring, heir] = [trader(100), trader(0), trader(0)];
+  const net = await launch([payee], {
+    custodian: retiring.key.toString("hex"),
+    editGenesis: (genesis) => (genesis.rules.decree_notice_blocks = NOTICE_BLOCKS),
+  });
+  const attestedChain = [CHAIN, net.genesis.custodians.founding].filter(Boolean).join("/");
+  const attesters = new Map();
+  let begins = Infinity;
+  async function depositThroughTheChange() {
+    for (let number = 1; (await net.height()) < begins + 20; number++, await sleep(25)) {
+      const custodian = number % 2 ? retiring : heir;
+      const deposit = { kind: "deposit", number, to: payee.address, amount: 20e6 };
+      const [id, actions] = [now(), [{ ...deposit, attestation: attest(attestedChain, custodian, deposit) }]];
+      attesters.set(`${id}`, custodian);
+      await net.ask("Submit", { envelopes: [envelope(CHAIN, payee, id, actions).toString("base64")] });
+    }
+  }
+  const operators = { validators: net.validators, record: { decrees: [], typists: [] }, say };
+  const change = async () => (begins = await enact(operators, `--custodians ${heir.key.toString("hex")} --threshold 1`));
+  await Promise.all([depositThroughTheChange(), change()]);
+  await sleep(5000);
+
+  const credited = (await net.list("Outcomes", [payee], 1)).filter((o) => o.status === "done");
+  const [old, fresh] = [retiring, heir].map((custodian) => credited.filter((o) => attesters.get(o.id) === custodian));
+  const { balance } = await net.ask("GetAccount", { account: `0x${payee.address}` });
+  expect(
+    "P166: the retired custodian's word counts only before the charter",
+    old.length,
+    old.filter((o) => Number(o.height) >= begins),
+  );
+  expect(
+    "P166: the new custodian's word counts only from the charter",
+    fresh.length,
+    fresh.filter((o) => Number(o.height) < begins),
+  );
+  expect(
+    "P166: no other deposit is credited",
+    attesters.size - credited.length,
+    Number(balance) === 100 + 20 * credited.length ? [] : [{ balance }],
+  );
+}
+
+// P235. With a fourth validator down, nothing fills without the mover. Nor does it until the peers are told where to dial.
+async function move() {
+  const [maker, taker] = [trader(1e5), trader(1e5)];
+  const net = await launch([maker, taker]);
+  const [mover, fourth, ...others] = net.validators.toReversed(); // The last is the one that all others dial for consensus.
+  const configOf = (v) => path.join(v.home, "config.toml");
+  const ports = ["consensus", "control", "orders"].map((name, i) => ({
+    name,
+    from: mover.port + 2 + i,
+    to: mover.port + 102 + i,
+  }));
+  const addresses = ports.map(({ name, to }) => `${name} = '127.0.0.1:${to}'`).join("\n");
+  const tradesWithin = (seconds) =>
+    until("a fill", seconds, async () => {
+      await net.send(maker, [order(SELL, INDEX, 100)], { via: mover });
+      await net.send(taker, [order(BUY, INDEX, 100)], { via: others[0] });
+      await sleep(1000);
+      return (await net.list("Fills", [maker], 1)).length > 0;
+    }).catch(() => false);
+
+  await Promise.all([mover.kill(), fourth.kill()]);
+  for (const { from, to } of ports)
+    fs.writeFileSync(configOf(mover), fs.readFileSync(configOf(mover), "utf8").replaceAll(`:${from}`, `:${to}`));
+  mover.start();
+  if (await tradesWithin(20)) throw new Error("not exercised: orders fill before the peers are told of the move");
+  for (const v of others)
+    fs.appendFileSync(configOf(v), `\n[addresses."${net.genesis.validators[mover.index].name}"]\n${addresses}\n`);
+  say("the peers are told");
+  expect(
+    "P235: peers that never restarted trade with a validator at its new address",
+    1,
+    (await tradesWithin(60)) ? [] : ["no fill in 60 s"],
+  );
+}
+
 const CASES = {
   "exit-status": exitStatus,
   "dead-orders": deadOrders,
@@ -558,6 +638,8 @@ const CASES = {
   requotes,
   "held-stops": heldStops,
   overtaken,
+  custodians,
+  move,
 };
 
 process.on("exit", () => {

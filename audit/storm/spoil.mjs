@@ -1,5 +1,6 @@
 // Negative controls for the storm. Each spoils a copy of a record, and the verdict must then break that promise in a new way.
 import v8 from "node:v8";
+import { FORGED_DESTINATION } from "./faults/forger.mjs";
 import { verdict } from "./verdict.mjs";
 import { OPTION, field } from "./wire.mjs";
 
@@ -149,12 +150,20 @@ const DESK_SPOILERS = [
   [265, "an account's stream goes back", (r) => longest(r.accountFeeds, "pages").reverse()],
   [12, "an account's stream has a false balance", (r) => (longest(r.accountFeeds, "pages")[3].account.balance = "1")],
   [233, "a true receipt is refused", (r) => (r.verifications[0].status = 1)],
+  [233, "a receipt cannot be fetched at the end", (r) => (r.fetches.findLast((f) => f.owedBy !== undefined).status = 1)],
+  [233, "a node is asked for no receipts", (r) => (r.fetches = r.fetches.filter((f) => f.owedBy !== 0))],
+  [232, "a false handover is believed", (r) => addForgery(r, 232, BELIEVED, BELIEVED)],
+  [278, "a forgery fools nobody", (r) => addForgery(r, 278, REFUSED, REFUSED)],
   [242, "a statement has a wrong balance", (r) => editExports(r, /[\d.]+,,,,\n$/, "1,,,,\n")],
   [242, "a statement misnames a line", (r) => editExports(r, ",withdrawal,", ",transfer,")],
   [250, "tiers are ignored", (r) => r.decrees.push({ height: 1, changes: "", tiers: [{ volume: "1", maker: "0", taker: "0" }] })],
   [251, "a withdrawal's fee is ignored", (r) => r.decrees.push({ height: 1, changes: "", withdrawalFee: "3" })],
   [252, "an adopted stop ends with its first key", dropAdoptedStops],
 ];
+
+const BELIEVED = { status: 0, text: JSON.stringify({ destination: FORGED_DESTINATION }), said: "" };
+const REFUSED = { status: 1, text: "", said: "error: bad_proof" };
+const addForgery = (r, promise, naive, informed) => r.forgeries.push({ promise, name: "a forgery", last: 1, naive, informed });
 
 const SPOILERS = [
   ...DESK_SPOILERS,

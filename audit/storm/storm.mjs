@@ -5,6 +5,7 @@ import path from "node:path";
 import v8 from "node:v8";
 import { Chain } from "./chain.mjs";
 import { Crowd, makeCrowd } from "./crowd.mjs";
+import { Custodian } from "./custodian.mjs";
 import { Desks } from "./desks.mjs";
 import { Faults, NotReady } from "./faults/faults.mjs";
 import { confessions } from "./faults/liars.mjs";
@@ -77,7 +78,9 @@ function newRecord(flags, genesis, nodes, accounts) {
     l4Feeds: [],
     indexFeeds: [],
     accountFeeds: [],
+    fetches: [],
     verifications: [],
+    forgeries: [],
     exports: [],
     decrees: [],
     // Faults and lies.
@@ -93,7 +96,7 @@ function newRecord(flags, genesis, nodes, accounts) {
   };
 }
 
-async function tradeThroughFaults(flags, faults, crowd, random) {
+async function tradeThroughFaults(flags, faults, crowd, custodian, random) {
   await faults
     .ready(60_000)
     .catch((error) =>
@@ -102,6 +105,7 @@ async function tradeThroughFaults(flags, faults, crowd, random) {
   await crowd.start();
   new Desks(crowd).start();
   new Watchers(crowd).start();
+  custodian.sample(crowd);
   faults.record.loadFrom = Date.now();
   await sleep(3000);
   for (const node of faults.nodes) await faults.backUp([node]);
@@ -135,6 +139,7 @@ async function recordRun(flags) {
   const faults = new Faults(network, record, chain, random, say);
   const servers = flags.schedule === "observers" ? [...observers, ...observers, validators[0]] : honest;
   const crowd = new Crowd(network, servers, accounts, record, () => chain.newest);
+  const custodian = new Custodian(honest, record);
 
   // After a fork there is no one truth to hold the answers against.
   chain.on("fork", (detail) => abort(`BROKEN: P4 fork\n    ${detail}`));
@@ -143,7 +148,7 @@ async function recordRun(flags) {
   chain.start();
   for (const node of nodes) watchStatus(node, record);
   for (const node of honest) watchLies(node, record);
-  await tradeThroughFaults(flags, faults, crowd, random).catch((error) => {
+  await tradeThroughFaults(flags, faults, crowd, custodian, random).catch((error) => {
     if (!(error instanceof NotReady)) throw error;
     record.notes.push({ promise: 43, rule: "does not recover", detail: error.message });
     faults.heal();
@@ -158,6 +163,10 @@ async function recordRun(flags) {
   await crowd.askForWholePast(honest);
   await sleep(1000);
   await chain.finish();
+  say("fetch and verify every receipt");
+  await custodian.collectAll();
+  await custodian.tryRetiredKeys();
+  say("stop the nodes");
   for (const node of honest) noteCrashes(node, record);
   await Promise.all(processes.map((p) => p.kill()));
   record.confessions = faults.liars.flatMap(confessions);

@@ -14,7 +14,7 @@ import { lies } from "./checks/lies.mjs";
 import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { lackedQuorum, progress } from "./checks/progress.mjs";
 import { quotes } from "./checks/quotes.mjs";
-import { receipts, verified } from "./checks/receipts.mjs";
+import { fetched, forged, receipts, verified } from "./checks/receipts.mjs";
 import { spells } from "./checks/spells.mjs";
 import { accountFeed, indexFeed } from "./checks/streams.mjs";
 import {
@@ -72,7 +72,7 @@ export function verdict(record) {
   // Each of these leaves facts for the steps after it.
   for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
   for (const step of [contents, effects, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
-  for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, verified]) step(j);
+  for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, fetched, verified, forged]) step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 

@@ -1,10 +1,8 @@
-// The storm's back office. It follows a book order by order, the index and an account, exports statements, and checks
-// receipts as a custodian would. Like the rest of the crowd, it judges nothing.
-import { execFile } from "node:child_process";
-import fs from "node:fs";
+// The storm's back office. It follows a book order by order, the index and an account, and exports statements.
+// Like the rest of the crowd, it judges nothing.
 import path from "node:path";
 import { PLAIN, between, pick } from "./crowd.mjs";
-import { sleep } from "./network.mjs";
+import { runCommand, sleep } from "./network.mjs";
 import { openSocket } from "./wallet.mjs";
 
 const longestStayMs = () => between(2000, 25_000);
@@ -69,34 +67,14 @@ export class Watchers {
     }
   }
 
-  // run gives a command's error, output and complaints. It keeps what it learns of handovers in the folder of that name.
-  run(home, words) {
-    const options = { maxBuffer: 2 ** 28, env: { ...process.env, HALYARD_HOME: path.join(this.folder, home) } };
-    return new Promise((resolve) => execFile(this.binary, words, options, (...result) => resolve(result)));
-  }
-
   async exportStatements() {
     const { crowd, accounts } = this;
     for (; crowd.running; await sleep(between(500, 2000))) {
       const { address } = pick([...accounts.payers, ...accounts.walletPayers, ...accounts.desks, ...accounts.stoppers]);
       const sentAt = Date.now();
-      const [error, csv, said] = await this.run("accountant", ["statement", `0x${address}`, "--network", this.folder]);
+      const words = ["statement", `0x${address}`, "--network", this.folder];
+      const [error, csv, said] = await runCommand(this.binary, path.join(this.folder, "accountant"), words);
       this.record.exports.push({ account: address, sentAt, doneAt: Date.now(), ok: !error, csv, said });
-    }
-  }
-
-  // checkReceipts fetches one of any age, and has it verified by a custodian that knows only the genesis.
-  async checkReceipts() {
-    const [file, genesis] = ["receipt.json", "genesis.json"].map((name) => path.join(this.folder, name));
-    for (; this.crowd.running; await sleep(between(500, 2000))) {
-      const known = pick(this.record.questions.filter((q) => q.method === "GetWithdrawal" && q.answer));
-      if (!known) continue;
-      const { account, id } = known.query;
-      const [failure] = await this.run("payee", ["receipt", "get", `${id}`, account, "--out", file, "--network", this.folder]);
-      if (failure) continue;
-      fs.rmSync(path.join(this.folder, "custodian"), { recursive: true, force: true });
-      const [error, text, said] = await this.run("custodian", ["receipt", "verify", file, "--genesis", genesis, "--json"]);
-      this.record.verifications.push({ account: account.slice(2), id, at: Date.now(), status: error?.code ?? 0, text, said });
     }
   }
 
@@ -107,6 +85,5 @@ export class Watchers {
     this.followIndex();
     this.followAccount();
     this.exportStatements();
-    this.checkReceipts();
   }
 }

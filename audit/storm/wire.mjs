@@ -250,6 +250,12 @@ export function seatsAt({ founders, decrees, known }, height) {
   }));
 }
 
+export const inSetOrder = (members) => members.toSorted((a, b) => b.power - a.power || Buffer.compare(H(a.key), H(b.key)));
+
+// hashOfSet is CometBFT's hash of some validators.
+export const hashOfSet = (members) =>
+  root(inSetOrder(members).map(({ key, power }) => cat(field(1, field(1, key)), Buffer.of(16), uint(power))));
+
 // headerHash is the hash of a CometBFT header, given its fields.
 export function headerHash(head) {
   const items = [];

@@ -1,12 +1,6 @@
 // The handovers that nodes serve prove just the changes of validators that the operators ordered, and none is left out.
 // And every node ties old blocks to its newest by hashes, so that no retired key need be believed.
-import { base64, field, H, namedBy, provenHeader, root, seatsAt, trust, uint } from "../wire.mjs";
-
-// hashOfSet is CometBFT's hash of some validators.
-function hashOfSet(members) {
-  const inOrder = members.toSorted((a, b) => b.power - a.power || Buffer.compare(H(a.key), H(b.key)));
-  return root(inOrder.map(({ key, power }) => Buffer.concat([field(1, field(1, key)), Buffer.of(16), uint(power)])));
-}
+import { base64, hashOfSet, namedBy, provenHeader, seatsAt, trust } from "../wire.mjs";
 
 // ties says whether some headers lead from a commit down to the block of a height, and name only blocks of the one chain.
 function ties(trusted, blocks, height, headers) {

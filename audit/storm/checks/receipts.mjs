@@ -1,3 +1,4 @@
+import { FORGED_DESTINATION } from "../faults/forger.mjs";
 import { MONEY, micros } from "../wire.mjs";
 
 // receipts: at the end, payments must still be known.
@@ -48,13 +49,45 @@ export function receipts(j) {
 }
 
 // verified: a receipt that the command has fetched proves its withdrawal to one who has only the genesis.
+// It also does to one who has seen its signers retire, and has just been shown a forgery.
 export function verified(j) {
-  for (const { account, id, at, status, text, said } of j.record.verifications) {
+  for (const { account, id, at, after, status, text, said } of j.record.verifications) {
     const signed = j.actions.get(`${account}:${id}`);
-    const where = () => `withdrawal ${id} of block ${signed.done}, at ${j.when(at)}: ${text}${said}`;
+    const where = () =>
+      `withdrawal ${id} of block ${signed.done}, at ${j.when(at)}${after ? `, after ${after}` : ""}: ${text}${said}`;
     if (!j.check(233, status === 0, "a true receipt is refused", where)) continue;
     const { height, amount, destination } = JSON.parse(text);
     const isTrue = signed.done.includes(Number(height)) && micros(amount) === signed.amount && destination === signed.destination;
     j.check(233, isTrue, "a receipt says something else than was signed", where);
+  }
+}
+
+const codeOf = ({ said }) => said.match(/^error: (\w+)/m)?.[1];
+
+// fetched: once the faults have ended, the command gets the receipt of every withdrawal. Earlier failures are only counted.
+export function fetched(j) {
+  const { fetches, lastHeight } = j.record;
+  const got = new Set();
+  for (const f of fetches) {
+    const where = () => `withdrawal ${f.id} from node ${f.owedBy}, at ${j.when(f.at)}: ${f.text}${f.said}`;
+    if (f.owedBy === undefined) j.figure(`during the faults, receipt get said ${f.status === 0 ? "done" : codeOf(f)}`);
+    else if (j.check(233, f.status === 0, "a receipt cannot be fetched", where)) got.add(`${f.account}:${f.id}`);
+  }
+  for (const [key, a] of j.actions)
+    if (a.kind === "withdrawal" && a.done[0] <= lastHeight && !got.has(key))
+      j.fail(233, "a withdrawal is left without its receipt", `withdrawal ${a.id} of block ${a.done}`);
+}
+
+// forged: what a retired quorum signs fools only a client that has not seen it retire. Fooling that one shows that it is well made.
+export function forged(j) {
+  for (const { promise, name, last, isOutlivedAlone, naive, informed } of j.record.forgeries) {
+    const about = ({ text, said }) => `${name}, by the validators until height ${last}: ${text}${said}`;
+    // One that its own handovers outlive can only get as far as needing a node.
+    const isWellMade = isOutlivedAlone
+      ? codeOf(naive) === "outlived"
+      : naive.status === 0 && JSON.parse(naive.text).destination === FORGED_DESTINATION;
+    if (!isWellMade) j.fail(promise, "is not tried, since the storm's forgery is badly made", about(naive));
+    const isRefused = informed.status !== 0 && codeOf(informed) === "bad_proof";
+    j.check(promise, isRefused, "a forgery by retired keys is not refused as one", () => about(informed));
   }
 }

@@ -3,6 +3,7 @@ import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
 import { sleep } from "../network.mjs";
+import { hex, keyFromSeed } from "../wire.mjs";
 import { enact } from "./decrees.mjs";
 import { ANY, strike } from "./strike.mjs";
 
@@ -56,9 +57,11 @@ async function changeSeats(n, { v, home }, { seat, leaver }) {
   while (n.chain.newest < height - 1) await sleep(10);
 }
 
-// install stops the leaver, and gives its machine the heir's keys and an empty disk.
+// install stops the leaver, and gives its machine the heir's keys and an empty disk. The old key is kept for forging.
 async function install(n, { v, home, seat }) {
   await n.kill([v], "wipe");
+  const seed = fs.readFileSync(path.join((v.signer ?? v).home, "validator.key"), "utf8");
+  (v.retiredKeys ??= []).push(keyFromSeed(hex(seed.trim())));
   execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
   const config = path.join(v.home, "config.toml");
   fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
