@@ -318,4 +318,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 633 | [After a short stall, a TWAP's slice took quotes whose cancels were waiting](bug-633-slices-passed-cancels.md) | fixed |
 | 680 | [A validator on an old disk waited for a retired seat](bug-680-waiting-for-a-retired-seat.md) | fixed |
 | 681 | [A proposer panics if its early cut has a lane that gossip lacks](bug-681-early-cut-with-a-new-lane.md) | fixed |
+| 682 | [Retired keys can insert a detour among a client's handovers](bug-682-a-forged-detour.md) | **open** |
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | **open** |

@@ -53,3 +53,8 @@ The venue's own documents were at hand only as the clients quote them. [They wer
   Both clients now offer it once more a second before it goes stale, if any block has left it out. In a halt they still do not.
 - **A 503 on the screen.** A node says `catching_up` when it or its history stalls for 2 s, rightly. But the portfolio was the page's only call with no failover, and now has one.
   Chromium logs a 503 whatever the page does, so the wallet's test no longer counts that line, and another test forces the 503.
+
+## The example desk's flaky end
+
+Its test failed once: after the interrupt, the desk waited 10 s for outcomes that never came. We first suspected the new rule by which clients leave a slow validator.
+The cause was an interrupt during `Send`, which withdraws the orders and leaves their tickets open. With 190 ms of sleep put before that call, one of two runs failed alike. The desk now finishes sending its round, and two such runs passed.
