@@ -1022,7 +1022,7 @@ Another reviewer, who wrote none of them, read these and the storm's new checks 
 
 ### The storm's receipts and retired keys
 
-A reviewer who wrote none of the product added these. They close the gap in P233 above, and alter no fault, draw or limit. Nobody else has checked them yet.
+A reviewer who wrote none of the product added these. They close the gap in P233 above, and alter no fault, draw or limit.
 
 | Change | Seen |
 |---|---|
@@ -1037,3 +1037,18 @@ and it refused the true receipt between them with `bad_proof`. That breaks P232 
 
 **One run broke P39:** `boundaries --seed 1 --observers 1 --keep-blocks 64 --seconds 60` had no block for 11.4 s. One of four validators was cut off for 10.9 s just as a newcomer started with no record of signatures to rely on, and a block came 0.3 s after the cut.
 The storm excuses such a wait after a lost record, but notes a newcomer's start only as a `wipe`, so it counted one faulty validator. That looks like the storm's mistake. The rule is unchanged, and the run was not repeated.
+
+Another reviewer, who wrote neither these changes (1f933d25) nor the product, read them. It planted no defect. **They stand, and loosen nothing.** The gaps below are open.
+
+| Change | Verdict |
+|---|---|
+| Every receipt after the faults (P233) | Stricter. A failed fetch and a receipt that nobody fetched both fail, and each has a control. Each receipt is asked of one node only |
+| The same, in CI's `make storm` | **One small risk of a false alarm.** With `--via`, the command makes one try of 2 s, and not of 30 s as a comment says. So a stall of 2 s in those few calm seconds fails the run. Otherwise it asks little that is new of the nodes, since P36 has just required every receipt of each. That schedule retires no key |
+| The forgeries (P232, P278) | Sound. A refusal must be `bad_proof`, a new home shows that the forgery is well made, and the true receipt must still verify. A run with too few retirements passes with no cases. They are only files, so they miss [bug 682](bug-682-a-forged-detour.md). Their two controls add made-up results, and so test only the judge |
+| The probe `custodians` | Sound. It requires deposits on both sides of the charter, and holds the balance to their count. It has no faults |
+| The probe `move` | Sound, with its own control of 20 s without a fill. Only the ports change |
+| `hashOfSet` and `runCommand` | Moved, and unchanged |
+| Older records | `--judge` cannot read one from before this change, which has no list of fetches |
+
+That reviewer also read the log of the run that broke P39, and agrees. The newcomer had the ledger after 6 s, but could not learn what it might sign until the cut ended.
+[The guide](../docs/operating/changing-validators.md) counts a newcomer as faulty until it has caught up, and P40 counts one that is in doubt. P39's own words have neither bound, so the run stays a failure.

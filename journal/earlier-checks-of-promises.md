@@ -636,3 +636,87 @@ No check was loosened for these, so the same seeds may fail again.
 
 Five runs of the lab missed one of [its targets](../docs/internals/lab-report.md#targets), which are not promises. `desks` (twice) and `all-crash`, which kill every validator, had useful cancels refused.
 The last phase was not normal in `halts`, where it begins as a split ends, nor in `restarts-in-a-settlement`, where traders lack margin after its moves.
+
+## The check of 13b2f093
+
+**No run forked the chain, lost a fill, a payment or a book that it owed, gave a wrong answer or had a book drift.** Two of the 52 runs failed.
+In one, a validator panicked as seats changed, which broke P45. In the other, a script of the workload never took effect. `git show e69c93bc:audit/results.md` has its verdict on each promise.
+
+This is the project's own check, and not a third party's. Those who designed and judged it wrote none of the product. Each seed was drawn at random and run once. Ten runs at a time shared 32 cores and one disk.
+
+### The runs
+
+**[The storm](../audit/storm/README.md):** `make storm ARGS='--schedule … --seed SEED'`. A seed fixes the faults, and not the load. Together these had 69,751 fills, 45 power cuts and 17 changes of seats.
+
+| Schedule and flags | Seed | Result |
+|---|---|---|
+| `blackout,bookless,books --observers 1 --seconds 110 --delay 10` | 294923 | Passed |
+| `boundaries,store,power,observers --observers 2 --local-blocks 64 --seconds 130 --delay 10 --sync-after 32` | 650315 | Passed |
+| `seats,bookless,survivor,decrees --observers 1 --seconds 140 --delay 10 --sync-after 32` | 733817 | Passed |
+| `decrees,power,flicker --observers 1 --seconds 130 --delay 10 --sync-after 32` | 473857 | Passed |
+| `resize,fees --observers 1 --seconds 130 --delay 10 --sync-after 32` | 164557 | Passed |
+| `calm --seconds 25` | 613488 | Passed |
+| `damage,eio,hang --seconds 110 --delay 5 --sync-after 32` | 268700 | Passed |
+| `rollback,snapshot,reboot --volumes --seconds 110 --delay 10` | 362418 | Passed |
+| `frenzy,power,beyond --observers 1 --seconds 110 --delay 20 --sync-after 32` | 622731 | Passed |
+| `boundaries,lies,rollback --validators 7 --seconds 120 --delay 10` | 729109 | Passed |
+| `flap,records,splits --seconds 120 --delay 20` | 856677 | Passed |
+| `lies,power,fees --seconds 110 --delay 10` | 392616 | Passed |
+| `power,within,seats --round-trip 2ms --seconds 100` | 461541 | Passed |
+| `power,term,fees --observers 1 --seconds 110 --delay 10 --funding` | 546116 | Passed |
+| `rolling,damage,store --local-blocks 64 --seconds 120 --delay 10 --sync-after 32` | 123802 | Passed |
+| `observers,halts,flicker --observers 3 --seconds 110 --delay 20` | 390184 | Passed |
+| `full,crashloop,signers --seconds 110 --delay 10` | 818444 | Passed |
+| `ports,flap,stutter,lag,links --seconds 110 --delay 20` | 849894 | Passed |
+| `rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 541176 | Passed |
+| `forgeries --seconds 60 --delay 10` | 860129 | Passed |
+
+**[The lab](../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+
+| Workload | N | S | V | Seed | Result |
+|---|---|---|---|---|---|
+| `audit/restarts-in-a-settlement` | 4 | 1 | 2 | 495873 | Passed |
+| `price-jump` | 4 | 0.03 | 4 | 252148 | Passed |
+| `audit/observers` | 4 | 0.005 | 2 | 762280 | Passed |
+| `audit/drawn-4` | 4 | 0.02 | 2 | 673750 | Passed |
+| `audit/desks` | 4 | 0.03 | 2 | 943851 | Failure 2 |
+| `crash-day` | 4 | 0.02 | 4 | 386832 | Passed |
+| `audit/all-crash` | 7 | 0.005 | 2 | 908626 | Passed |
+| `faults-in-brief` | 13 | 0.02 | 2 | 942761 | Passed |
+| `overload-and-halt` | 4 | 0.02 | 2 | 784878 | Passed |
+| `changing-network` | 7 | 0.006 | 2 | 604771 | Passed |
+| `lies/wasted-turns` | 7 | 0.005 | 2 | 212721 | Passed |
+| `eip712` | 4 | 0.01 | 2 | 506444 | Passed |
+| `floods` | 4 | 0.01 | 1 | 262397 | Passed |
+| `lies/false-fills` | 7 | 0.004 | 1 | 690031 | Passed |
+| `lies/false-order` | 7 | 0.004 | 1 | 725627 | Passed |
+| `audit/one-book-left` | 4 | 0.01 | 0 | 356204 | Passed |
+| `disasters/restored-quorum` | 4 | 0.01 | 0 | 870043 | Passed |
+
+**The others.**
+
+| Command | Seeds | Result |
+|---|---|---|
+| `make upgrade ARGS='-trials killed,stopped'`, from db3998e8's own binary | None | Passed |
+| The Go tests of `make test-bridge ARGS='-seed SEED'` | 514009 | Passed |
+| `make tree ARGS='-observers 16 -hubs 3 -kill 0.25 -seed SEED'` | 261879 | Passed |
+| `make adversary SEEDS=14 ARGS='-first SEED'` | 427209 | Passed |
+| `make adversary SEEDS=8 ARGS='-extra=seats -first SEED'` | 364657 | Failure 1 |
+| `make adversary SEEDS=4 ARGS='-extra=framing -first SEED'` | 786077 | Passed |
+| `make adversary SEEDS=2 ARGS='-extra=starved -validators 15 -first SEED'` | 392849 | Passed |
+| `node audit/storm/probe.mjs CASE SEED`: `exit-status`, `overtaken`, `held-stops`, `requotes` | 633653, 706269, 773342, 382310 | Passed |
+| The same: `mainnet`, `late-cancels`, `dead-orders`, `crumbs` | 753834, 914036, 889482, 797004 | Passed |
+
+**The checks can fail.** The storm noticed all 72 spoiled copies of its `calm` record.
+
+### The failures
+
+No check was loosened for these.
+
+1. **P45: a panic, in one of eight seeds (364662).** A proposer chose its cut on a block that added a seat, before its gossip had that seat's lane. This is [bug 681](bug-681-early-cut-with-a-new-lane.md).
+   The seed was replayed for its stack. The fix is 28054da8, and its author saw that seed pass with it.
+2. **No violation in 15,636 fills,** but the lab fails a run in which no account is stripped as dust. Both accounts that were to become dust sent their first two sells to a liar, and those had no outcome.
+   Their script reads no outcomes and bought more, so its next sells were dropped for want of margin. That is a defect of the workload, and is not fixed.
+
+Five runs of the lab missed some of [its targets](../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
+In `drawn-4`, 0.25% of a phase's fills were stale, against 0.1%. No validator that stayed in service had received those cancels. The last phase was not normal in `restarts-in-a-settlement`, `all-crash` and `observers`, where some takers found no quote. In the first of those, traders also lacked margin, and in the second 1.3% of messages were not accepted.
