@@ -176,9 +176,12 @@ func (r *rig) lockOutMadeMoney() {
 func TestWithdrawalsCannotSpendTheGasForALock(t *testing.T) {
 	r := newSmallRig(t)
 	r.setBlockClock(0)
-	const littleEther = "0x71afd498d0000" // 0.002, which would pay for a few small batches
-	for seat := range r.custodians {
-		must(t, r.chain.Node.Do(t.Context(), nil, "anvil_setBalance", testkit.Wallet(hotName("founder", seat)).Address(), littleEther))
+	// A batch that was sent while its key was still rich could overtake the forged one.
+	r.await("the deposit's batch", func() bool { return r.view().LastSettled > contract.DefaultDepositBase })
+	const littleWei = 2_000_000_000_000_000 // 0.002 ether, which would pay for a few small batches
+	signers := r.committee("founder").Signers
+	for _, signer := range signers {
+		must(t, r.chain.Node.Do(t.Context(), nil, "anvil_setBalance", signer.Hot, fmt.Sprintf("%#x", littleWei)))
 	}
 	r.halyard(0, "Withdrawal number 1", "withdraw 0.000001 %v", testkit.Address("payee"))
 	r.await("a program to decline the batch", func() bool {
@@ -191,6 +194,11 @@ func TestWithdrawalsCannotSpendTheGasForALock(t *testing.T) {
 	thief := testkit.Address("thief")
 	must(t, r.forge("founder", []contract.Withdrawal{{Account: thief, To: thief, Amount: 100 * unit.USD}}, nil))
 	r.await("the lock", func() bool { return r.view().Locked })
+	for _, signer := range signers {
+		if wei, err := r.chain.Node.Wei(t.Context(), signer.Hot); err != nil || wei > littleWei {
+			t.Errorf("%v has %g wei, so the lock may not have been paid from a reserve: %v", signer.Hot, wei, err)
+		}
+	}
 }
 
 func TestARecipientThatBurnsAllGasHoldsUpNobody(t *testing.T) {

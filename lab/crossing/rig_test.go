@@ -74,6 +74,7 @@ type rig struct {
 	chain    *anvil.Chain
 	contract contract.Contract
 	token    unit.Address
+	senders  map[string]*evm.Sender
 	wallet   *evm.Sender // rich in ether and tokens
 	mining   sync.Mutex  // held while a block is mined
 }
@@ -83,7 +84,7 @@ func newRig(t *testing.T, p plan) *rig {
 		t.Skip("NOT RUN: make test-bridge runs this")
 	}
 	t.Parallel()
-	r := &rig{plan: p, T: t, dir: t.TempDir()}
+	r := &rig{plan: p, T: t, dir: t.TempDir(), senders: map[string]*evm.Sender{}}
 	t.Cleanup(r.pool.Release)
 	r.startValidators()
 	r.startChain()
@@ -206,13 +207,16 @@ func (r *rig) setBlockClock(step time.Duration) {
 func (r *rig) path(name string) string { return filepath.Join(r.dir, name) }
 
 // sender has the Ethereum key of that name, which is also in the file NAME.key.
+// The key gets ether only when it is first named, so that what a test takes away stays away.
 func (r *rig) sender(name string) *evm.Sender {
-	key := testkit.Wallet(name)
-	if _, err := os.Stat(r.path(name + ".key")); err != nil { // a program may be reading one that is there
-		must(r.T, os.WriteFile(r.path(name+".key"), fmt.Appendf(nil, "0x%x\n", key[:]), 0o600))
+	if s, isKnown := r.senders[name]; isKnown {
+		return s
 	}
+	key := testkit.Wallet(name)
+	must(r.T, os.WriteFile(r.path(name+".key"), fmt.Appendf(nil, "0x%x\n", key[:]), 0o600))
 	s, err := r.chain.Fund(r.Context(), key)
 	must(r.T, err)
+	r.senders[name] = s
 	return s
 }
 
