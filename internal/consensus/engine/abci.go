@@ -44,7 +44,7 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	defer cancel()
 	defer a.engine.log.ExcuseWait()()
 	able := !a.engine.isOver.Load() && a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
-	if !able || a.engine.lacksLockedBlock(at) || a.engine.leavesTurn(at) {
+	if !able || a.engine.locks.lacksLockedBlock(at) || a.engine.leavesTurn(at) {
 		a.engine.signer.declined.Store(&at)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
@@ -87,7 +87,7 @@ func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessPro
 		}
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
-	a.engine.keepCandidate()
+	a.engine.locks.keepCandidate()
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 

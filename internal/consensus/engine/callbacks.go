@@ -33,7 +33,7 @@ func (e *Engine) onTimeoutWanted(timeout comet.Timeout) {
 	case cstypes.RoundStepPrevoteWait:
 		timeout.Set(e.voteTimeout(at, comet.RoundState(e.state).Votes.Prevotes(at.round)))
 	case cstypes.RoundStepPrecommitWait:
-		e.forwardPolkaIfRoundFails(at)
+		e.locks.forwardPolkaIfRoundFails(at)
 		timeout.Set(min(timeout.Duration, e.voteTimeout(at, comet.RoundState(e.state).Votes.Precommits(at.round))))
 	default:
 		timeout.Set(timeout.Duration)
@@ -60,8 +60,8 @@ func (e *Engine) onIdle() {
 	}
 	e.noteStep(round)
 	e.noteCollecting()
-	e.reviewHeld()
-	e.reviewUnsaved()
+	e.unbacked.review(round)
+	e.unsaved.review(round)
 }
 
 // beginHeight readies the way out of a height's first round. CometBFT does not call for beginRound if the round's
@@ -95,7 +95,7 @@ func (e *Engine) beginRound(timeout comet.Timeout) {
 	at := position{timeout.Height, timeout.Round}
 	comet.SetProposer(e.state, e.addresses[e.schedule.proposer(at)])
 	e.seen.open(at.height, comet.RoundState(e.state).Votes)
-	e.attendToLocks(at)
+	e.locks.beginRound(at)
 	e.exit.Store(newExit(timeout))
 	e.announceTurn(at)
 	w := e.newWait(at)

@@ -62,15 +62,15 @@ func TestOnlyTheLockedBlockIsTakenAsACandidate(t *testing.T) {
 		"half of the block":   encoded[:len(encoded)/2],
 		"the block, padded":   intake.Join(locked.padded().parts),
 	} {
-		err := e.takeCandidate(s.height, id, answer)
+		err := e.locks.takeCandidate(s.height, id, answer)
 		if _, kept := e.candidates.inMemory(id); err == nil || kept {
 			t.Errorf("%s is taken", name)
 		}
 	}
-	if err := e.takeCandidate(s.height+1, id, encoded); err == nil {
+	if err := e.locks.takeCandidate(s.height+1, id, encoded); err == nil {
 		t.Error("the block is taken for the next height")
 	}
-	err := e.takeCandidate(s.height, id, encoded)
+	err := e.locks.takeCandidate(s.height, id, encoded)
 	if _, kept := e.candidates.inMemory(id); err != nil || !kept {
 		t.Errorf("the block itself is not taken: %v", err)
 	}

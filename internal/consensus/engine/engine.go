@@ -104,13 +104,13 @@ type Engine struct {
 	schedule   *schedule
 	exit       atomic.Pointer[exit] // from the newest round
 	waiting    atomic.Pointer[wait] // the newest wait for a proposal, which ends any earlier one
-	held       atomic.Pointer[heldProposal]
-	unsaved    atomic.Pointer[heldProposal] // see saved.go
-	offered    atomic.Pointer[position]     // of the last proposal whose block has come
+	unbacked   *hold
+	unsaved    *hold
+	offered    atomic.Pointer[position] // of the last proposal whose block has come
 	excused    excusedRounds
 	done       lastNotice // this validator's own
 	candidates *candidates
-	forwarded  position // the last round whose polka has been forwarded; see locks.go
+	locks      *locks
 	stores     *storage.Stores
 	signer     *signer
 	meter      *meter
@@ -218,6 +218,9 @@ func (e *Engine) assemble(state sm.State, conns proxy.AppConns) error {
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
 	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.Blocks)
 	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.Blocks, &mempool.NopMempool{}, pool)
+	e.locks = e.newLocks()
+	e.unsaved = e.newHold(&saved{e.cfg, e.rules()}, func(p *types.Proposal, _ [][]byte) { comet.QueueProposal(e.state, p) })
+	e.unbacked = e.newHold(&backed{e.cfg, e.rules()}, e.unsaved.offer)
 	e.blocks = e.newBlockIntake()
 	e.votes = intake.NewVotes(e.rules())
 	e.laterVotes = intake.NewLaterVotes(e.rules())

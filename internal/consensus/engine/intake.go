@@ -33,7 +33,10 @@ func (e *Engine) rulesOf(b *bench) intake.Rules {
 
 func (e *Engine) newBlockIntake() *intake.Blocks {
 	return intake.NewBlocks(e.rules(), intake.Outlets{
-		Proposal: e.offerProposal,
+		Proposal: func(proposal *types.Proposal, txs [][]byte) {
+			e.offered.Store(&position{proposal.Height, proposal.Round})
+			e.unbacked.offer(proposal, txs)
+		},
 		Part: func(height int64, part *types.Part) {
 			comet.QueuePart(e.state, height, part)
 		},

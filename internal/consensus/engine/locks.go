@@ -17,39 +17,60 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 )
 
+// locks has proposers offer the block on which some validator is locked. lostlock.go has the rest of it.
+type locks struct {
+	self        int
+	spareRounds int32
+	rules       intake.Rules
+	state       *consensus.State
+	schedule    *schedule
+	candidates  *candidates
+
+	guardsLock    func() *cmtproto.Vote
+	validPrevotes func(*cmtproto.Commit) []*cmtproto.Vote
+	seekCandidate func(height int64, id types.BlockID)
+	send          func(peer int, m p2p.Envelope)
+	sendToAll     func(p2p.Envelope)
+	fail          func(error)
+
+	forwarded position // the last round whose polka has been forwarded
+}
+
 // keepCandidate keeps the round's block, which has just passed its check.
-func (e *Engine) keepCandidate() {
-	state := comet.RoundState(e.state)
-	if err := e.candidates.keep(candidate{state.ProposalBlock, state.ProposalBlockParts}); err != nil {
-		e.fail(fmt.Errorf("keeping a proposed block: %w", err))
+func (l *locks) keepCandidate() {
+	state := comet.RoundState(l.state)
+	if err := l.candidates.keep(candidate{state.ProposalBlock, state.ProposalBlockParts}); err != nil {
+		l.fail(fmt.Errorf("keeping a proposed block: %w", err))
 	}
 }
 
-// attendToLocks is called as a round begins, before its proposer chooses a block.
-func (e *Engine) attendToLocks(at position) {
-	state := comet.RoundState(e.state)
+// beginRound is called as a round begins, before its proposer chooses a block.
+func (l *locks) beginRound(at position) {
+	state := comet.RoundState(l.state)
 	if lockIsOutdated(state) {
-		comet.ReleaseLock(e.state)
+		comet.ReleaseLock(l.state)
 	}
 	if state.LockedBlock != nil {
-		e.remindNextProposer(at, state.LockedRound)
-		e.forwardPolka(state.LockedRound)
+		l.remindNextProposer(at, state.LockedRound)
+		l.forwardPolka(state.LockedRound)
 	}
-	e.adoptLostLock()
-	e.adoptMissedPolka()
-	if e.schedule.proposer(at) != e.self {
+	l.adoptLostLock()
+	l.adoptMissedPolka()
+	if l.schedule.proposer(at) != l.self {
 		return
 	}
 	// The proposer sends the votes that release the locks on any other block than the one that it is about to offer.
 	if state.ValidBlock != nil {
-		e.forwardPolka(state.ValidRound)
+		l.forwardPolka(state.ValidRound)
 	} else if missed, found := findMissedPolka(state); found && missed.releasedIn != noRound {
-		e.forwardPolka(missed.releasedIn)
+		l.forwardPolka(missed.releasedIn)
 	}
 }
 
@@ -73,17 +94,17 @@ func lockIsOutdated(state *cstypes.RoundState) bool {
 // the block may no longer be a candidate when its turn comes.
 //
 // It does so even after a quorum has prevoted nil, since liars may have kept that quorum from whoever is locked.
-func (e *Engine) adoptMissedPolka() {
-	missed, found := findMissedPolka(comet.RoundState(e.state))
+func (l *locks) adoptMissedPolka() {
+	missed, found := findMissedPolka(comet.RoundState(l.state))
 	if !found {
 		return
 	}
-	if c, found := e.candidates.inMemory(missed.id); found {
-		comet.SetValidBlock(e.state, missed.round, c.block, c.parts)
+	if c, found := l.candidates.inMemory(missed.id); found {
+		comet.SetValidBlock(l.state, missed.round, c.block, c.parts)
 		return
 	}
 	// The block of an earlier polka would lack the vote of whoever is locked on this one.
-	comet.SetValidBlock(e.state, noRound, nil, nil)
+	comet.SetValidBlock(l.state, noRound, nil, nil)
 }
 
 // noRound is CometBFT's value for a round that there has not been.
@@ -116,48 +137,48 @@ func findMissedPolka(state *cstypes.RoundState) (missed missedPolka, found bool)
 // lacksLockedBlock reports whether some validator is probably locked on a block that this one cannot propose. It
 // then gives up its turn, which costs far less than a round that fails. Over a third of the power prevoted for that
 // block, so a proposer that has it comes soon. If none does, the rounds after the spare ones go on as usual.
-func (e *Engine) lacksLockedBlock(at position) bool {
-	missed, found := findMissedPolka(comet.RoundState(e.state))
-	return found && missed.releasedIn == noRound && at.round <= spareRounds(len(e.cfg.Validators))
+func (l *locks) lacksLockedBlock(at position) bool {
+	missed, found := findMissedPolka(comet.RoundState(l.state))
+	return found && missed.releasedIn == noRound && at.round <= l.spareRounds
 }
 
 // forwardPolkaIfRoundFails is called when a quorum has precommitted without deciding. If this validator has just
 // locked and the round cannot succeed, it need not wait for the next round. The polka may then reach the next
 // proposer in time, and otherwise the liars could keep every proposer one polka behind.
-func (e *Engine) forwardPolkaIfRoundFails(at position) {
-	state := comet.RoundState(e.state)
+func (l *locks) forwardPolkaIfRoundFails(at position) {
+	state := comet.RoundState(l.state)
 	if state.LockedBlock == nil || state.LockedRound != at.round {
 		return
 	}
-	if e.noBlockCanWin(state.Votes.Precommits(at.round)) {
-		e.forwardPolka(at.round)
+	if noBlockCanWin(l.rules.Validators, state.Votes.Precommits(at.round)) {
+		l.forwardPolka(at.round)
 	}
 }
 
 // forwardPolka sends every peer the prevotes of a round's polka, unless it has sent those or later ones.
-func (e *Engine) forwardPolka(round int32) {
-	state := comet.RoundState(e.state)
+func (l *locks) forwardPolka(round int32) {
+	state := comet.RoundState(l.state)
 	at := position{state.Height, round}
 	polka := polkaIn(state, round)
-	if len(polka) == 0 || !at.after(e.forwarded) {
+	if len(polka) == 0 || !at.after(l.forwarded) {
 		return
 	}
-	e.forwarded = at
+	l.forwarded = at
 	for _, vote := range polka {
-		e.direct.sendToAll(vote)
+		l.sendToAll(vote)
 	}
 }
 
 // remindNextProposer sends a polka that has been forwarded before to the proposer of the round after at. The first
 // copy may have been lost: a validator that is replaying its log, for one, may have no peers yet.
-func (e *Engine) remindNextProposer(at position, round int32) {
-	next := e.schedule.proposer(position{at.height, at.round + 1})
-	unsent := position{at.height, round}.after(e.forwarded)
+func (l *locks) remindNextProposer(at position, round int32) {
+	next := l.schedule.proposer(position{at.height, at.round + 1})
+	unsent := position{at.height, round}.after(l.forwarded)
 	if next < 0 || unsent {
 		return
 	}
-	for _, vote := range polkaIn(comet.RoundState(e.state), round) {
-		e.direct.links[next].send(vote)
+	for _, vote := range polkaIn(comet.RoundState(l.state), round) {
+		l.send(next, vote)
 	}
 }
 

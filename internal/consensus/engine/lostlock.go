@@ -23,9 +23,9 @@ import (
 
 // adoptLostLock makes the block of the sign guard's lock the one to propose, unless CometBFT knows of a polka that is
 // at least as late. If the block is not here, it has it fetched. It is called as a round begins.
-func (e *Engine) adoptLostLock() {
-	state := comet.RoundState(e.state)
-	lock := e.poll.guardsLock()
+func (l *locks) adoptLostLock() {
+	state := comet.RoundState(l.state)
+	lock := l.guardsLock()
 	if lock.GetHeight() != state.Height || lock.Round <= state.ValidRound {
 		return
 	}
@@ -36,32 +36,32 @@ func (e *Engine) adoptLostLock() {
 	if err != nil {
 		return
 	}
-	if c, found := e.candidates.inMemory(*id); found {
-		comet.SetValidBlock(e.state, lock.Round, c.block, c.parts)
+	if c, found := l.candidates.inMemory(*id); found {
+		comet.SetValidBlock(l.state, lock.Round, c.block, c.parts)
 		return
 	}
-	e.fetcher.seekCandidate(lock.Height, *id)
+	l.seekCandidate(lock.Height, *id)
 }
 
 // forwardShownPolka sends every peer the prevotes behind a lock that this validator has just taken for its own. The
 // next proposer can then offer the block, and the chain need not wait for this validator's turn.
-func (e *Engine) forwardShownPolka(shown *cmtproto.Commit) {
-	for _, vote := range e.commits.validPrevotes(shown) {
-		e.direct.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote}})
+func (l *locks) forwardShownPolka(shown *cmtproto.Commit) {
+	for _, vote := range l.validPrevotes(shown) {
+		l.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote}})
 	}
 }
 
 // takeCandidate keeps a block that a peer has sent, if it is the one that was sought.
-func (e *Engine) takeCandidate(height int64, id types.BlockID, encoded []byte) error {
+func (l *locks) takeCandidate(height int64, id types.BlockID, encoded []byte) error {
 	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
 	if !parts.HasHeader(id.PartSetHeader) {
 		return errors.New("it is not the block that was asked for")
 	}
-	block, err := e.rules().Check(height, parts)
+	block, err := l.rules.Check(height, parts)
 	if err != nil {
 		return err
 	}
-	return e.candidates.keep(candidate{block, parts})
+	return l.candidates.keep(candidate{block, parts})
 }
 
 // A search is for one candidate. Nobody says who has it, so the peers are asked in turn.

@@ -205,7 +205,7 @@ func (e *Engine) quorumIsDone(p position) bool {
 // A liar can cause that by sending its block to some validators just in time, and its accomplices then never vote.
 // But every honest validator prevotes by about the end of the timeout, so there is little use in waiting long past that.
 func (e *Engine) voteTimeout(at position, votes *types.VoteSet) time.Duration {
-	if e.noBlockCanWin(votes) {
+	if noBlockCanWin(e.validators, votes) {
 		return 0
 	}
 	grace := e.timeout(at) / 3
@@ -218,15 +218,15 @@ func (e *Engine) voteTimeout(at position, votes *types.VoteSet) time.Duration {
 }
 
 // noBlockCanWin reports whether so many of a step's votes are for nil that the rest are no quorum.
-func (e *Engine) noBlockCanWin(votes *types.VoteSet) bool {
+func noBlockCanWin(validators *types.ValidatorSet, votes *types.VoteSet) bool {
 	forNil := votes.BitArrayByBlockID(types.BlockID{})
 	var against int64
-	for i, validator := range e.validators.Validators {
+	for i, validator := range validators.Validators {
 		if forNil.GetIndex(i) {
 			against += validator.VotingPower
 		}
 	}
-	return 3*against >= e.validators.TotalVotingPower()
+	return 3*against >= validators.TotalVotingPower()
 }
 
 // errTurnLost ends the making of a block that would be of no use.

@@ -6,6 +6,7 @@ package engine
 import (
 	"fmt"
 
+	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -36,7 +37,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 		seen:        e.seen,
 		checkCommit: e.commits.checkCommit,
 		isPolka:     e.commits.isPolka,
-		forward:     e.forwardShownPolka,
+		forward:     func(shown *cmtproto.Commit) { e.locks.forwardShownPolka(shown) },
 		lock:        func() *cmtproto.Vote { return e.signer.recorded().Lock },
 		replayed:    e.running.Load,
 		reachable:   e.reachable,
@@ -56,8 +57,28 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 		ingest: e.ingest,
 		fail:   e.fail,
 
-		takeCandidate: e.takeCandidate,
+		takeCandidate: func(height int64, id types.BlockID, encoded []byte) error {
+			return e.locks.takeCandidate(height, id, encoded)
+		},
 	}
+}
+
+func (e *Engine) newLocks() *locks {
+	return &locks{
+		self: e.self, spareRounds: spareRounds(len(e.cfg.Validators)), rules: e.rules(),
+		state: e.state, schedule: e.schedule, candidates: e.candidates,
+
+		guardsLock:    e.poll.guardsLock,
+		validPrevotes: e.commits.validPrevotes,
+		seekCandidate: e.fetcher.seekCandidate,
+		send:          func(peer int, m p2p.Envelope) { e.direct.links[peer].send(m) },
+		sendToAll:     func(m p2p.Envelope) { e.direct.sendToAll(m) },
+		fail:          e.fail,
+	}
+}
+
+func (e *Engine) newHold(until condition, then func(*types.Proposal, [][]byte)) *hold {
+	return &hold{until: until, then: then, ctx: e.ctx, schedule: e.schedule, seen: e.seen}
 }
 
 // ingest has consensus commit a block that was decided without it. The block's commit has been checked, so if it is

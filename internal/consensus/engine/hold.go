@@ -1,0 +1,82 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A condition is something that must be true of a block before this validator prevotes for it. See backing.go and saved.go.
+type condition interface {
+	// await reports whether this validator knows it to be true, or comes to before ctx ends.
+	await(ctx context.Context, txs [][]byte) bool
+	// isShownBy reports whether the others' prevotes show it to be true.
+	isShownBy(votes *cstypes.HeightVoteSet, held *heldProposal) bool
+}
+
+// A hold keeps a peer's proposal back until a condition is met. It keeps only the newest round's.
+type hold struct {
+	until condition
+	then  func(*types.Proposal, [][]byte)
+
+	ctx      context.Context
+	schedule *schedule
+	seen     *seenVotes
+
+	held atomic.Pointer[heldProposal]
+}
+
+type heldProposal struct {
+	*types.Proposal
+	txs [][]byte
+	// end stops the wait. With the cause errEndorsed the proposal is passed on, and with any other it is dropped.
+	end context.CancelCauseFunc
+}
+
+var errEndorsed = errors.New("enough of the power has prevoted for it")
+
+// offer passes a proposal on at once if it can, and otherwise waits in the background.
+func (h *hold) offer(proposal *types.Proposal, txs [][]byte) {
+	ended, cancel := context.WithCancel(h.ctx)
+	cancel()
+	if h.until.await(ended, txs) {
+		h.then(proposal, txs)
+		return
+	}
+	if h.schedule.position().after(position{proposal.Height, proposal.Round}) {
+		return // CometBFT would ignore it.
+	}
+	ctx, end := context.WithCancelCause(h.ctx)
+	held := &heldProposal{proposal, txs, end}
+	if earlier := h.held.Swap(held); earlier != nil {
+		earlier.end(nil)
+	}
+	if votes := h.seen.counted(proposal.Height); votes != nil && h.until.isShownBy(votes, held) {
+		end(errEndorsed)
+	}
+	go func() {
+		defer end(nil)
+		isMet := h.until.await(ctx, txs)
+		h.held.CompareAndSwap(held, nil)
+		if isMet || errors.Is(context.Cause(ctx), errEndorsed) {
+			h.then(proposal, txs)
+		}
+	}()
+}
+
+// review is called from the consensus goroutine after every message, since that may have been a prevote.
+func (h *hold) review(state *cstypes.RoundState) {
+	held := h.held.Load()
+	if held == nil {
+		return
+	}
+	open := position{state.Height, state.Round}
+	if open.after(position{held.Height, held.Round}) {
+		held.end(nil)
+	} else if state.Height == held.Height && h.until.isShownBy(state.Votes, held) {
+		held.end(errEndorsed)
+	}
+}
