@@ -256,18 +256,23 @@ func delegate(r *round) {
 // becomeDust grants a key and sets a leverage, and then trades away all but 98 cents of its $10.55. No price
 // may take the last dollar, so it is the last fee of 3 cents that takes it below that. Once it has
 // made that up again, it tries the key that it has lost.
+//
+// It buys and sells in one request. If a fault took only the sale, the next would be too large for its margin, for good.
 func becomeDust(r *round) {
 	const loss = 9_566_000 // micros: ten lots at the quiet market's discount, and two fees
 	key := r.number + 1
 	// A deposit empties a poor account's allowance, so this comes over 10 s after the last.
 	r.at(1.5).send(r.grant(key, time.Minute), setLeverage(r.wild(), 5, true))
-	r.at(3).sendBy(key, place(r.market(r.quiet(), unit.Buy, 10)))
-	r.at(5).send(place(r.dumping()))
+	r.at(4).sendBy(key, r.buyAndDump()...)
 	r.at(8).send(r.grant(key, time.Minute))
 	r.at(10).send(deposit(loss))
-	r.at(15).sendBy(key, place(r.market(r.quiet(), unit.Buy, 1)))
+	r.at(15).sendBy(key, r.buyAndDump()...)
 	// This is refused, unless a fault kept the account from losing its money. It then puts things right.
 	r.at(17).send(withdraw(loss))
+}
+
+func (r *round) buyAndDump() []*item {
+	return []*item{place(r.market(r.quiet(), unit.Buy, 10)), place(r.dumping())}
 }
 
 // dumping sells whatever the account holds in the quiet market, at the discount.
