@@ -6,6 +6,7 @@ import { REASONS, decodeFill, decodeStatement, micros } from "./wire.mjs";
 
 // An answer takes in every block that was seen before its question was sent. A socket's push answers no question.
 const PUSH_AGE_MS = 4400,
+  SNAPSHOT_ITEMS = 100,
   OPEN = ["resting", "armed", "waiting"];
 const bare = (address) => address.slice(2).toLowerCase(),
   same = (a, b) => a.length === b.length && a.every((x, i) => x === b[i]);
@@ -34,6 +35,17 @@ function withFlatCandles(keys, span) {
     const length = keys[i + 1] ? (startOf(keys[i + 1]) - startOf(key)) / span - 1 : 0;
     return [key, ...Array.from({ length }, (_, n) => `${startOf(key) + (n + 1) * span}:${Array(4).fill(close).join("/")}/0/0`)];
   });
+}
+
+// isLatest says whether a snapshot is the end of the past. Where the storm does not know the order within a block,
+// a snapshot that begins in the middle of one may have any of that block's items, once each.
+function isLatest(snapshot, past, isOrderKnown) {
+  if (snapshot.length > past.length) return false;
+  const want = past.slice(past.length - snapshot.length);
+  const isOfCutBlock = (x) => !isOrderKnown && snapshot.length === SNAPSHOT_ITEMS && x.height === want[0].height;
+  const unused = past.filter(isOfCutBlock).map((x) => x.key);
+  const take = (key) => unused.includes(key) && unused.splice(unused.indexOf(key), 1);
+  return snapshot.every((key, i) => (isOfCutBlock(want[i]) ? take(key) : key === want[i].key));
 }
 
 // A node's history may take so long to open, or to read a block.
@@ -693,12 +705,9 @@ export function answers(j) {
       );
       j.figure("items heard on sockets", live.length);
       if (!snapshot || live.length === 0 || start < 0) return;
-      // The oldest few may be any of one block's.
-      const want = keys.slice(Math.max(0, start - snapshot.length), start),
-        skip = snapshot.length === 100 ? 10 : 0;
       check(
         87,
-        same(snapshot.slice(skip), want.slice(skip)) && snapshot.length >= Math.min(start, 80),
+        isLatest(snapshot, truth.slice(0, start), type === "userFills") && snapshot.length >= Math.min(start, 80),
         `the snapshot of ${type} is not the latest`,
         () => `${who()}: ${differ(snapshot, keys.slice(Math.max(0, start - 100), start))}`,
       );

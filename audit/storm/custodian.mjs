@@ -1,7 +1,8 @@
 // Fetches and verifies withdrawal receipts with the `halyard` command, true ones and forged. It judges nothing.
 import fs from "node:fs";
 import path from "node:path";
-import { between, pick } from "./crowd.mjs";
+import { isSilence } from "./checks/receipts.mjs";
+import { PATIENCE_MS, between, pick } from "./crowd.mjs";
 import { forgeries } from "./faults/forger.mjs";
 import { runCommand, sleep } from "./network.mjs";
 import { seatsAt, trust } from "./wire.mjs";
@@ -17,19 +18,26 @@ export class Custodian {
     return path.join(this.folder, name);
   }
 
-  async run(home, words) {
-    const [error, text, said] = await runCommand(this.binary, this.at(home), ["receipt", ...words, "--json"]);
-    return { at: Date.now(), status: error ? (error.code ?? error.signal) : 0, text, said };
+  // The command leaves a node that is silent for 2 s, and so fails if it has no other. A named node is asked again for as
+  // long as the crowd waits for any answer. The result has what the `earlier` tries said.
+  async run(home, words, node) {
+    const earlier = [];
+    for (const end = Date.now() + PATIENCE_MS; ; ) {
+      const [error, text, said] = await runCommand(this.binary, this.at(home), ["receipt", ...words, ...via(node), "--json"]);
+      const asksAgain = error && node && isSilence(said) && Date.now() < end;
+      if (!asksAgain) return { at: Date.now(), status: error ? (error.code ?? error.signal) : 0, text, said, earlier };
+      earlier.push(said);
+    }
   }
 
   async fetch(home, { account, id }, file, node) {
-    const result = await this.run(home, ["get", `${id}`, `0x${account}`, "--out", file, "--network", this.folder, ...via(node)]);
+    const result = await this.run(home, ["get", `${id}`, `0x${account}`, "--out", file, "--network", this.folder], node);
     this.record.fetches.push({ account, id, owedBy: node?.index, ...result });
     return result.status === 0;
   }
 
   verify(home, file, node) {
-    return this.run(home, ["verify", file, "--genesis", this.at("genesis.json"), ...via(node)]);
+    return this.run(home, ["verify", file, "--genesis", this.at("genesis.json")], node);
   }
 
   verifyFromGenesis(file) {
@@ -59,7 +67,7 @@ export class Custodian {
     return all.filter((w) => w.height <= lastHeight).sort((a, b) => a.number - b.number);
   }
 
-  // collectAll deals every withdrawal to one honest node. A node's first failure ends its share, since each may take 30 s.
+  // collectAll deals every withdrawal to one honest node. A node's first failure ends its share, since each may take PATIENCE_MS.
   async collectAll() {
     const owed = this.owed();
     await Promise.all(

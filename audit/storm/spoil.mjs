@@ -65,6 +65,25 @@ function delayBlocks(record, ms) {
   for (const block of record.blocks.values()) if (block.seenAt > record.loadFrom + 5000) block.seenAt += ms;
 }
 
+// delayNewcomer has validator 0 begin with new keys just before a long wait for a block. Others may be cut off meanwhile.
+function delayNewcomer(record, { votes, cutOff }) {
+  record.spells.push({ node: 0, kind: "down", what: "new keys", from: record.loadFrom, to: record.loadFrom + 1 });
+  for (const status of record.statuses) if (status.node === 0) status.voting = votes;
+  for (const node of cutOff) addSpell(record, node, "cut", "cut");
+  delayBlocks(record, 11_000);
+}
+
+// spoilSnapshots changes the first message of one subscription, on every socket.
+const spoilSnapshots = (channel, list, change) => (record) => {
+  for (const { messages } of record.feeds) {
+    const items = messages.find((m) => m.channel === channel)?.data[list];
+    if (items?.length > 2) change(items);
+  }
+};
+const spoilUpdates = (change) => spoilSnapshots("userNonFundingLedgerUpdates", "nonFundingLedgerUpdates", change);
+
+const lastFetch = (r) => r.fetches.findLast((f) => f.owedBy !== undefined);
+
 function stallLaggard(record) {
   addSpell(record, 0, "links", "cut orders");
   for (const status of record.statuses) if (status.node === 0) status.height = 1;
@@ -150,7 +169,9 @@ const DESK_SPOILERS = [
   [265, "an account's stream goes back", (r) => longest(r.accountFeeds, "pages").reverse()],
   [12, "an account's stream has a false balance", (r) => (longest(r.accountFeeds, "pages")[3].account.balance = "1")],
   [233, "a true receipt is refused", (r) => (r.verifications[0].status = 1)],
-  [233, "a receipt cannot be fetched at the end", (r) => (r.fetches.findLast((f) => f.owedBy !== undefined).status = 1)],
+  [233, "a receipt cannot be fetched at the end", (r) => (lastFetch(r).status = 1)],
+  [233, "a node stays silent about a receipt", (r) => Object.assign(lastFetch(r), { status: 1, said: "deadline_exceeded" })],
+  [233, "a receipt is refused at first", (r) => (lastFetch(r).earlier = ["error: not_kept"])],
   [233, "a node is asked for no receipts", (r) => (r.fetches = r.fetches.filter((f) => f.owedBy !== 0))],
   [232, "a false handover is believed", (r) => addForgery(r, 232, BELIEVED, BELIEVED)],
   [278, "a forgery fools nobody", (r) => addForgery(r, 278, REFUSED, REFUSED)],
@@ -372,6 +393,10 @@ const SPOILERS = [
       m[4].data = m[5].data;
     },
   ],
+  [87, "a snapshot lacks its newest update", spoilUpdates((items) => items.pop())],
+  [87, "a snapshot repeats its oldest update", spoilUpdates((items) => (items[1] = items[0]))],
+  [87, "a snapshot begins with a false update", spoilUpdates((items) => (items[0].delta.usdc = "0.000077"))],
+  [87, "a snapshot begins with a false fill", spoilSnapshots("userFills", "fills", (items) => (items[0].sequence = 7777))],
   [90, "a book is pushed late", (r) => delayBook(r, ["after", "at"])],
   [90, "a book is read late", (r) => delayBook(r, ["at"])],
   [2, "a status gives another ledger", (r) => spoilStatuses(r, { ledgerRoot: "00" })],
@@ -381,6 +406,8 @@ const SPOILERS = [
   [5, "a liar is accused on false evidence", accuseWithFalseEvidence],
   [12, "too much may be transferred", (r) => (asked(r, "GetAccount", () => true).answer.transferable = "99999999")],
   [39, "no block for 11 s", (r) => delayBlocks(r, 11_000)],
+  [39, "a newcomer that votes excuses a halt", (r) => delayNewcomer(r, { votes: true, cutOff: [1] })],
+  [39, "a newcomer in doubt alone excuses a halt", (r) => delayNewcomer(r, { votes: false, cutOff: [] })],
   [40, "no fill for 16 s", (r) => delayBlocks(r, 16_000)],
   [41, "blocks come while all are down", (r) => r.nodes.forEach((_, node) => addSpell(r, node, "down", "kill"))],
   [45, "SIGTERM is ignored", (r) => r.stops.push({ node: 0, at: r.loadTo, status: "SIGKILL" })],

@@ -64,12 +64,19 @@ export function verified(j) {
 
 const codeOf = ({ said }) => said.match(/^error: (\w+)/m)?.[1];
 
+// isSilence says whether the command complained of having no answer in time, and not of any answer.
+export const isSilence = (said) => /deadline.exceeded/.test(said) && !said.includes("bad_proof");
+
 // fetched: once the faults have ended, the command gets the receipt of every withdrawal. Earlier failures are only counted.
 export function fetched(j) {
   const { fetches, lastHeight } = j.record;
   const got = new Set();
   for (const f of fetches) {
     const where = () => `withdrawal ${f.id} from node ${f.owedBy}, at ${j.when(f.at)}: ${f.text}${f.said}`;
+    for (const said of f.earlier ?? []) {
+      j.figure("receipts that took a node over 2 s");
+      j.check(233, isSilence(said), "a receipt was refused before it was given", () => `${where()}, after ${said}`);
+    }
     if (f.owedBy === undefined) j.figure(`during the faults, receipt get said ${f.status === 0 ? "done" : codeOf(f)}`);
     else if (j.check(233, f.status === 0, "a receipt cannot be fetched", where)) got.add(`${f.account}:${f.id}`);
   }

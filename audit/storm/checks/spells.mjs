@@ -1,8 +1,8 @@
 // Which nodes were faulty when. A spell is one fault of one node: its `kind`, `what` exactly it was, and its span of time.
 
 // After these a validator cannot be sure what it has signed, and must hear from a quorum of others that can, or from every peer.
-const CASTS_DOUBT = ["record", "everything", "reboot", "power", "rollback", "failing disk"];
-const LOSES_DATA = ["wipe", "old", "damage", "everything", "rollback"];
+const CASTS_DOUBT = ["record", "everything", "reboot", "power", "rollback", "failing disk", "new keys"];
+const LOSES_DATA = ["wipe", "old", "damage", "everything", "rollback", "new keys"];
 
 export const losesData = (spell) => LOSES_DATA.includes(spell.what);
 export const losesBook = (spell) => losesData(spell) || spell.what === "bookless";

@@ -66,6 +66,7 @@ export class Faults {
 
   losses = {
     wipe: (v) => v.wipe(),
+    "new keys": (v) => v.wipe(), // Their record of signatures was made in another home, so it counts as lost.
     old: (v) => v.restore().then(() => v.disk?.sync()), // An observer has no volume.
     bookless: (v) => v.loseBook(),
     damage: (v) => this.say(`${damage(v, this.random)}: ${v.index}`),

@@ -59,7 +59,7 @@ async function changeSeats(n, { v, home }, { seat, leaver }) {
 
 // install stops the leaver, and gives its machine the heir's keys and an empty disk. The old key is kept for forging.
 async function install(n, { v, home, seat }) {
-  await n.kill([v], "wipe");
+  await n.kill([v], "new keys");
   const seed = fs.readFileSync(path.join((v.signer ?? v).home, "validator.key"), "utf8");
   (v.retiredKeys ??= []).push(keyFromSeed(hex(seed.trim())));
   execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
