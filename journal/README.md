@@ -320,3 +320,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 681 | [A proposer panics if its early cut has a lane that gossip lacks](bug-681-early-cut-with-a-new-lane.md) | fixed |
 | 682 | [Retired keys can insert a detour among a client's handovers](bug-682-a-forged-detour.md) | **open** |
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | **open** |
+| 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | **open** |
