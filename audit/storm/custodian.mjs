@@ -5,13 +5,14 @@ import { isSilence } from "./checks/receipts.mjs";
 import { PATIENCE_MS, between, pick } from "./crowd.mjs";
 import { forgeries } from "./faults/forger.mjs";
 import { runCommand, sleep } from "./network.mjs";
+import { misleadClients, misleadObservers } from "./victims.mjs";
 import { seatsAt, trust } from "./wire.mjs";
 
 const via = (node) => (node ? ["--via", `http://127.0.0.1:${node.port}`] : []);
 
 export class Custodian {
-  constructor(honest, record) {
-    Object.assign(this, { honest, record, binary: honest[0].binary, folder: path.dirname(honest[0].home) });
+  constructor(honest, record, processes) {
+    Object.assign(this, { honest, record, processes, binary: honest[0].binary, folder: path.dirname(honest[0].home) });
   }
 
   at(name) {
@@ -22,7 +23,7 @@ export class Custodian {
   // long as the crowd waits for any answer. The result has what the `earlier` tries said.
   async run(home, words, node) {
     const earlier = [];
-    for (const end = Date.now() + PATIENCE_MS; ; ) {
+    for (const end = Date.now() + PATIENCE_MS; ;) {
       const [error, text, said] = await runCommand(this.binary, this.at(home), ["receipt", ...words, ...via(node), "--json"]);
       const asksAgain = error && node && isSilence(said) && Date.now() < end;
       if (!asksAgain) return { at: Date.now(), status: error ? (error.code ?? error.signal) : 0, text, said, earlier };
@@ -92,6 +93,7 @@ export class Custodian {
       const withdrawal = this.owed().find((w) => first < w.height && w.height + 1 < last);
       if (withdrawal && 3 * power(seats.filter((seat) => seat.secret)) > 2 * power(seats))
         await this.tryForgeries(withdrawal, seats, last);
+      if (withdrawal && i === 0 && seats.every((seat) => seat.secret)) await misleadObservers(this, withdrawal, seats);
     }
   }
 
@@ -100,7 +102,9 @@ export class Custodian {
     const [trueFile, falseFile] = [this.at("true.json"), this.at("false.json")];
     if (!(await this.fetch("forger", withdrawal, trueFile, honest[0]))) return;
     const model = { receipt: JSON.parse(fs.readFileSync(trueFile)), withdrawal, block: record.blocks.get(withdrawal.height) };
-    for (const [i, { receipt, ...kind }] of forgeries({ ...model, seats, last, later: record.top }).entries()) {
+    const all = forgeries({ ...model, seats, last, later: record.top });
+    await misleadClients(this, withdrawal, last, all);
+    for (const [i, { receipt, descendants, ...kind }] of all.entries()) {
       const [home, node] = [`informed-${last}-${i}`, honest[i % honest.length]];
       // The newest receipt brings every handover to this home.
       if (!(await this.fetch(home, this.owed().at(-1), this.at("newest.json"), node))) return;

@@ -1,6 +1,8 @@
 // The storm's command line. README.md describes each flag.
+import fs from "node:fs";
 import { parseArgs } from "node:util";
 import { SCHEDULES, needs } from "./schedules.mjs";
+import { NEXT_RELEASE } from "./schedules/rollout.mjs";
 import { SEATS } from "./schedules/seats.mjs";
 
 const NUMBERS = {
@@ -44,6 +46,9 @@ function validate(flags) {
       throw new Error(`no schedule is named "${name}"; there are ${Object.keys(SCHEDULES).join(", ")}`);
     if (name === "observers" && flags.observers < 1) throw new Error("the schedule observers needs --observers");
     if (name === "store" && flags["local-blocks"] < 1) throw new Error("the schedule store needs --local-blocks");
+    if (name === "rollout" && !fs.existsSync(NEXT_RELEASE))
+      throw new Error(`the schedule rollout needs ${NEXT_RELEASE}: see faults.md`);
+    if (name === "rollout" && needs(flags).liars) throw new Error("the schedule rollout has no next release for liars");
     if (Object.hasOwn(SEATS, name) && needs(flags).signers)
       throw new Error(`the schedule ${name} cannot give a newcomer a signer`);
   }

@@ -265,6 +265,7 @@ export async function makeNetwork({
   const route = (from, to, target, name) =>
     `127.0.0.1:${routes[routes.push({ from, to, target, name, port: port + 300 + routes.length }) - 1].port}`;
   for (const v of validators) {
+    v.followPort = followPort(v.index);
     const file = path.join(v.home, "config.toml"),
       text = fs.readFileSync(file, "utf8"),
       at = text.search(/^\[\[peers\]\]/m);

@@ -7,137 +7,28 @@
 import { execFile } from "node:child_process";
 import crypto from "node:crypto";
 import fs from "node:fs";
-import os from "node:os";
 import path from "node:path";
-import { makeNetwork, sleep } from "./network.mjs";
-import { seeded } from "./schedules.mjs";
-import { NOTICE_BLOCKS, enact } from "./schedules/decrees.mjs";
+import { sleep } from "./network.mjs";
+import { CHANGES } from "./probes/changes.mjs";
+import {
+  BUY,
+  CHAIN,
+  INDEX,
+  SELL,
+  binary,
+  expect,
+  folder,
+  launch,
+  now,
+  order,
+  random,
+  runNamedCase,
+  say,
+  trader,
+  until,
+} from "./probes/harness.mjs";
 import { request, walletFromSeed } from "./wallet.mjs";
-import { IOC, LIMIT, POST_ONLY, STOP, attest, envelope, hex, keyFromSeed, uint } from "./wire.mjs";
-
-const CHAIN = "probe",
-  BUY = 0,
-  SELL = 1,
-  INDEX = 650_000; // BTC's price in ticks, at which a lot is worth 65 cents
-const binary = path.resolve(process.env.HALYARD ?? "bin/halyard"),
-  folder = fs.mkdtempSync(path.join(os.tmpdir(), "probe-")),
-  seed = process.argv[3] ?? crypto.randomInt(1e6),
-  random = seeded(seed),
-  began = Date.now(),
-  started = [];
-const now = () => Date.now() * 1000;
-const say = (text) => console.log(`${((Date.now() - began) / 1000).toFixed(1).padStart(6)} s  ${text}`);
-
-let broken = false;
-function expect(promise, cases, violations) {
-  if (cases === 0) throw new Error(`not exercised: ${promise}`);
-  broken ||= violations.length > 0;
-  say(`${violations.length ? `BROKEN ${violations.length} times:` : "kept:"} ${promise} (${cases} cases)`);
-  for (const violation of violations.slice(0, 8)) say(`    ${JSON.stringify(violation)}`);
-}
-
-async function until(what, seconds, test) {
-  for (const end = Date.now() + 1000 * seconds; Date.now() < end; await sleep(100)) {
-    const value = await test().catch(() => null);
-    if (value) return value;
-  }
-  throw new Error(`gave up waiting for ${what}`);
-}
-
-function trader(dollars) {
-  const secret = crypto.randomBytes(32);
-  return { ...keyFromSeed(secret), seed: secret, dollars, nextID: 0 };
-}
-
-const order = (side, price, size, more = {}) => ({
-  kind: "order",
-  market: 0,
-  style: LIMIT,
-  side,
-  price,
-  size,
-  expiry: now() + 3600e6,
-  ...more,
-});
-
-// launch starts four validators, so f is 1. It gives the means to trade on them, and to strike them.
-async function launch(accounts, options = {}) {
-  const home = path.join(folder, `net-${started.length}`);
-  const { validators, prices, genesis } = await makeNetwork({
-    binary,
-    folder: home,
-    port: Number(process.env.PORT ?? 15100) + 10 * started.length,
-    count: 4,
-    chainID: CHAIN,
-    custodian: trader(0).key.toString("hex"),
-    funds: accounts.map((a) => [a.address, a.dollars]),
-    ...options,
-  });
-  started.push(...validators);
-  validators.forEach((v) => v.start());
-  const net = {
-    home,
-    validators,
-    prices,
-    genesis,
-    ready: () => until("the validators", 120, async () => (await Promise.all(validators.map((v) => v.ready()))).every(Boolean)),
-    ask: (method, query) => until(method, 60, () => random.pick(validators).call(method, query, 20_000)),
-    height: async () => Number((await net.ask("GetStatus")).height),
-
-    // send gives the ID of the first action, once a validator has received the envelope.
-    async send(who, actions, { id = Math.max(now(), who.nextID), via } = {}) {
-      who.nextID = id + actions.length;
-      const envelopes = [envelope(CHAIN, who, id, actions).toString("base64")];
-      await until("a receipt", 25, async () => {
-        const [receipt] = (await (via ?? random.pick(validators)).call("Submit", { envelopes }, 10_000)).receipts;
-        return receipt.received || receipt.refusal.code === "replayed";
-      });
-      return String(id);
-    },
-
-    // list gives all that some accounts have of fills or of outcomes, from a height to the present.
-    async list(kind, who, height) {
-      const items = [];
-      for (let answer = { more: true, next: { height } }; answer.more;) {
-        answer = await net.ask(`List${kind}`, { accounts: who.map((a) => `0x${a.address}`), from: answer.next });
-        for (const page of answer.pages) page[kind.toLowerCase()].forEach((item) => items.push(item));
-      }
-      return items;
-    },
-
-    async openOrders(who) {
-      const orders = [];
-      for (let afterId = "1"; afterId !== "0";) {
-        const page = await net.ask("GetOpenOrders", { account: `0x${who.address}`, afterId, limit: 10_000 });
-        orders.push(...page.orders);
-        afterId = page.nextAfterId;
-      }
-      return orders;
-    },
-
-    // rest places orders until the account has that many open.
-    async rest(who, count, make) {
-      for (let tries = 0; ; tries++) {
-        const open = (await net.openOrders(who)).length;
-        if (open >= count) return;
-        if (tries === 30) throw new Error(`only ${open} of ${count} orders rest`);
-        for (let left = count - open; left > 0; left -= 128) {
-          await net.send(who, Array.from({ length: Math.min(128, left) }, make));
-          await sleep(15);
-        }
-        await sleep(2000);
-      }
-    },
-
-    async restart(some) {
-      await Promise.all(some.map((v) => v.kill()));
-      some.forEach((v) => v.start());
-    },
-  };
-  await net.ready();
-  await sleep(2000);
-  return net;
-}
+import { IOC, POST_ONLY, STOP, envelope, hex, uint } from "./wire.mjs";
 
 // P99. Each command has an account of its own, with one bid resting, so the chain shows exactly what it did.
 async function exitStatus() {
@@ -550,85 +441,6 @@ async function overtaken() {
   );
 }
 
-// P166. The old custodian's deposits before the charter, and the new one's after it, show that they are well made.
-async function custodians() {
-  const [payee, retiring, heir] = [trader(100), trader(0), trader(0)];
-  const net = await launch([payee], {
-    custodian: retiring.key.toString("hex"),
-    editGenesis: (genesis) => (genesis.rules.decree_notice_blocks = NOTICE_BLOCKS),
-  });
-  const attestedChain = [CHAIN, net.genesis.custodians.founding].filter(Boolean).join("/");
-  const attesters = new Map();
-  let begins = Infinity;
-  async function depositThroughTheChange() {
-    for (let number = 1; (await net.height()) < begins + 20; number++, await sleep(25)) {
-      const custodian = number % 2 ? retiring : heir;
-      const deposit = { kind: "deposit", number, to: payee.address, amount: 20e6 };
-      const [id, actions] = [now(), [{ ...deposit, attestation: attest(attestedChain, custodian, deposit) }]];
-      attesters.set(`${id}`, custodian);
-      await net.ask("Submit", { envelopes: [envelope(CHAIN, payee, id, actions).toString("base64")] });
-    }
-  }
-  const operators = { validators: net.validators, record: { decrees: [], typists: [] }, say };
-  const change = async () => (begins = await enact(operators, `--custodians ${heir.key.toString("hex")} --threshold 1`));
-  await Promise.all([depositThroughTheChange(), change()]);
-  await sleep(5000);
-
-  const credited = (await net.list("Outcomes", [payee], 1)).filter((o) => o.status === "done");
-  const [old, fresh] = [retiring, heir].map((custodian) => credited.filter((o) => attesters.get(o.id) === custodian));
-  const { balance } = await net.ask("GetAccount", { account: `0x${payee.address}` });
-  expect(
-    "P166: the retired custodian's word counts only before the charter",
-    old.length,
-    old.filter((o) => Number(o.height) >= begins),
-  );
-  expect(
-    "P166: the new custodian's word counts only from the charter",
-    fresh.length,
-    fresh.filter((o) => Number(o.height) < begins),
-  );
-  expect(
-    "P166: no other deposit is credited",
-    attesters.size - credited.length,
-    Number(balance) === 100 + 20 * credited.length ? [] : [{ balance }],
-  );
-}
-
-// P235. With a fourth validator down, nothing fills without the mover. Nor does it until the peers are told where to dial.
-async function move() {
-  const [maker, taker] = [trader(1e5), trader(1e5)];
-  const net = await launch([maker, taker]);
-  const [mover, fourth, ...others] = net.validators.toReversed(); // The last is the one that all others dial for consensus.
-  const configOf = (v) => path.join(v.home, "config.toml");
-  const ports = ["consensus", "control", "orders"].map((name, i) => ({
-    name,
-    from: mover.port + 2 + i,
-    to: mover.port + 102 + i,
-  }));
-  const addresses = ports.map(({ name, to }) => `${name} = '127.0.0.1:${to}'`).join("\n");
-  const tradesWithin = (seconds) =>
-    until("a fill", seconds, async () => {
-      await net.send(maker, [order(SELL, INDEX, 100)], { via: mover });
-      await net.send(taker, [order(BUY, INDEX, 100)], { via: others[0] });
-      await sleep(1000);
-      return (await net.list("Fills", [maker], 1)).length > 0;
-    }).catch(() => false);
-
-  await Promise.all([mover.kill(), fourth.kill()]);
-  for (const { from, to } of ports)
-    fs.writeFileSync(configOf(mover), fs.readFileSync(configOf(mover), "utf8").replaceAll(`:${from}`, `:${to}`));
-  mover.start();
-  if (await tradesWithin(20)) throw new Error("not exercised: orders fill before the peers are told of the move");
-  for (const v of others)
-    fs.appendFileSync(configOf(v), `\n[addresses."${net.genesis.validators[mover.index].name}"]\n${addresses}\n`);
-  say("the peers are told");
-  expect(
-    "P235: peers that never restarted trade with a validator at its new address",
-    1,
-    (await tradesWithin(60)) ? [] : ["no fill in 60 s"],
-  );
-}
-
 const CASES = {
   "exit-status": exitStatus,
   "dead-orders": deadOrders,
@@ -638,28 +450,7 @@ const CASES = {
   requotes,
   "held-stops": heldStops,
   overtaken,
-  custodians,
-  move,
+  ...CHANGES,
 };
 
-process.on("exit", () => {
-  for (const v of started) v.child?.kill("SIGKILL");
-  if (!process.env.KEEP) fs.rmSync(folder, { recursive: true, force: true, maxRetries: 10 });
-});
-for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(2));
-setTimeout(() => {
-  say("out of time");
-  process.exit(broken ? 1 : 2);
-}, 600_000);
-try {
-  const run = CASES[process.argv[2]];
-  if (!run) throw new Error(`the cases are ${Object.keys(CASES).join(", ")}`);
-  say(`seed ${seed}, in ${folder}`);
-  await run();
-  const surprises = started.flatMap((v) => v.surprises);
-  expect("P45: no validator exits", started.length, surprises);
-  process.exit(broken ? 1 : 0);
-} catch (error) {
-  say(`could not go on: ${error.stack}`);
-  process.exit(broken ? 1 : 2);
-}
+await runNamedCase(CASES);

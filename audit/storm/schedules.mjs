@@ -5,16 +5,17 @@ import { DISKS } from "./schedules/disks.mjs";
 import { LIES } from "./schedules/lies.mjs";
 import { LINKS } from "./schedules/links.mjs";
 import { PROCESSES } from "./schedules/processes.mjs";
+import { ROLLOUT } from "./schedules/rollout.mjs";
 import { SEATS } from "./schedules/seats.mjs";
 
-export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES, ...SEATS };
+export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES, ...SEATS, ...ROLLOUT };
 
 // needs says what the network must have for a run's schedules.
 export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
     volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio", "resize"),
-    decrees: hasAny(...Object.keys({ ...DECREES, ...SEATS })),
+    decrees: hasAny(...Object.keys({ ...DECREES, ...SEATS, ...ROLLOUT })),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),
   };

@@ -186,8 +186,39 @@ const BELIEVED = { status: 0, text: JSON.stringify({ destination: FORGED_DESTINA
 const REFUSED = { status: 1, text: "", said: "error: bad_proof" };
 const addForgery = (r, promise, naive, informed) => r.forgeries.push({ promise, name: "a forgery", last: 1, naive, informed });
 
+function misleadClient(record, change) {
+  const sound = { naive: BELIEVED, informed: [REFUSED], trueReceipt: { status: 0, text: "{}" }, handovers: 0 };
+  record.misledClients = [{ promise: 278, isReceipt: true, ...sound, ...change }];
+}
+
+function misleadObserver(record, change) {
+  const served = [[record.blocks.get(1).hash]];
+  record.misledObservers = [{ isInformed: true, height: 1, falseHash: "false", offers: 3, served, surprises: [], ...change }];
+}
+
+function stopOldRelease(record, change) {
+  record.decrees.push({ height: record.top + 1, changes: "", protocol: 3 });
+  record.questions = record.questions.filter((q) => q.method !== "GetStatus");
+  record.outdated = [{ node: 0, at: Infinity, status: 5, said: "upgrade_needed", setAside: [], ...change }];
+}
+
+// No run of `calm` has these events, so they are made up, and test only the judge.
+const CHANGE_SPOILERS = [
+  [278, "a node's false receipt is believed", (r) => misleadClient(r, { informed: [BELIEVED] })],
+  [278, "a node's false receipt fools nobody", (r) => misleadClient(r, { naive: REFUSED })],
+  [232, "a client keeps a detour", (r) => misleadClient(r, { handovers: 2 })],
+  [233, "a detour spoils a true receipt", (r) => misleadClient(r, { trueReceipt: REFUSED })],
+  [280, "an observer serves a false block", (r) => misleadObserver(r, { served: [[r.blocks.get(1).hash, "false"]] })],
+  [280, "an observer never gets the true block", (r) => misleadObserver(r, { served: [[]] })],
+  [280, "an observer is offered no false block", (r) => misleadObserver(r, { offers: 0 })],
+  [113, "an old release crashes", (r) => stopOldRelease(r, { status: 2 })],
+  [113, "an old release stops early", (r) => stopOldRelease(r, { at: r.loadFrom })],
+  [113, "an old release sets data aside", (r) => stopOldRelease(r, { setAside: ["damaged-1"] })],
+];
+
 const SPOILERS = [
   ...DESK_SPOILERS,
+  ...CHANGE_SPOILERS,
   [
     58,
     "a replacement that filled at once had ended nothing",

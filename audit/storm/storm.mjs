@@ -81,11 +81,14 @@ function newRecord(flags, genesis, nodes, accounts) {
     fetches: [],
     verifications: [],
     forgeries: [],
+    misledClients: [],
+    misledObservers: [],
     exports: [],
     decrees: [],
     // Faults and lies.
     spells: [],
     stops: [],
+    outdated: [],
     bytesLost: [],
     statuses: [],
     listsOfLies: 0,
@@ -139,7 +142,7 @@ async function recordRun(flags) {
   const faults = new Faults(network, record, chain, random, say);
   const servers = flags.schedule === "observers" ? [...observers, ...observers, validators[0]] : honest;
   const crowd = new Crowd(network, servers, accounts, record, () => chain.newest);
-  const custodian = new Custodian(honest, record);
+  const custodian = new Custodian(honest, record, processes);
 
   // After a fork there is no one truth to hold the answers against.
   chain.on("fork", (detail) => abort(`BROKEN: P4 fork\n    ${detail}`));

@@ -15,8 +15,10 @@ import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { lackedQuorum, progress } from "./checks/progress.mjs";
 import { quotes } from "./checks/quotes.mjs";
 import { fetched, forged, receipts, verified } from "./checks/receipts.mjs";
+import { rollout } from "./checks/rollout.mjs";
 import { spells } from "./checks/spells.mjs";
 import { accountFeed, indexFeed } from "./checks/streams.mjs";
+import { misledClients, misledObservers } from "./checks/victims.mjs";
 import {
   DEADLINE,
   ENTRY_EXIT,
@@ -73,6 +75,7 @@ export function verdict(record) {
   for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
   for (const step of [contents, effects, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
   for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, fetched, verified, forged]) step(j);
+  for (const step of [misledClients, misledObservers, rollout]) step(j);
   return { flags: record.flags, cases, broken, figures };
 }
 

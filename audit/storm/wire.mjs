@@ -15,8 +15,8 @@ export function uint(value) {
   for (; n > 127n; n >>= 7n) out.push(Number(n & 127n) | 128);
   return Buffer.from([...out, Number(n)]);
 }
-const bytes = (b) => cat(uint(b.length), b);
-const int = (n) => uint(BigInt(n) < 0n ? -2n * BigInt(n) - 1n : 2n * BigInt(n));
+export const bytes = (b) => cat(uint(b.length), b);
+export const int = (n) => uint(BigInt(n) < 0n ? -2n * BigInt(n) - 1n : 2n * BigInt(n));
 export const hex = (text) => Buffer.from(text, "hex");
 
 class Reader {
@@ -147,6 +147,8 @@ export function encodeAction(a) {
       return cat(uint(20), hex(a.key), int(a.until));
     case "revoke":
       return cat(uint(21), hex(a.key));
+    case "decree":
+      return cat(uint(25), a.decree);
   }
   const link = a.twap ? 3 : a.link ? (a.trigger ?? 0) + 4 * a.link : 0;
   const flags =
@@ -171,7 +173,7 @@ export function encodeAction(a) {
   );
 }
 
-const signed = (chainID, signer, purpose, ...content) =>
+export const signed = (chainID, signer, purpose, ...content) =>
   crypto.sign(null, cat(bytes(Buffer.from(purpose)), bytes(Buffer.from(chainID)), ...content), signer.secret);
 
 // spell gives an action as an envelope has it. A mass quote, of which the storm puts one in an envelope, spells its levels as a ladder.
@@ -221,6 +223,7 @@ export function fields(message) {
   return out;
 }
 export const field = (number, b) => cat(uint((number << 3) | 2), bytes(b));
+export const varint = (number, value) => cat(uint(number << 3), uint(value));
 export function fixed64(number, value) {
   const b = Buffer.alloc(9, (number << 3) | 1);
   b.writeBigInt64LE(value, 1);

@@ -117,6 +117,11 @@ export const SEATS = {
   resize,
   seats: (n, r) => replaceSeat(n, r, (others) => r.chance(0.5) && n.kill(others)),
 
+  // However slow the machine, this leaves every founder's key for forging.
+  async founders(n, r) {
+    for (const v of n.validators) if (!v.liar) await SEATS.seats(n, r);
+  },
+
   // The newcomer has no blocks yet, so any of these is more than f faults.
   boundaries: (n, r) =>
     replaceSeat(n, r, async (others) => {
