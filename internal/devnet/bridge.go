@@ -55,10 +55,11 @@ func (o Options) startChain(ctx context.Context, g *genesis.Genesis, s *sites) (
 		at = usual
 	}
 	chain, err := anvil.Start(ctx, o.Contracts, at, filepath.Join(o.Dir, evmLogFile),
-		"--block-time", "1", "--state", filepath.Join(o.Dir, evmStateFile), "--state-interval", "2")
+		"--state", filepath.Join(o.Dir, evmStateFile), "--state-interval", "2")
 	if err != nil {
 		return nil, err
 	}
+	go chain.MineEvery(time.Second)
 	text, err := os.ReadFile(filepath.Join(o.Dir, contractFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		s.bridge, err = o.deploy(ctx, chain, g)

@@ -183,7 +183,7 @@ func steadyPrices(g *genesis.Genesis) []unit.Ticks {
 func (r *rig) startChain() {
 	var err error
 	r.chain, err = anvil.Start(r.Context(), os.Getenv("HALYARD_CONTRACTS"), r.port(), r.path("evm.log"),
-		"--no-mining", "--auto-impersonate", "--gas-limit", "200000000")
+		"--auto-impersonate", "--gas-limit", "200000000")
 	must(r.T, err)
 	r.Cleanup(r.chain.Stop)
 	r.setBlockClock(r.blockClock)
@@ -280,8 +280,6 @@ func (r *rig) send(s *evm.Sender, call evm.Call) {
 
 func (r *rig) view() *contract.View {
 	r.Helper()
-	r.mining.Lock()
-	defer r.mining.Unlock()
 	v, err := r.contract.View(r.Context(), evm.Latest)
 	must(r.T, err)
 	return v

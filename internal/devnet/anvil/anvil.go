@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/devnet/ports"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -34,12 +37,15 @@ const (
 type Chain struct {
 	Node      evm.Node
 	contracts string
+	front     *http.Server
+	pool      ports.Pool
 	lifeline  io.Closer
 	done      chan struct{}
 }
 
 // Start runs a node at an address, from the built contracts folder, and returns once it answers.
-func Start(ctx context.Context, contracts string, at netip.AddrPort, logPath string, flags ...string) (*Chain, error) {
+// It mines only when asked.
+func Start(ctx context.Context, contracts string, at netip.AddrPort, logPath string, flags ...string) (_ *Chain, err error) {
 	binary := filepath.Join(contracts, "node_modules", "@foundry-rs", "anvil-"+runtime.GOOS+"-"+runtime.GOARCH, "bin", "anvil")
 	if _, err := os.Stat(binary); err != nil {
 		return nil, fmt.Errorf("there is no EVM node: %w: run make contracts in the source", err)
@@ -49,12 +55,28 @@ func Start(ctx context.Context, contracts string, at netip.AddrPort, logPath str
 		return nil, err
 	}
 	defer log.Close()
+	listener, err := net.Listen("tcp", at.String())
+	if err != nil {
+		return nil, err
+	}
+	c := &Chain{Node: evm.Node("http://" + at.String()), contracts: contracts, done: make(chan struct{})}
+	defer func() {
+		if err != nil {
+			listener.Close()
+			c.pool.Release()
+		}
+	}()
+	inner, err := c.pool.Take()
+	if err != nil {
+		return nil, err
+	}
+	c.front = &http.Server{Handler: newGate(inner)}
+	go c.front.Serve(listener)
 	cmd := exec.Command("sh", append([]string{
-		"-c", tether, "sh", binary, "--quiet", "--host", at.Addr().String(), "--port", fmt.Sprint(at.Port()),
+		"-c", tether, "sh", binary, "--quiet", "--no-mining", "--host", inner.Addr().String(), "--port", fmt.Sprint(inner.Port()),
 		"--chain-id", fmt.Sprint(ChainID), "--slots-in-an-epoch", fmt.Sprint(FinalityDepth / 2), "--prune-history", "64",
 	}, flags...)...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
-	c := &Chain{Node: evm.Node("http://" + at.String()), contracts: contracts, done: make(chan struct{})}
 	if c.lifeline, err = cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -84,6 +106,20 @@ func Start(ctx context.Context, contracts string, at netip.AddrPort, logPath str
 func (c *Chain) Stop() {
 	c.lifeline.Close()
 	<-c.done
+	c.front.Close()
+	c.pool.Release()
+}
+
+// MineEvery mines a block in each period, and returns when the node has ended.
+func (c *Chain) MineEvery(period time.Duration) {
+	for ticks := time.Tick(period); ; {
+		select {
+		case <-c.done:
+			return
+		case <-ticks:
+			_ = c.Node.Do(context.Background(), nil, "evm_mine") // whatever waits for the block will say
+		}
+	}
 }
 
 // Fund gives a key ether for gas, and returns its sender.
