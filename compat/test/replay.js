@@ -34,7 +34,11 @@ export default function replaysAndForgeries() {
     const request = signBuy();
     has(await taker.privatePostExchange(request), { response: { data: { statuses: [{ filled: { totalSz: "1.0" } }] } } });
     await refused(taker.privatePostExchange(request), ccxt.ExchangeError, /duplicate nonce/);
-    await eventually(async () => has(await maker.fetchOrder(ask.id, AVAX), { filled: 1 }));
+    // A validator that has yet to see the fill would take a copy for the first, and truly answer that it has filled.
+    for (const validator of VALIDATORS) {
+      await eventually(async () => has(await post(validator, "/info", { type: "userFills", user: taker.walletAddress }), [{}]));
+    }
+    has(await maker.fetchOrder(ask.id, AVAX), { filled: 1 });
     await refused(maker.privatePostExchange(request), ccxt.ExchangeError, /duplicate nonce/);
     for (const reply of await sendToAll({ ...request, signature: twin(request.signature) })) {
       assert.match(JSON.stringify(reply), /duplicate nonce/);

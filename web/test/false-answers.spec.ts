@@ -23,6 +23,7 @@ test("a liar chooses neither the limit of a market order nor its size", async ({
   devnet.halyard("keys new liar");
   devnet.halyard("faucet 50000 liar");
   await expect(() => devnet.halyard("order sell 0.1 BTC --price 70000 --key liar")).toPass(); // once the index is fresh
+  await expect(() => expect(devnet.halyard("markets BTC --json")).toMatch(/"index_?price": *"65000"/i)).toPass();
   await falsify(page, /GetMarkets/, api.GetMarketsResponseSchema, ({ markets }) => (markets[0]!.indexPrice = "32500"));
   await fund(page, devnet.url());
 

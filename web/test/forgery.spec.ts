@@ -7,7 +7,10 @@ import { buffer } from "node:stream/consumers";
 import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { api } from "@halyard-exchange/client";
 import { expect } from "@playwright/test";
-import { fund, newest, place, quoted, rows, showTable, test } from "./devnet";
+import { fund, newest, place, rows, showTable, test } from "./devnet";
+
+// The bots' takers could leave so little of the best ask that the order got two fills.
+test.use({ bots: false });
 
 /** How to rewrite each answer, by the last part of its path. */
 type Lies = Record<string, (body: Buffer) => Uint8Array>;
@@ -74,7 +77,9 @@ const unsigned = (height: number): Lies => ({
 test("a validator that serves a forged fill does not get it marked final", async ({ page, devnet }) => {
   let lies: Lies = {};
   await fund(page, await startLiar(devnet.url(), () => lies));
-  await quoted(page);
+  devnet.halyard("keys new maker");
+  devnet.halyard("faucet 10000 maker");
+  devnet.halyard("order sell 0.01 BTC --price 65000");
   await place(page, "Buy", "0.0001");
   await expect(newest(page)).toContainText("Filled");
   // A reloaded page then verifies a newer block as the head, and has no memory of the fill's.
