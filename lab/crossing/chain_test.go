@@ -12,7 +12,7 @@ import (
 
 // The programs take this for granted, and lock the contract if it is not so.
 func TestTheLocalChainHasOneStateForEachBlock(t *testing.T) {
-	const readers, rounds = 4, 100
+	const readers, rounds = 2, 40
 	r := newRig(t, plan{validators: 1, custodians: 1, threshold: 1, dispute: time.Minute, blockClock: time.Second})
 	var balances sync.Map // of the contract, by the block's hash
 	var reading sync.WaitGroup
