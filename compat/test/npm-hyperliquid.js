@@ -15,8 +15,10 @@ export default function npmHyperliquid() {
   BASE_URLS.TESTNET = devnet.endpoints[1];
   WSS_URLS.TESTNET = socketURL(1);
   const [makerKey, takerKey] = [trader(), trader()];
-  const maker = new Hyperliquid({ privateKey: makerKey.privateKey, testnet: true, enableWs: false });
-  const taker = new Hyperliquid({ privateKey: takerKey.privateKey, testnet: true });
+  // An answer that comes after disconnect would start the refresh again, and keep this process alive for minutes.
+  const settings = { testnet: true, disableAssetMapRefresh: true };
+  const maker = new Hyperliquid({ ...settings, privateKey: makerKey.privateKey, enableWs: false });
+  const taker = new Hyperliquid({ ...settings, privateKey: takerKey.privateKey });
   after(() => [maker, taker].forEach((sdk) => sdk.disconnect()));
   const user = takerKey.address;
   const heard = {};
@@ -27,6 +29,8 @@ export default function npmHyperliquid() {
   it("subscribes to all that it has for perpetuals", async () => {
     await devnet.pinIndex("UNI", "8");
     await taker.connect();
+    // Until the package has the markets, it asks for them again at each message, and orders then wait in its throttle.
+    await taker.info.getAllMids();
     // subscribeToUserEvents is left out. It listens on a channel "userEvents", and Hyperliquid's is "user".
     const topics = {
       AllMids: [],
