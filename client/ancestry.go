@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	cmt "github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -26,18 +27,15 @@ var errLongTrace = errors.New("it needs more time")
 // keys could sign another block for it. Its commit is then not believed without a Trace.
 func (v *Verifier) IsOutlived(height unit.Height) bool { return v.history.IsOutlived(height) }
 
-// checkAncestry refuses a block of an outlived height, unless it is the one that was traced.
-func (v *Verifier) checkAncestry(height unit.Height, hash []byte) error {
-	if !v.IsOutlived(height) {
-		return nil
-	}
-	err := handover.ErrUntraced
+// checkAncestry refuses a block, unless it is the one that was traced.
+func (v *Verifier) checkAncestry(header *cmt.Header, hash []byte) error {
+	height, err := unit.Height(header.Height), handover.ErrUntraced
 	if l := v.lineageOver(height); l != nil {
 		err = l.Check(height, hash)
 	}
 	switch {
 	case errors.Is(err, handover.ErrUntraced):
-		return untracedError{fmt.Errorf("%w: block %d: %v", ErrOutlived, height, err), height}
+		return untracedError{fmt.Errorf("%w: block %d: %v", ErrOutlived, height, err), height, v.history.Signers(header) == nil}
 	case err != nil:
 		return badProof("block %d is forged: %v", height, err)
 	}
@@ -47,10 +45,20 @@ func (v *Verifier) checkAncestry(height unit.Height, hash []byte) error {
 // An untracedError is a block that needs a Trace.
 type untracedError struct {
 	error
-	height unit.Height
+	height     unit.Height
+	isDisputed bool // the handovers disagree with it
 }
 
 func (e untracedError) Unwrap() error { return e.error }
+
+// traceFor is Trace for a block that needs one. If the node does not give it, the word of the handovers stands.
+func (v *Verifier) traceFor(ctx context.Context, node halyardv1connect.ExchangeClient, b untracedError) error {
+	err := v.Trace(ctx, node, b.height)
+	if b.isDisputed && errors.Is(err, ErrOutlived) && !errors.Is(err, errLongTrace) {
+		return badProof("the handovers disagree with block %d, and its ancestry is not proved: %v", b.height, err)
+	}
+	return err
+}
 
 // lineageOver is v's lineage, or nil if that begins below a height, or with a block that retired keys could have signed too.
 func (v *Verifier) lineageOver(height unit.Height) *handover.Lineage {
@@ -61,7 +69,7 @@ func (v *Verifier) lineageOver(height unit.Height) *handover.Lineage {
 	return l
 }
 
-// Trace learns the true hash of an outlived height, from a node that it need not trust. A Conn does so by itself.
+// Trace learns the true hash of a past height, from a node that it need not trust. A Conn does so by itself.
 // If it fails, another call goes on from where it stopped, with any node.
 func (v *Verifier) Trace(ctx context.Context, node halyardv1connect.ExchangeClient, height unit.Height) error {
 	for progress := unit.Height(0); ; {
@@ -109,22 +117,22 @@ func (v *Verifier) anchor(ctx context.Context, node halyardv1connect.ExchangeCli
 	if err != nil {
 		return badProof("signed header: %v", err)
 	}
-	newest, hash := unit.Height(header.Height), header.Hash()
-	if err = v.checkValidators(&header, hash); err != nil {
-		if failure := v.Fetch(ctx, node, newest); failure != nil {
-			return unexplained(err, failure)
+	newest, signers := unit.Height(header.Height), v.history.Signers(&header)
+	if signers == nil {
+		if failure := v.Fetch(ctx, node); failure != nil {
+			return unexplained(otherValidators(newest), failure)
 		}
-		err = v.checkValidators(&header, hash)
+		if signers = v.history.Signers(&header); signers == nil {
+			return otherValidators(newest)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	if err := v.Validators(newest).CheckCommit(v.chainID, signed, hash); err != nil {
+	if err := signers.CheckCommit(v.chainID, signed, header.Hash()); err != nil {
 		return badProof("block %d: %v", newest, err)
 	}
 	if newest <= height || v.IsOutlived(newest) {
 		return fmt.Errorf("%w: block %d: %v: this node has no block of the present validators", ErrOutlived, height, handover.ErrUntraced)
 	}
+	v.noteServed(newest)
 	v.learning.Lock()
 	defer v.learning.Unlock()
 	if v.lineageOver(height) == nil { // or else another Trace is using one

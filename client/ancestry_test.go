@@ -113,6 +113,7 @@ func TestAnOutlivedReceiptIsBelievedOnlyByItsDescendants(t *testing.T) {
 	real.HandOver(heirs)
 	forged.HandOver(heirs)
 	stopped := forged.Fork()
+	receipts["forged, after their time"] = withdrawAt(g, undying.Fork(), 1001, 1e12)
 	withHandover := *receipts["forged"]
 	withHandover.Handovers = forged.Handovers
 	receipts["forged, with another handover to the same heirs"] = &withHandover
@@ -145,7 +146,10 @@ func TestAnOutlivedReceiptIsBelievedOnlyByItsDescendants(t *testing.T) {
 		{"no node", "of the sitting validators", silent, "ok"},
 		{"no node", "true", silent, "outlived"},
 		{"no node", "forged", silent, "outlived"},
-		{"no node", "forged, with another handover to the same heirs", silent, "bad_proof"},
+		{"no node", "forged, with another handover to the same heirs", silent, "outlived"},
+		{"an honest node", "forged, with another handover to the same heirs", real.Ancestry, "bad_proof"},
+		{"an honest node", "forged, after their time", real.Ancestry, "bad_proof"},
+		{"no node", "forged, after their time", silent, "bad_proof"},
 		{"a node that lacks a header", "true", below(992, silent), "outlived"},
 		{"a node whose newest block is a forged handover", "forged", stopped.Ancestry, "bad_proof"},
 		{"a node whose newest block is the receipt's", "forged", func(_, to unit.Height) [][]byte { return [][]byte{forged.Signed(to)} }, "outlived"},
@@ -167,8 +171,13 @@ func TestAnOutlivedReceiptIsBelievedOnlyByItsDescendants(t *testing.T) {
 		cases = append(cases, ancestryCase{test.name, test.receipt, served, test.verdict})
 	}
 
-	const path = "../docs/protocol-ancestry.json"
 	vectors := map[string]any{"genesis": string(must(g.Marshal())), "saved": real.Handovers, "receipts": receipts, "cases": cases}
+	checkPublished(t, "../docs/protocol-ancestry.json", vectors)
+}
+
+// checkPublished compares vectors with their file, or rewrites that.
+func checkPublished(t *testing.T, path string, vectors any) {
+	t.Helper()
 	published := append(must(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *rewrite {
 		if err := os.WriteFile(path, published, 0o644); err != nil {

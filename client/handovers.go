@@ -3,8 +3,8 @@ package client
 // This file follows the network from one set of validators to the next. docs/api/handovers.md has the rules.
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -27,43 +27,64 @@ func (v *Verifier) Resume(saved []handover.Handover, save func([]handover.Handov
 	return err
 }
 
-// Learn checks handovers, and adopts all of them or none. A Client and a Conn do so by themselves.
+// Learn checks handovers, oldest first, and adopts all of them or none. A Client and a Conn do so by themselves.
+// It passes over any from before the time of the newest validators that v knows.
 func (v *Verifier) Learn(handovers ...handover.Handover) error {
-	v.learning.Lock()
-	defer v.learning.Unlock()
 	known := v.history.Len()
 	if err := v.history.Add(handovers...); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadProof, err)
 	}
-	if v.save != nil && v.history.Len() > known {
-		v.save(v.history.From(0))
+	if v.history.Len() > known {
+		v.saveHandovers()
 	}
 	return nil
+}
+
+// noteServed is told of each good commit that a node gives. One of the newest validators bears out the handovers that
+// came in receipts. Those are not saved before, since a file may be from anybody.
+func (v *Verifier) noteServed(height unit.Height) {
+	if v.saved.Load() < int64(v.history.Len()) && height >= v.history.Newest().First {
+		v.saveHandovers()
+	}
+}
+
+func (v *Verifier) saveHandovers() {
+	v.learning.Lock()
+	defer v.learning.Unlock()
+	all := v.history.From(0)
+	if v.saved.Swap(int64(len(all))) < int64(len(all)) && v.save != nil {
+		v.save(all)
+	}
 }
 
 // Validators are those of a height, as far as v has learned.
 func (v *Verifier) Validators(height unit.Height) *handover.Set { return v.history.At(height) }
 
-// An otherValidatorsError is a header that names other validators than its height is known to have.
+// An otherValidatorsError is a header that names other validators than the newest that are known, in their time.
 // It is forged, or else it follows a handover that is not known yet.
-type otherValidatorsError struct {
-	error
-	height unit.Height
-}
+type otherValidatorsError struct{ error }
 
 func (e otherValidatorsError) Unwrap() error { return e.error }
 
-// checkValidators refuses a header that is not of its height's validators, or that differs from their handover's.
-func (v *Verifier) checkValidators(header *cmt.Header, hash []byte) error {
+func otherValidators(height unit.Height) error {
+	return otherValidatorsError{badProof("block %d: its validators are not those of this genesis and its handovers", height)}
+}
+
+func isOfOtherValidators(err error) bool { return errors.As(err, new(otherValidatorsError)) }
+
+// signersOf gives the validators whose commit would prove a header. It gives nil if the header is of the past, and retired
+// keys could have signed it or v's handovers disagree with it. Only its ancestry can then say whether it is true.
+func (v *Verifier) signersOf(header *cmt.Header) (*handover.Set, error) {
 	height := unit.Height(header.Height)
-	set := v.history.At(height)
-	if !bytes.Equal(header.ValidatorsHash, set.Hash) {
-		return otherValidatorsError{badProof("block %d: its validators are not those of this genesis and its handovers", height), height}
+	isPast := height < v.history.Newest().First
+	signers := v.history.Signers(header)
+	switch {
+	case signers == nil && !isPast:
+		return nil, otherValidators(height)
+	case v.IsOutlived(height):
+		return nil, nil
 	}
-	if height == set.Last && !bytes.Equal(hash, v.history.LastHash(height)) {
-		return badProof("block %d is not the one in which its validators handed over", height)
-	}
-	return nil
+	return signers, nil
 }
 
 func (v *Verifier) learnFrom(messages []*halyardv1.Handover) error {
@@ -77,10 +98,11 @@ func (v *Verifier) learnFrom(messages []*halyardv1.Handover) error {
 	return v.Learn(handovers...)
 }
 
-// Fetch asks a node for any handovers that v lacks for a height, and for all later ones, and has v Learn them.
+// Fetch asks a node for the handovers that follow v's own, and has v Learn them.
 // A Conn does so by itself when it meets a block of other validators.
-func (v *Verifier) Fetch(ctx context.Context, node halyardv1connect.ExchangeClient, height unit.Height) error {
-	for from := v.Validators(height).First; ; {
+func (v *Verifier) Fetch(ctx context.Context, node halyardv1connect.ExchangeClient) error {
+	for {
+		from := v.history.Newest().First
 		response, err := node.ListHandovers(ctx, connect.NewRequest(&halyardv1.ListHandoversRequest{FromHeight: uint64(from)}))
 		if err != nil {
 			return refusalIn(err)
@@ -89,19 +111,17 @@ func (v *Verifier) Fetch(ctx context.Context, node halyardv1connect.ExchangeClie
 			return err
 		}
 		// Only a proved handover moves the list on, so a liar cannot make it endless.
-		next := unit.Height(response.Msg.NextHeight)
-		if next <= from || v.Validators(next).First != next {
+		if v.history.Newest().First == from {
 			return badProof("the list of handovers does not move on from height %d", from)
 		}
-		from = next
 	}
 }
 
 // unexplained is the error for a block of other validators, when the call for their handover has failed. An honest
 // node can stop or be busy between two calls. But one that lacks the call has had no handover, and so has lied.
-func unexplained(otherValidators, failure error) error {
+func unexplained(complaint, failure error) error {
 	if connect.CodeOf(failure) == connect.CodeUnimplemented || blamesRequest(failure) {
-		return otherValidators
+		return complaint
 	}
 	return failure
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -96,16 +95,7 @@ func handoverCases() (*genesis.Genesis, []handoverCase) {
 // The TypeScript client is held to the same cases.
 func TestTheClientFollowsGenuineHandoversAlone(t *testing.T) {
 	g, cases := handoverCases()
-	const path = "../docs/protocol-handovers.json"
-	published := append(must(json.MarshalIndent(map[string]any{"genesis": string(must(g.Marshal())), "cases": cases}, "", " ")), '\n')
-	if *rewrite {
-		if err := os.WriteFile(path, published, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if !bytes.Equal(must(os.ReadFile(path)), published) {
-		t.Errorf("%s is out of date: run this test with -rewrite", path)
-	}
+	checkPublished(t, "../docs/protocol-handovers.json", map[string]any{"genesis": string(must(g.Marshal())), "cases": cases})
 	for _, test := range cases {
 		node := &validator{chain: &chain{}}
 		for height := range uint64(30) {

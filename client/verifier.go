@@ -45,6 +45,7 @@ type Verifier struct {
 
 	learning sync.Mutex // keeps the calls of save in order, and is held to replace the lineage
 	save     func([]handover.Handover)
+	saved    atomic.Int64 // how many handovers
 }
 
 type checkedCommit struct {
@@ -67,7 +68,7 @@ type Block struct {
 }
 
 // Block checks a block's commit, and that its header is the one committed.
-// A block whose height IsOutlived needs a Trace first, and fails with ErrOutlived until then.
+// A past block whose height IsOutlived, or with which the handovers disagree, needs a Trace first, and fails with ErrOutlived until then.
 func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
 	blocks, err := v.checkRun([]*halyardv1.BlockProof{proof})
 	if err != nil {
@@ -82,8 +83,11 @@ func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
 func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 	blocks := make([]Block, len(proofs))
 	hashes := make([][]byte, len(proofs))
+	var header cmt.Header // in the end, the newest
+	var signers *handover.Set
+	var err error
 	for i, proof := range proofs {
-		header, err := handover.ParseHeader(v.chainID, proof.GetSignedHeader())
+		header, err = handover.ParseHeader(v.chainID, proof.GetSignedHeader())
 		if err != nil {
 			return nil, badProof("signed header: %v", err)
 		}
@@ -92,7 +96,7 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 			return nil, err
 		}
 		hashes[i] = header.Hash()
-		if err := v.checkValidators(&header, hashes[i]); err != nil {
+		if signers, err = v.signersOf(&header); err != nil {
 			return nil, err
 		}
 		if i > 0 && (blocks[i].Height != blocks[i-1].Height+1 || !bytes.Equal(header.LastBlockID.Hash, hashes[i-1])) {
@@ -101,11 +105,14 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 	}
 
 	newest := len(proofs) - 1
-	if err := v.checkAncestry(blocks[newest].Height, hashes[newest]); err != nil {
-		return nil, err
+	if signers == nil {
+		if err := v.checkAncestry(&header, hashes[newest]); err != nil {
+			return nil, err
+		}
+		return blocks, nil
 	}
-	err := v.admit(blocks[newest].Height, hashes[newest], func() error {
-		return v.Validators(blocks[newest].Height).CheckCommit(v.chainID, proofs[newest].GetSignedHeader(), hashes[newest])
+	err = v.admit(blocks[newest].Height, hashes[newest], func() error {
+		return signers.CheckCommit(v.chainID, proofs[newest].GetSignedHeader(), hashes[newest])
 	})
 	for i := 0; i < newest && err == nil; i++ {
 		err = v.admit(blocks[i].Height, hashes[i], func() error { return nil })

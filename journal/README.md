@@ -318,6 +318,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 633 | [After a short stall, a TWAP's slice took quotes whose cancels were waiting](bug-633-slices-passed-cancels.md) | fixed |
 | 680 | [A validator on an old disk waited for a retired seat](bug-680-waiting-for-a-retired-seat.md) | fixed |
 | 681 | [A proposer panics if its early cut has a lane that gossip lacks](bug-681-early-cut-with-a-new-lane.md) | fixed |
-| 682 | [Retired keys can insert a detour among a client's handovers](bug-682-a-forged-detour.md) | **open** |
+| 682 | [Retired keys can insert a detour among a client's handovers](bug-682-a-forged-detour.md) | fixed |
+| 730 | [A peer could swap a handover in a node's file](bug-730-a-swapped-handover.md) | fixed |
+| 731 | [A client could forget a retirement that it had seen](bug-731-a-forgotten-retirement.md) | fixed |
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | **open** |
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | **open** |

@@ -12,7 +12,7 @@
 | **A set's last signed header, with the next keys and powers** | One for each change, small enough to keep for ever. The node and the Go client share the code |
 
 We first meant to ask for handovers by count. But a set can come back, when a seat is added and then retired, so a liar can leave out two and the rest still chain.
-They are asked for by height, and a history takes those that fill a gap.
+They are asked for by height, and a history took those that fill a gap, until [retired keys used that](bug-682-a-forged-detour.md).
 
 A session brings each handover with its block. Otherwise every connected bot would open a second connection in the same instant.
 

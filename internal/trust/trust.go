@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
@@ -24,14 +25,10 @@ func Resume(g *genesis.Genesis, folder string, warn func(error)) (*client.Verifi
 	// The chain id, the founders and their time tell networks apart as well as the genesis's hash, which can take a second.
 	name := unit.Sum(fmt.Appendf(nil, "%s %x %d", g.ChainID, verifier.Validators(1).Hash, g.Time.UnixMicro())).String() + ".json"
 	path := filepath.Join(folder, "handovers", name)
-	var saved []handover.Handover
-	text, err := os.ReadFile(path)
+	saved, err := loadHandovers(path)
 	if err == nil {
-		err = textfile.UnmarshalJSON(text, &saved, textfile.IgnoreUnknown)
-	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = verifier.Resume(saved, func(all []handover.Handover) {
-			if err := saveHandovers(path, all); err != nil {
+			if err := saveHandovers(g, path, all); err != nil {
 				warn(fmt.Errorf("the validators have changed, and that could not be saved for the next run: %w", err))
 			}
 		})
@@ -42,10 +39,33 @@ func Resume(g *genesis.Genesis, folder string, warn func(error)) (*client.Verifi
 	return verifier, nil
 }
 
-func saveHandovers(path string, all []handover.Handover) error {
+func loadHandovers(path string) (saved []handover.Handover, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	err = textfile.UnmarshalJSON(text, &saved, textfile.IgnoreUnknown)
+	return saved, err
+}
+
+// saveHandovers only ever adds to the file, in which another run may meanwhile have recorded a retirement that this one has not seen.
+func saveHandovers(g *genesis.Genesis, path string, learned []handover.Handover) error {
+	saved, err := loadHandovers(path)
+	if err != nil {
+		return err
+	}
+	all := handover.Founding(g)
+	if err := all.Add(slices.Concat(saved, learned)...); err != nil {
+		return fmt.Errorf("%s contradicts this run's nodes: %w", path, err)
+	}
+	if all.Len() == len(saved) {
+		return nil
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	text, _ := json.Marshal(all) // bytes and numbers always marshal
+	text, _ := json.Marshal(all.From(0)) // bytes and numbers always marshal
 	return durable.WriteFile(path, text, 0o644)
 }

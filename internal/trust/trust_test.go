@@ -36,3 +36,23 @@ func TestTheNextRunKnowsWhoHasRetired(t *testing.T) {
 	_, err = resume("test")
 	require.ErrorContains(t, err, "Delete it")
 }
+
+func TestARunThatBeganEarlierDoesNotUndoWhatAnotherHasSaved(t *testing.T) {
+	founder, second, third := handovertest.Of(0), handovertest.Of(1), handovertest.Of(2)
+	g := &genesis.Genesis{ChainID: "test", Validators: genesis.Validators{{Key: founder.Members()[0].Key, Power: 1}}}
+	folder, warnings := t.TempDir(), 0
+	resume := func() *client.Verifier {
+		verifier, err := Resume(g, folder, func(error) { warnings++ })
+		require.NoError(t, err)
+		return verifier
+	}
+	lagging, misled := resume(), resume()
+	require.NoError(t, resume().Learn(founder.HandOver("test", 10, second), second.HandOver("test", 20, third)))
+
+	require.NoError(t, lagging.Learn(founder.HandOver("test", 10, second)))
+	require.Equal(t, third.Members(), resume().Validators(40).Members)
+	require.Zero(t, warnings)
+	require.NoError(t, misled.Learn(founder.HandOver("test", 30, handovertest.Of(9))))
+	require.Equal(t, third.Members(), resume().Validators(40).Members)
+	require.Equal(t, 1, warnings)
+}

@@ -2,7 +2,6 @@ package handover
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,7 +17,10 @@ import (
 // ErrForged is wrapped by every complaint about a handover.
 var ErrForged = errors.New("a handover is not genuine")
 
-// A History is the handovers that have been checked. It only grows. It does no I/O, and is safe for concurrent use.
+// A History is the handovers that have been checked. It does no I/O, and is safe for concurrent use.
+//
+// Only its newest set can add to it, so retired keys have no say in it. But it is no proof of who sat in the past. A set can
+// come back, as when a seat is added and then retired, and the handovers form a chain with or without those in between.
 type History struct {
 	chainID string
 	adding  sync.Mutex
@@ -35,9 +37,8 @@ type tenure struct {
 // An ending is a decoded Handover.
 type ending struct {
 	Handover
-	header  cmt.Header
-	hash    []byte // of the header
-	checked *Set   // the next set, once the commit has been checked
+	header cmt.Header
+	hash   []byte // of the header
 }
 
 // New trusts the validators of the first block, which must be valid.
@@ -78,14 +79,6 @@ func (h *History) Before(height unit.Height) []Handover {
 	return handoversOf(tenures[:indexAt(tenures, height)])
 }
 
-// LastHash is the hash of the last header that the set of a height signed, or nil if that set still sits.
-func (h *History) LastHash(height unit.Height) []byte {
-	if end := h.from(height)[0].end; end != nil {
-		return end.hash
-	}
-	return nil
-}
-
 // LastHeader is the last header that the set of a height signed. That set must have handed over.
 func (h *History) LastHeader(height unit.Height) cmt.Header { return h.from(height)[0].end.header }
 
@@ -96,10 +89,20 @@ func (h *History) IsOutlived(height unit.Height) bool {
 	return set.Last != 0 && !set.IsBoundBy(h.Newest())
 }
 
+// Signers is the set of a header's height, or nil if the header names another, or differs from that set's handover.
+func (h *History) Signers(header *cmt.Header) *Set {
+	height := unit.Height(header.Height)
+	t := h.from(height)[0]
+	if !bytes.Equal(header.ValidatorsHash, t.set.Hash) || height == t.set.Last && !bytes.Equal(header.Hash(), t.end.hash) {
+		return nil
+	}
+	return t.set
+}
+
 // Vouches reports whether the commit of a lineage's anchor, which was good when it was checked, is still a proof.
 // Later handovers may have shown that its signers had retired before its height, or that too many have since.
 func (h *History) Vouches(l *Lineage) bool {
-	return bytes.Equal(l.anchor.ValidatorsHash, h.At(l.Anchor()).Hash) && !h.IsOutlived(l.Anchor())
+	return h.Signers(&l.anchor) != nil && !h.IsOutlived(l.Anchor())
 }
 
 func (h *History) from(height unit.Height) []tenure {
@@ -122,77 +125,48 @@ func handoversOf(ended []tenure) (handovers []Handover) {
 	return handovers
 }
 
-// Add checks handovers, and keeps all of them or none. It passes over those that it has. Its error wraps ErrForged.
-//
-// A set can come back, as when a seat is added and then retired. Whoever serves handovers can then leave out
-// those in between, and the rest still form a chain. So Add also takes handovers that fill such a gap.
+// Add checks handovers, oldest first, and keeps all of them or none. Its error wraps ErrForged.
+// It passes over any from before the time of its newest set, whether or not it has them.
 func (h *History) Add(handovers ...Handover) error {
 	h.adding.Lock()
 	defer h.adding.Unlock()
-	known := *h.tenures.Load()
-	var endings []*ending
-	for _, t := range known[:len(known)-1] {
-		endings = append(endings, t.end)
-	}
+	tenures := slices.Clone(*h.tenures.Load())
 	for _, handover := range handovers {
-		var err error
-		if endings, err = h.merge(endings, handover); err != nil {
+		header, err := ParseHeader(h.chainID, handover.SignedHeader)
+		if err != nil {
 			return fmt.Errorf("%w: %v", ErrForged, err)
 		}
-	}
-
-	tenures, sitting := make([]tenure, 0, len(endings)+1), known[0].set
-	for _, end := range endings {
-		if err := h.check(end, sitting); err != nil {
-			return fmt.Errorf("%w: at height %d: %v", ErrForged, end.header.Height, err)
+		leaving := *tenures[len(tenures)-1].set
+		if leaving.Last = unit.Height(header.Height); leaving.Last < leaving.First {
+			continue
 		}
-		ended := *sitting
-		ended.Last = unit.Height(end.header.Height)
-		tenures, sitting = append(tenures, tenure{&ended, end}), end.checked
+		end := &ending{Handover{bytes.Clone(handover.SignedHeader), slices.Clone(handover.Next)}, header, header.Hash()}
+		next, err := h.successor(&leaving, end)
+		if err != nil {
+			return fmt.Errorf("%w: at height %d: %v", ErrForged, header.Height, err)
+		}
+		tenures = append(tenures[:len(tenures)-1], tenure{&leaving, end}, tenure{set: next})
 	}
-	tenures = append(tenures, tenure{set: sitting})
 	h.tenures.Store(&tenures)
 	return nil
 }
 
-// merge puts a handover among endings by its height, unless it is there.
-func (h *History) merge(endings []*ending, handover Handover) ([]*ending, error) {
-	header, err := ParseHeader(h.chainID, handover.SignedHeader)
-	if err != nil {
+// successor returns an error unless the leaving set has signed end, and end's members are those that it signed for.
+func (h *History) successor(leaving *Set, end *ending) (*Set, error) {
+	if !bytes.Equal(end.header.ValidatorsHash, leaving.Hash) {
+		return nil, errors.New("it is not signed by the validators of its height")
+	}
+	if err := leaving.CheckCommit(h.chainID, end.SignedHeader, end.hash); err != nil {
 		return nil, err
 	}
-	hash := header.Hash()
-	at, found := slices.BinarySearchFunc(endings, header.Height, func(e *ending, height int64) int { return cmp.Compare(e.header.Height, height) })
-	switch {
-	case !found:
-		own := Handover{bytes.Clone(handover.SignedHeader), slices.Clone(handover.Next)}
-		return slices.Insert(endings, at, &ending{Handover: own, header: header, hash: hash}), nil
-	case !bytes.Equal(endings[at].hash, hash):
-		return nil, fmt.Errorf("another is known at height %d", header.Height)
-	}
-	return endings, nil
-}
-
-// check returns an error unless the sitting set has signed end, and end's members are those that it signed for.
-func (h *History) check(end *ending, sitting *Set) error {
-	if !bytes.Equal(end.header.ValidatorsHash, sitting.Hash) {
-		return errors.New("it is not signed by the validators of its height")
-	}
-	if end.checked != nil {
-		return nil
-	}
-	if err := sitting.CheckCommit(h.chainID, end.SignedHeader, end.hash); err != nil {
-		return err
-	}
-	next, err := newSet(unit.Height(end.header.Height)+1, end.Next)
+	next, err := newSet(leaving.Last+1, end.Next)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case !bytes.Equal(next.Hash, end.header.NextValidatorsHash):
-		return errors.New("its header names other validators")
-	case bytes.Equal(next.Hash, sitting.Hash):
-		return errors.New("it changes nothing")
+		return nil, errors.New("its header names other validators")
+	case bytes.Equal(next.Hash, leaving.Hash):
+		return nil, errors.New("it changes nothing")
 	}
-	end.checked = next
-	return nil
+	return next, nil
 }

@@ -57,19 +57,17 @@ func TestAForgedHandoverChangesNothing(t *testing.T) {
 		half[i] = slices.Concat(strangers[i][:32], second[i][32:])
 	}
 	for name, forged := range map[string][]handover.Handover{
-		"by strangers":                    {strangers.HandOver(chain, 200, third)},
-		"by too few":                      {half.HandOver(chain, 200, third)},
-		"by retired keys, later":          {founders.HandOver(chain, 200, strangers)},
-		"by retired keys, at that height": {founders.HandOver(chain, 100, strangers)},
-		"by retired keys, earlier":        {founders.HandOver(chain, 50, strangers)},
-		"of another chain":                {second.HandOver("other", 200, third)},
-		"to the same set":                 {second.HandOver(chain, 200, second)},
-		"with other keys":                 {withNext(strangers.Members())},
-		"with no keys":                    {withNext(nil)},
-		"with a key twice":                {withNext(handovertest.Of(2, 2).Members())},
-		"with a power below zero":         {withNext([]handover.Member{{Power: -1}})},
-		"with no header":                  {{Next: third.Members()}},
-		"after a good one":                {genuine[1], second.HandOver(chain, 300, strangers)},
+		"by strangers":            {strangers.HandOver(chain, 200, third)},
+		"by too few":              {half.HandOver(chain, 200, third)},
+		"by retired keys, later":  {founders.HandOver(chain, 200, strangers)},
+		"of another chain":        {second.HandOver("other", 200, third)},
+		"to the same set":         {second.HandOver(chain, 200, second)},
+		"with other keys":         {withNext(strangers.Members())},
+		"with no keys":            {withNext(nil)},
+		"with a key twice":        {withNext(handovertest.Of(2, 2).Members())},
+		"with a power below zero": {withNext([]handover.Member{{Power: -1}})},
+		"with no header":          {{Next: third.Members()}},
+		"after a good one":        {genuine[1], second.HandOver(chain, 300, strangers)},
 	} {
 		h := historyOf(t, genuine[0])
 		if err := h.Add(forged...); !errors.Is(err, handover.ErrForged) || !reflect.DeepEqual(h.From(0), genuine[:1]) {
@@ -78,14 +76,19 @@ func TestAForgedHandoverChangesNothing(t *testing.T) {
 	}
 }
 
-func TestHandoversThatWereLeftOutAreTakenLater(t *testing.T) {
-	larger := handovertest.Of(0, 1, 2, 3, 9)
-	h := historyOf(t, genuine...)
-	if err := h.Add(founders.HandOver(chain, 10, larger), larger.HandOver(chain, 20, founders)); err != nil {
-		t.Fatal(err)
-	}
-	if len(h.At(15).Members) != 5 || h.At(21).First != 21 || h.At(21).Last != 100 || h.Newest().First != 201 {
-		t.Errorf("the sets are %+v, %+v and %+v", h.At(15), h.At(21), h.Newest())
+func TestRetiredKeysCannotRewriteTheirOwnTime(t *testing.T) {
+	for name, forged := range map[string][]handover.Handover{
+		"another at that height": {founders.HandOver(chain, 100, strangers)},
+		"an earlier one":         {founders.HandOver(chain, 50, strangers)},
+		"one away and one back":  {founders.HandOver(chain, 10, strangers), strangers.HandOver(chain, 20, founders)},
+	} {
+		h := historyOf(t, genuine[0])
+		if err := h.Add(append(forged, strangers.HandOver(chain, 150, third))...); !errors.Is(err, handover.ErrForged) {
+			t.Errorf("after %s, the strangers' own gave %v", name, err)
+		}
+		if err := h.Add(append(forged, genuine[1])...); err != nil || !reflect.DeepEqual(h.From(0), genuine) {
+			t.Errorf("after %s, a true one gave %v, and left %d handovers", name, err, h.Len())
+		}
 	}
 }
 

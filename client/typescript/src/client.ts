@@ -9,7 +9,7 @@ import { Conn, fetchTransport } from "./conn.js";
 import { badProof, Behind, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
-import type { HandoverStore } from "./handover.js";
+import { type HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
 import { Outlived } from "./lineage.js";
 import { type BookUpdate, readBookOrders } from "./orderbook.js";
 import { FillList } from "./pastfills.js";
@@ -409,28 +409,45 @@ export class Client {
     return this.#pool.ask(async (conn, signal) => {
       const { block, leaf } = await conn.api.getWithdrawal({ account, id: BigInt(id) }, { signal });
       if (!block?.proof || !leaf) throw badProof("the withdrawal came with no proof");
-      const handovers = this.#verifier.handovers.before((await conn.verify(block, 0)).height);
-      const receipt = {
+      const { height } = await conn.verify(block, 0);
+      const proof = {
         signed_header: base64Encode(block.proof.signedHeader),
         header: base64Encode(block.proof.header),
         certificate_hash: base64Encode(block.proof.certificateHash),
         index: leaf.index,
         item: base64Encode(leaf.item),
         path: base64Encode(leaf.path),
-        ...(handovers.length > 0 && { handovers }),
       };
-      // A fresh memory, since this copy of the commit must convince others too.
-      const withdrawal = await new Verifier(this.genesis).withdrawal(receipt);
+      const checkWith = async (source: HandoverHistory) => {
+        const handovers = source.before(height);
+        const receipt = { ...proof, ...(handovers.length > 0 && { handovers }) };
+        // A fresh memory, since this copy of the commit must convince others too.
+        return { receipt, withdrawal: await new Verifier(this.genesis).withdrawal(receipt) };
+      };
+      const { receipt, withdrawal } = await checkWith(this.#verifier.handovers).catch(async (error) => {
+        if (!(error instanceof OtherValidators)) throw error;
+        const listed = new Verifier(this.genesis).handovers;
+        await conn.explain(error, listed);
+        return checkWith(listed);
+      });
       if (withdrawal.account !== owner || withdrawal.id !== id) throw badProof("the receipt is that of another withdrawal");
       return { receipt, withdrawal };
     }, signal);
   }
 
-  /** Checks a receipt of any age. It asks the nodes only if the receipt's height `isOutlived`. */
+  /**
+   * Checks a receipt of any age. It asks the nodes only if the receipt's height `isOutlived`, or if its handovers do not
+   * lead from those that the client holds to its signers.
+   */
   async verifyReceipt(receipt: WithdrawalReceipt, { signal }: Abortable = {}): Promise<Withdrawal> {
-    return this.#verifier.withdrawal(receipt).catch(async (error) => {
+    const checked = this.#verifier.withdrawal(receipt).catch(async (error) => {
+      if (!(error instanceof OtherValidators)) throw error;
+      await this.#pool.ask((conn) => conn.explain(error), signal).catch(() => {}); // The verdict stands if no node can change it.
+      return this.#verifier.withdrawal(receipt);
+    });
+    return checked.catch(async (error) => {
       if (!(error instanceof Outlived)) throw error;
-      await this.#pool.ask((conn, signal) => conn.trace(error.height, signal), signal, "unbounded");
+      await this.#pool.ask((conn, signal) => conn.traceFor(error, signal), signal, "unbounded");
       return this.#verifier.withdrawal(receipt);
     });
   }

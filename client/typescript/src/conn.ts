@@ -13,7 +13,7 @@ import {
   type SubmitResponse,
 } from "./gen/halyard/v1/exchange_pb.js";
 import { type Genesis, parseGenesis } from "./genesis.js";
-import { handoverOf, OtherValidators } from "./handover.js";
+import { type HandoverHistory, handoverOf, OtherValidators } from "./handover.js";
 import { MAX_ANCESTRY, Outlived } from "./lineage.js";
 import type { Envelope } from "./signer.js";
 import { type BlockProof, provedFill, provedIndex, type Verifier } from "./verifier.js";
@@ -99,10 +99,11 @@ export class Conn {
   async verifyRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
     const blocks = await this.#withHandovers(() => this.#verifier.run(proofs)).catch(async (error) => {
       if (!(error instanceof Outlived)) throw error;
-      await this.trace(error.height);
+      await this.traceFor(error);
       return this.#verifier.run(proofs);
     });
     this.height = Math.max(this.height, blocks.at(-1)!.height);
+    this.#verifier.handovers.noteServed(blocks.at(-1)!.height);
     const { height } = blocks[0]!;
     if (first !== 0 && height !== first) throw badProof(`block ${height} came in place of block ${first}`);
     return blocks;
@@ -114,7 +115,7 @@ export class Conn {
   }
 
   /**
-   * Learns the true hash of an outlived height. That can take many calls, so it keeps time itself.
+   * Learns the true hash of a past height. That can take many calls, so it keeps time itself.
    * If it fails, any node can go on from where it stopped.
    */
   async trace(height: number, signal?: AbortSignal): Promise<void> {
@@ -144,19 +145,27 @@ export class Conn {
     }
   }
 
+  /** Is `trace` for a block that needs one. If the node does not give it, the word of the handovers stands. */
+  async traceFor({ height, isDisputed }: Outlived, signal?: AbortSignal): Promise<void> {
+    await this.trace(height, signal).catch((error) => {
+      if (!isDisputed || !(error instanceof Outlived)) throw error;
+      throw badProof(`the handovers disagree with block ${height}, and its ancestry is not proved: ${messageOf(error)}`);
+    });
+  }
+
   /** Makes a check, and if that meets other validators, makes it again with this node's handovers. */
   async #withHandovers<T>(check: () => Promise<T>): Promise<T> {
     return check().catch(async (error) => {
       if (!(error instanceof OtherValidators)) throw error;
-      await this.#explain(error);
+      await this.explain(error);
       return check();
     });
   }
 
-  /** Fetches and checks the handovers that would account for a block of other validators. */
-  async #explain(complaint: OtherValidators): Promise<void> {
-    const history = this.#verifier.handovers;
-    for (let from = complaint.knownFrom; from > 0;) {
+  /** Fetches and checks the handovers that follow a history's own, which may account for a block of other validators. */
+  async explain(complaint: OtherValidators, history: HandoverHistory = this.#verifier.handovers): Promise<void> {
+    for (;;) {
+      const from = history.height + 1;
       const signal = AbortSignal.timeout(PAGE_TIMEOUT_MS);
       const page = await this.api.listHandovers({ fromHeight: BigInt(from) }, { signal }).catch((error) => {
         // An honest node can stop or be busy between two calls. But one that lacks the call has had no handover.
@@ -164,10 +173,9 @@ export class Conn {
         throw hasNone ? complaint : error;
       });
       await history.learn(page.handovers.map(handoverOf));
-      const next = Number(page.nextHeight);
-      if (next !== 0 && (next <= from || history.firstOf(next) !== next))
-        throw badProof(`the list of handovers does not move on from height ${from}`);
-      from = next;
+      if (page.nextHeight === 0n) return;
+      // Only a proved handover moves the list on, so a liar cannot make it endless.
+      if (history.height < from) throw badProof(`the list of handovers does not move on from height ${from}`);
     }
   }
 

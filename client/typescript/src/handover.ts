@@ -27,13 +27,9 @@ export const handoverOf = ({ signedHeader, next }: ClaimedHandover): Handover =>
   next: next.map(({ key, power }) => ({ key: bytesToHex(key), power: Number(power) })),
 });
 
-/** A header names other validators than its height is known to have. It is forged, or follows a handover that is not known yet. */
+/** A header names other validators than the newest that are known. It is forged, or follows a handover that is not known yet. */
 export class OtherValidators extends HalyardError {
-  constructor(
-    height: number,
-    /** The first height of the validators that were expected. */
-    readonly knownFrom: number,
-  ) {
+  constructor(height: number) {
     super("bad_proof", `block ${height}: its validators are not those of this genesis and its handovers`);
   }
 }
@@ -60,12 +56,16 @@ interface Succession extends Tenure {
   header: SignedHeader;
 }
 
-/** The handovers that have been checked. It only grows. */
+/**
+ * The handovers that have been checked. Only its newest set can add to it, so retired keys have no say in it. But it is no
+ * proof of who sat in the past: a set can come back, and the handovers form a chain with or without those in between.
+ */
 export class HandoverHistory {
   readonly #chainId: string;
   readonly #founders: Tenure;
   readonly #store?: HandoverStore;
   #successions: Succession[] = [];
+  #saved = 0; // how many of them
   #turn: Promise<unknown> = Promise.resolve();
   #resumed?: Promise<void>;
 
@@ -77,7 +77,10 @@ export class HandoverHistory {
 
   /** Waits until the store's handovers have been checked. If they are damaged it throws, since nothing can be believed then. */
   resumed(): Promise<void> {
-    const resume = async () => this.#merge(JSON.parse(this.#store?.load() || "[]") as Handover[]);
+    const resume = async () => {
+      await this.#extend(this.#stored());
+      this.#saved = this.#successions.length;
+    };
     return (this.#resumed ??= resume().catch((error) => {
       throw badProof(`the saved handovers are damaged, or are another network's: ${messageOf(error)}`);
     }));
@@ -85,12 +88,7 @@ export class HandoverHistory {
 
   /** That of the newest handover's block, or 0. */
   get height(): number {
-    return this.firstOf(Infinity) - 1;
-  }
-
-  /** The first height of the validators of a height. */
-  firstOf(height: number): number {
-    return this.#at(height).first;
+    return this.#at(Infinity).first - 1;
   }
 
   /** Those that lead from the genesis to the validators of a height. */
@@ -98,13 +96,11 @@ export class HandoverHistory {
     return this.#successions.filter(({ first }) => first <= height).map(({ handover }) => handover);
   }
 
-  /** The validators of a header's height. It throws if the header names others, or differs from their handover's. */
-  signersOf({ height, hash, validators }: SignedHeader): ValidatorSet {
-    const { first, set } = this.#at(height);
-    if (validators !== set.hash) throw new OtherValidators(height, first);
-    if (this.#successions.some(({ header }) => header.height === height && header.hash !== hash))
-      throw badProof(`block ${height} is not the one in which its validators handed over`);
-    return set;
+  /** The validators of a header's height, unless the header names others, or differs from their handover's. */
+  signersOf({ height, hash, validators }: SignedHeader): ValidatorSet | undefined {
+    const { set } = this.#at(height);
+    const isRival = this.#successions.some(({ header }) => header.height === height && header.hash !== hash);
+    return validators === set.hash && !isRival ? set : undefined;
   }
 
   /** Whether the keys that have retired since a height, with under a third of those that sit, could sign another block for it. */
@@ -114,46 +110,69 @@ export class HandoverHistory {
   }
 
   /** Whether a commit that was good when it was checked is still a proof, by the handovers that have come since. */
-  vouchesFor({ height, validators }: SignedHeader): boolean {
-    return validators === this.#at(height).set.hash && !this.isOutlived(height);
+  vouchesFor(header: SignedHeader): boolean {
+    return this.signersOf(header) !== undefined && !this.isOutlived(header.height);
   }
 
   /** Is `add`, and saves what is new. */
   async learn(handovers: Handover[]): Promise<void> {
     await this.resumed();
+    // Another client of the store, as in another tab, may have seen a retirement meanwhile.
+    const reload = async () => this.add(this.#stored());
+    await reload().catch(() => {});
     const known = this.#successions.length;
     await this.add(handovers);
-    if (this.#successions.length > known) this.#store?.save(JSON.stringify(this.before(Infinity)));
+    if (this.#successions.length > known) this.#save();
   }
 
-  /** Checks handovers, and keeps all of them or none. It passes over those that it has, and takes those that fill a gap. */
+  /**
+   * Is told of each good commit that a node gives. One of the newest validators bears out the handovers that came in
+   * receipts. Those are not saved before, since a file may be from anybody.
+   */
+  noteServed(height: number): void {
+    if (this.#saved < this.#successions.length && height > this.height) this.#save();
+  }
+
+  /** Checks handovers, oldest first, and keeps all of them or none. It passes over any from before the time of its newest set. */
   async add(handovers: Handover[]): Promise<void> {
     await this.resumed();
-    const merged = this.#turn.then(() => this.#merge(handovers));
-    this.#turn = merged.catch(() => {});
-    await merged.catch((error) => {
+    const extended = this.#turn.then(() => this.#extend(handovers));
+    this.#turn = extended.catch(() => {});
+    await extended.catch((error) => {
       throw badProof(`a handover is not genuine: ${messageOf(error)}`);
     });
   }
 
-  async #merge(handovers: Handover[]): Promise<void> {
-    const byFirst = new Map(this.#successions.map((s) => [s.first, { handover: s.handover, header: s.header }]));
+  #stored(): Handover[] {
+    return JSON.parse(this.#store?.load() || "[]");
+  }
+
+  /** Only ever adds to the store, so that it cannot undo what another client has saved there. */
+  #save(): void {
+    this.#saved = this.#successions.length;
+    const newest = this.#stored().at(-1);
+    const hash = newest && this.#headerOf(newest).hash;
+    if (!hash || this.#successions.some(({ header }) => header.hash === hash))
+      this.#store?.save(JSON.stringify(this.before(Infinity)));
+  }
+
+  #headerOf(handover: Handover): SignedHeader {
+    return parseHeader(this.#chainId, base64Decode(handover.signed_header));
+  }
+
+  async #extend(handovers: Handover[]): Promise<void> {
+    const successions = [...this.#successions];
     for (const handover of handovers) {
-      const header = parseHeader(this.#chainId, base64Decode(handover.signed_header));
-      const known = byFirst.get(header.height + 1);
-      if (!known) byFirst.set(header.height + 1, { handover, header });
-      else if (known.header.hash !== header.hash) throw new Error(`another is known at height ${header.height}`);
+      const header = this.#headerOf(handover);
+      const { first, set } = successions.at(-1) ?? this.#founders;
+      if (header.height >= first) successions.push(await this.#succeed(set, handover, header));
     }
-    const merged: Succession[] = [];
-    for (const [first, { handover, header }] of [...byFirst].sort(([a], [b]) => a - b)) {
-      const { set } = merged.at(-1) ?? this.#founders;
-      if (header.validators !== set.hash) throw new Error(`block ${header.height} is not signed by the validators of its height`);
-      merged.push(this.#successions.find((s) => s.first === first) ?? (await this.#succeed(set, handover, header)));
-    }
-    this.#successions = merged;
+    this.#successions = successions;
   }
 
   async #succeed(leaving: ValidatorSet, handover: Handover, header: SignedHeader): Promise<Succession> {
+    if (header.validators !== leaving.hash)
+      throw new Error(`block ${header.height} is not signed by the validators of its height`);
     await leaving.checkVotes(header);
     const { next } = handover;
     const isSound = next.every(({ key, power }) => /^[0-9a-f]{64}$/.test(key) && power >= 1 && power <= MAX_POWER);

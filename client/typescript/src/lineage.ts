@@ -18,6 +18,8 @@ export class Outlived extends HalyardError {
   constructor(
     readonly height: number,
     why = "",
+    /** The handovers disagree with it. */
+    readonly isDisputed = false,
   ) {
     const detail = `block ${height}: its signers have retired, and no later block has been shown to descend from it`;
     super("outlived", why ? `${detail}: ${why}` : detail);

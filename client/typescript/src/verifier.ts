@@ -18,7 +18,7 @@ import {
 import { parseHeader, type SignedHeader } from "./commit.js";
 import { badProof, HalyardError, isFork, messageOf } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { type Handover, HandoverHistory, type HandoverStore } from "./handover.js";
+import { type Handover, HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
 import { Lineage, Outlived } from "./lineage.js";
 import { climb, merkleRoot } from "./merkle.js";
 import { Reader } from "./wire.js";
@@ -89,7 +89,7 @@ export class Verifier {
       for (const proof of proofs) {
         if (!proof) throw badProof("the block came with no proof");
         const signed = parseHeader(this.#chainId, proof.signedHeader);
-        this.handovers.signersOf(signed);
+        if (signed.height > this.handovers.height && !this.handovers.signersOf(signed)) throw new OtherValidators(signed.height);
         const previous = headers.at(-1);
         if (previous && (signed.height !== previous.height + 1 || signed.parent !== previous.hash))
           throw badProof(`block ${signed.height} does not follow the block that came before it`);
@@ -97,8 +97,12 @@ export class Verifier {
         blocks.push(committedBlock(signed, proof));
       }
       const newest = headers.pop()!;
-      this.#checkAncestry(newest);
-      await this.#admit(newest, () => this.handovers.signersOf(newest).checkVotes(newest));
+      const signers = this.handovers.signersOf(newest);
+      if (!signers || this.handovers.isOutlived(newest.height)) {
+        this.#checkAncestry(newest, !signers);
+        return blocks;
+      }
+      await this.#admit(newest, () => signers.checkVotes(newest));
       for (const ancestor of headers) await this.#admit(ancestor, async () => {});
       return blocks;
     } catch (error) {
@@ -109,7 +113,8 @@ export class Verifier {
   /** Checks a receipt. It stays good for ever, so a custodian must remember the numbers that it has paid. */
   async withdrawal(receipt: WithdrawalReceipt): Promise<Withdrawal> {
     try {
-      await this.handovers.add(receipt.handovers ?? []);
+      // The block may be true although its handovers do not join those that are held. If it needed them, its check says so.
+      await this.handovers.add(receipt.handovers ?? []).catch(() => {});
       const block = await this.block({
         signedHeader: base64Decode(receipt.signed_header),
         header: base64Decode(receipt.header),
@@ -132,20 +137,22 @@ export class Verifier {
     return lineage && lineage.anchor.height >= height && this.handovers.vouchesFor(lineage.anchor) ? lineage : undefined;
   }
 
-  /** Begins a lineage over an outlived height, from a node's newest signed header. */
+  /** Begins a lineage over a past height, from a node's newest signed header. */
   async anchor(signedHeader: Uint8Array, height: number): Promise<void> {
     const newest = parseHeader(this.#chainId, signedHeader);
-    await this.handovers.signersOf(newest).checkVotes(newest);
+    const signers = this.handovers.signersOf(newest);
+    if (!signers) throw new OtherValidators(newest.height);
+    await signers.checkVotes(newest);
     if (newest.height <= height || this.handovers.isOutlived(newest.height))
       throw new Outlived(height, "this node has no block of the present validators");
     this.#lineage = this.lineageOver(height) ?? new Lineage(this.#chainId, newest); // Another call may be using one.
+    this.handovers.noteServed(newest.height);
   }
 
-  /** Refuses a block of an outlived height, unless it is the one that was traced. */
-  #checkAncestry({ height, hash }: SignedHeader): void {
-    if (!this.handovers.isOutlived(height)) return;
+  /** Judges a past block that retired keys could have signed, or with which the handovers disagree. It must be the one traced. */
+  #checkAncestry({ height, hash }: SignedHeader, isDisputed: boolean): void {
     const traced = this.lineageOver(height)?.hashAt(height);
-    if (traced === undefined) throw new Outlived(height);
+    if (traced === undefined) throw new Outlived(height, "", isDisputed);
     if (traced !== hash) throw badProof(`block ${height} is forged: later blocks descend from another of that height`);
   }
 

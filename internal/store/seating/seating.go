@@ -148,6 +148,8 @@ func (r *Record) learn(offered *proof) error {
 	if !agree(charters, r.Charters()) {
 		return fmt.Errorf("%w: they contradict the charters that this node has seen", ErrFalse)
 	}
+	// They can sign a second handover to the same heirs, though. So the node keeps those that it holds.
+	copy(offered.Handovers, r.proof.Handovers)
 	if err := r.save(offered); err != nil {
 		return err
 	}

@@ -126,6 +126,27 @@ func TestRetiredKeysCannotFoolANodeThatHasSeenThemRetire(t *testing.T) {
 	require.Equal(t, honest.SeatsAt(5000), honest.open(t, r.path).Sitting(5000))
 }
 
+// The answer has true news, so it is taken. But the node traces old blocks from its newest handover, and serves them all.
+func TestRetiredKeysCannotSwapAHandoverThatANodeHolds(t *testing.T) {
+	c := founded(3)
+	r := c.follow(t, 200)
+	held := r.Handovers().From(0)
+	p, err := wire.Decode[proof](c.follow(t, 295).Answer(nil))
+	require.NoError(t, err)
+	for i, last := range []unit.Height{99, 199} {
+		p.Handovers[i] = c.council(last).HandOver(testkit.ChainID, last, c.council(last+1))
+	}
+	err = r.Learn(p.Append(nil))
+
+	restarted, peer := c.open(t, r.path), c.follow(t, 0)
+	require.NoError(t, peer.Learn(r.Answer(peer.Question())))
+	for _, node := range []*Record{r, restarted, peer} {
+		require.Equal(t, held, node.Handovers().From(0))
+		require.Len(t, node.Charters().Seatings(), 3)
+	}
+	require.NoError(t, err)
+}
+
 func TestADamagedFileCountsAsNone(t *testing.T) {
 	c := founded(1)
 	path := c.follow(t, 100).path

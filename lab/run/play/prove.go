@@ -43,7 +43,7 @@ func (p *prover) head() (unit.Height, unit.Time) {
 func (p *prover) prove(from *line, height unit.Height, proof *halyardv1.BlockProof) (client.Block, error) {
 	b, err := p.verifier.Block(proof)
 	if p.seatsChange && errors.Is(err, client.ErrBadProof) {
-		if failure := p.verifier.Fetch(from.ctx, from.api, height); failure != nil {
+		if failure := p.verifier.Fetch(from.ctx, from.api); failure != nil {
 			return b, failure
 		}
 		b, err = p.verifier.Block(proof)
@@ -57,7 +57,7 @@ func (p *prover) prove(from *line, height unit.Height, proof *halyardv1.BlockPro
 	if errors.Is(err, client.ErrFork) {
 		// Both branches belong in the record, as the evidence.
 		fresh := client.NewVerifier(p.genesis)
-		_ = fresh.Fetch(from.ctx, from.api, height) // if it needs any that it lacks, Block says so
+		_ = fresh.Fetch(from.ctx, from.api) // if it needs any that it lacks, Block says so
 		b, err = fresh.Block(proof)
 	}
 	if err != nil {
