@@ -54,10 +54,15 @@ func councilChain(upgrade unit.Height) (*genesis.Genesis, *handovertest.Chain) {
 }
 
 func withdrawAt(g *genesis.Genesis, c *handovertest.Chain, height unit.Height, amount unit.Micros) *WithdrawalReceipt {
+	return withdrawFrom(unit.Hash{}, g, c, height, amount)
+}
+
+func withdrawFrom(ledger unit.Hash, g *genesis.Genesis, c *handovertest.Chain, height unit.Height, amount unit.Micros) *WithdrawalReceipt {
 	c.GrowTo(height - 1)
 	withdrawals := []block.Withdrawal{{Number: 1, Account: trader, Amount: amount, Destination: "bank"}}
 	made := block.Block{Header: block.Header{
 		Height: height, Time: unit.TimeOf(g.Time), Body: unit.Sum(new(block.Body).Append(nil)), Withdrawals: block.ListOf(merkle.Of(withdrawals)),
+		Ledger: ledger,
 	}}
 	txs := cmt.ToTxs(made.Txs())
 	return &WithdrawalReceipt{

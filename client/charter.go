@@ -37,6 +37,10 @@ func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf B
 		if charters, err = asOf.Charters(response.Msg.Proof); err != nil {
 			return err
 		}
+		// The ledger's height is only the node's word, but a handover proves that some charter seated its validators.
+		if seated := c.config.Verifier.history.Newest().First; max(asOf.Height, charters[charters.Last()].Height) < seated {
+			return behind(asOf.Height, seated-1)
+		}
 		if charters, err = charters.Bind(c.config.Genesis); err != nil {
 			return err
 		}

@@ -11,11 +11,14 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,6 +28,12 @@ type pastNode struct {
 	receipt   *WithdrawalReceipt
 	handovers []handover.Handover
 	ancestry  ancestry
+	charters  []byte // of the receipt's block
+}
+
+// GetCharters says that the block is the newest that is not empty.
+func (n *pastNode) GetCharters(context.Context, *connect.Request[pb.GetChartersRequest]) (*connect.Response[pb.GetChartersResponse], error) {
+	return connect.NewResponse(&pb.GetChartersResponse{Block: &pb.Block{Proof: n.receipt.proof()}, Proof: n.charters, Height: 1000}), nil
 }
 
 func (n *pastNode) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
@@ -66,6 +75,7 @@ type detours struct {
 	Handovers map[string][]handover.Handover     `json:"handovers"`
 	Receipts  map[unit.Height]*WithdrawalReceipt `json:"receipts"`
 	Forged    map[unit.Height]*WithdrawalReceipt `json:"forged"`
+	Charters  []byte                             `json:"charters"` // those of block 5
 }
 
 func detourChain() (*genesis.Genesis, *handovertest.Chain, detours) {
@@ -76,7 +86,8 @@ func detourChain() (*genesis.Genesis, *handovertest.Chain, detours) {
 		c.HandOver(next)
 	}
 	receipts, forgeries := map[unit.Height]*WithdrawalReceipt{}, map[unit.Height]*WithdrawalReceipt{}
-	receipts[5] = withdrawAt(g, real, 5, 1)
+	founding := &block.CharterProof{Charters: charter.Founding(g)}
+	receipts[5] = withdrawFrom(founding.Root(), g, real, 5, 1)
 	handOverAt(real, 8, handovertest.Of(0, 1, 2, 3, 9))
 	receipts[12] = withdrawAt(g, real, 12, 1)
 	handOverAt(real, 15, founders)
@@ -95,7 +106,7 @@ func detourChain() (*genesis.Genesis, *handovertest.Chain, detours) {
 	receipts[30] = withdrawAt(g, real, 30, 1)
 	real.GrowTo(36)
 
-	d := detours{Genesis: string(must(g.Marshal())), Receipts: receipts, Forged: forgeries}
+	d := detours{Genesis: string(must(g.Marshal())), Receipts: receipts, Forged: forgeries, Charters: founding.Append(nil)}
 	d.Handovers = map[string][]handover.Handover{
 		"the true ones":                 real.Handovers,
 		"the true detour left out":      real.Handovers[2:],
@@ -167,6 +178,15 @@ func TestAClientWithinADetourAsksForWhatAReceiptLeavesOut(t *testing.T) {
 	node := &pastNode{handovers: real.Handovers}
 	if _, err := node.client(t, g, &saved).VerifyReceipt(deadline(t), receipt); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheChartersOfRetiredValidatorsAreNotThePresent(t *testing.T) {
+	g, real, d := detourChain()
+	node := &pastNode{receipt: d.Receipts[5], charters: d.Charters, ancestry: real.Ancestry}
+	must(node.client(t, g, new([]handover.Handover)).Terms(deadline(t)))
+	if _, err := node.client(t, g, &real.Handovers).Terms(deadline(t)); refusal.CodeOf(err) != refusal.CatchingUp {
+		t.Errorf("the founding terms, to a client that has seen the founders retire: %v", err)
 	}
 }
 

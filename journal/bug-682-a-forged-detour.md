@@ -26,4 +26,4 @@ That also mends a home that has saved a false detour, or a false way to the true
 - A first version said `outlived` of any disputed block that no node traced. With nodes that prune, a plain forgery would then have been called "maybe true". Now the handovers' word stands, as `bad_proof`.
 - A forged receipt of an outlived height that carries a second handover used to be `bad_proof` with no node. It is now `outlived` until one is asked, as it always was without that handover.
 
-**Tests.** Each of four lists is held, and each is shown, by a node and in receipts. In both languages 14 of those 16 cases failed before the fix.
+**Tests.** Each of four lists is held, and each is shown, by a node and in receipts. In both languages 14 of those 16 cases failed before the fix, though a case also fails if a true gap is filled.

@@ -51,6 +51,8 @@ It found no way to have a forgery believed, but these ways to have a true receip
 | The pass asked its peers in turn, of which one in 60 may have protocol 1 | It stays with a peer that gives whole pages |
 
 To tie a restored copy's blocks by hashes was weighed again, and not built. A forger need only leave out one header, and its block is untraced rather than false. So it gains nothing unless untraced blocks are withheld, true ones too.
+A third look, by reading, found that withholding costs more than those blocks. The history index skips a block that the archive does not give, so a gap above the copy, as after a state sync, would take true history away.
+And a validator that has only lost its engine's files distrusts its own archive in the same way. Under protocol 1 the first read would also walk every later block.
 
 ## What is left
 

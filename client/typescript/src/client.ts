@@ -177,6 +177,10 @@ export class Client {
       const { height, ...charters } = await conn.charters(signal);
       if (height < proved) throw new Behind(height, proved);
       if (charters.asOf.height < known) throw new Behind(charters.asOf.height, known);
+      // The ledger's height is only the node's word, but a handover proves that some charter seated its validators.
+      const handedOver = this.#verifier.handovers.height;
+      if (Math.max(charters.asOf.height, charters.all.at(-1)!.height) <= handedOver)
+        throw new Behind(charters.asOf.height, handedOver);
       this.#chartersHeight = Math.max(this.#chartersHeight, charters.asOf.height);
       return charters;
     }, signal);

@@ -32,6 +32,7 @@ function clientOf(t: TestContext, node: PastNode, store: { saved: Handover[] }):
   const service = {
     getBlock: () => ({ block: block() }),
     getWithdrawal: () => ({ block: block(), leaf: { item: bytes(node.receipt.item) } }),
+    getCharters: () => ({ block: block(), proof: bytes(published.charters), height: 1000n }),
     getAncestry: ({ fromHeight }: api.GetAncestryRequest) => ({ headers: [bytes(headers.at(Number(fromHeight) - 1)!)] }),
     listHandovers: () => ({
       handovers: node.handovers.map(({ signed_header, next }) => ({
@@ -81,6 +82,12 @@ test("a client within a detour asks for what a receipt leaves out", async (t) =>
   const client = clientOf(t, { receipt: receipts[30]!, handovers: trueHandovers }, { saved: trueHandovers.slice(0, 1) });
   const { height } = await client.verifyReceipt({ ...receipts[30]!, handovers: lists["the true detour left out"]! });
   assert.equal(height, 30);
+});
+
+test("the charters of retired validators are not the present", async (t) => {
+  const node = { receipt: receipts[5]!, handovers: [] };
+  await clientOf(t, node, { saved: [] }).charters();
+  await assert.rejects(clientOf(t, node, { saved: trueHandovers }).charters(), { code: "catching_up" });
 });
 
 test("a receipt's handovers are saved once a node bears them out", async (t) => {

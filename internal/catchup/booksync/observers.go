@@ -73,6 +73,15 @@ func (m *certified) valid(g *genesis.Genesis) bool {
 	return m.validFor(g, checkpointMessage(g.ChainID, m.Checkpoint))
 }
 
+// hasHonestSigner reports whether the signers of a valid certificate have over a third of the power of some later seats.
+func (m *certified) hasHonestSigner(sitting genesis.Validators) bool {
+	var power int64
+	for _, e := range m.Signers {
+		power += sitting[e.Validator].Power
+	}
+	return power >= sitting.OneHonest()
+}
+
 func (m *certified) validFor(g *genesis.Genesis, message []byte) bool {
 	var batch signature.Batch
 	var power int64
@@ -249,6 +258,7 @@ func NewObserverSeeker(cfg Config, upstreams int) *ObserverSeeker {
 }
 
 // onCertified passes on as an upstream's offer those of its checkpoints whose signatures are good.
+// Nothing binds a signer that has retired since, and an observer can wait for a later checkpoint.
 func (s *ObserverSeeker) onCertified(from int, msg []byte) {
 	r := wire.NewReader(msg)
 	all := wire.List[certified](r, transfer.OfferedCheckpoints)
@@ -257,7 +267,7 @@ func (s *ObserverSeeker) onCertified(from int, msg []byte) {
 	}
 	o := new(transfer.Offer)
 	for _, c := range all {
-		if c.valid(s.seeker.TermsAt(c.Height)) {
+		if c.valid(s.seeker.TermsAt(c.Height)) && c.hasHonestSigner(s.seeker.Sitting()) {
 			o.Checkpoints = append(o.Checkpoints, c.Checkpoint)
 		}
 	}
