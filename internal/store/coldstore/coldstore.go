@@ -85,14 +85,16 @@ func (s *Store) Status() Status {
 }
 
 // Save returns nil once the store has given back the very bytes of content under that name, whose SHA-256 is hash.
-// Otherwise it returns ErrUnavailable. One name must never stand for two contents.
+// Otherwise it returns ErrUnavailable. One name must never stand for two contents. Once Save has returned, content is not read.
 func (s *Store) Save(ctx context.Context, name string, content *io.SectionReader, hash []byte) error {
 	allowed := leastTransferTime + time.Duration(content.Size()/slowestRate)*time.Second
+	lent := &loan{file: content}
+	defer lent.end()
 	err := within(ctx, 3*allowed, s.saving, func(ctx context.Context) error {
 		// It may be there from before a crash, and a bucket may forbid writing a name twice.
 		err := s.readBack(ctx, name, content.Size(), hash)
 		if err != nil && ctx.Err() == nil {
-			if err = s.backend.Put(ctx, name, content); err == nil {
+			if err = s.backend.Put(ctx, name, io.NewSectionReader(lent, 0, content.Size())); err == nil {
 				err = s.readBack(ctx, name, content.Size(), hash)
 			}
 		}
@@ -105,6 +107,27 @@ func (s *Store) Save(ctx context.Context, name string, content *io.SectionReader
 		return ctx.Err()
 	}
 	return s.note("save", name, err, &s.status.SaveError, &s.status.SavedBytes, content.Size())
+}
+
+// A loan lets a backend read a file until the loan ends. A Put that was given up may still be running when its caller closes the file.
+type loan struct {
+	mu   sync.RWMutex
+	file io.ReaderAt
+}
+
+func (l *loan) ReadAt(p []byte, offset int64) (int, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.file == nil {
+		return 0, fs.ErrClosed
+	}
+	return l.file.ReadAt(p, offset)
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.file = nil
 }
 
 var errWrongBytes = errors.New("it gives other bytes than it was given")

@@ -68,6 +68,35 @@ func TestABucketCountsOnlyWhatItGivesBack(t *testing.T) {
 	}
 }
 
+// hookedBackend is a store in memory with a Put of the test's own.
+type hookedBackend struct {
+	coldtest.Memory
+	put func(content io.Reader)
+}
+
+func (b *hookedBackend) Put(_ context.Context, _ string, content *io.SectionReader) error {
+	b.put(content)
+	return nil
+}
+
+func TestASaveThatWasGivenUpNoLongerReadsItsFile(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	returned, lateRead := make(chan struct{}), make(chan error)
+	backend := &hookedBackend{put: func(content io.Reader) {
+		giveUp()
+		<-returned
+		_, err := content.Read(make([]byte, 1))
+		lateRead <- err
+	}}
+	if err := save(ctx, coldstore.New(backend, quiet), "blocks/a", []byte("content")); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the save gives %v", err)
+	}
+	close(returned)
+	if err := <-lateRead; !errors.Is(err, os.ErrClosed) {
+		t.Errorf("a read after the save gives %v", err)
+	}
+}
+
 func TestOnlyTheGivenCredentialsAreUsed(t *testing.T) {
 	server := coldtest.StartS3(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", server.AccessKey)
