@@ -115,7 +115,12 @@ func TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 	if line, _ := said.ReadString('\n'); !strings.Contains(line, "is armed") {
 		t.Fatalf("the TWAP began with %q", line)
 	}
-	quote := u.says("order buy 0.01 BTC --price 64950 --json", `"id": "(\d+)"`)
+	bid, _ := u.command("order buy 0.01 BTC --price 64950").CombinedOutput() // It fails if the block that takes it also has a slice.
+	placed := regexp.MustCompile(`Order (\d+) is resting|self_trade: order (\d+) was dropped`).FindStringSubmatch(string(bid))
+	if placed == nil {
+		t.Fatalf("the bid neither rested nor was removed: %s", bid)
+	}
+	quote := placed[1] + placed[2]
 	out, _ := io.ReadAll(said)
 	_ = twap.Wait()
 
