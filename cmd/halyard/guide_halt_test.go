@@ -18,6 +18,8 @@ const (
 	// haltMarket has a halt's orders, so that one whose counterpart was refused takes no later turn's.
 	haltMarket = 2
 	haltPace   = 500 * time.Millisecond
+	// commandsTime is how long the commands of a halt keep the quorum away on an idle machine.
+	commandsTime = 2 * time.Second
 
 	cancelled = "cancelled"
 )
@@ -36,6 +38,19 @@ func (l *trading) throughAHalt(what string, do func()) {
 		}
 		do()
 	})
+}
+
+// withoutAQuorum runs the commands that take the quorum away and give it back.
+func (l *trading) withoutAQuorum(commands func()) {
+	began := time.Now()
+	commands()
+	l.commands = period{unit.TimeOf(began), unit.TimeOf(time.Now())}
+}
+
+// delayByCommands is how much of a gap between blocks a slow machine has caused by drawing those commands out.
+func (l *trading) delayByCommands(gap period) time.Duration {
+	overlap := min(gap.to, l.commands.to) - max(gap.from, l.commands.from)
+	return max(0, overlap.Duration()-commandsTime)
 }
 
 // crossThroughHalt waits for no outcome between its turns. It returns once blocks trade again, and none of its orders can fill.

@@ -97,7 +97,7 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 
 	// Two move at once, so neither can dial the other until it has read the new address. With
 	// a third stopped, each then needs the other for a quorum, without which it answers nothing.
-	load.throughAHalt("two moves", func() {
+	move := func() {
 		for i, m := range []*machine{cy, di} {
 			from, to := g.apiPort+(2+i)*portsEach, g.apiPort+(6+i)*portsEach
 			for offset := 2; offset < portsEach; offset++ {
@@ -112,6 +112,9 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 				m.follow("follow a move")
 			}
 		}
+	}
+	load.throughAHalt("two moves", func() {
+		load.withoutAQuorum(move)
 		anaAgain.do(`halyard status --home "$DIR" --wait spare; systemctl stop halyard`)
 	})
 	anaAgain.do("systemctl start halyard")

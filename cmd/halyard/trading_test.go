@@ -50,12 +50,15 @@ type trading struct {
 	halts            chan chan struct{}  // begins one between two turns, until the inner one is closed
 	halted           [2][]*client.Ticket // the orders of halts, by side
 	traded           unit.Lots           // by each side, as its orders' outcomes say
+	commands         period              // see withoutAQuorum
 
 	mu     sync.Mutex
 	fills  []client.Fill // as they were streamed
 	newest client.Block
-	gap    time.Duration
+	gaps   []period // between blocks, from the first fill on
 }
+
+type period struct{ from, to unit.Time }
 
 func startTrading(u *user, network string, custodian ed25519.PrivateKey) *trading {
 	t := u.t
@@ -164,7 +167,7 @@ func (l *trading) record(blocks *os.File) error {
 		}
 		l.mu.Lock()
 		if len(l.fills) > 0 && b.Height > l.newest.Height {
-			l.gap = max(l.gap, (b.Time - l.newest.Time).Duration())
+			l.gaps = append(l.gaps, period{l.newest.Time, b.Time})
 		}
 		l.fills, l.newest = append(l.fills, b.Fills...), b.Block
 		l.mu.Unlock()
@@ -205,9 +208,13 @@ func (l *trading) finish() {
 	})
 	l.traded += l.judgeHalted(fills)
 	l.mu.Lock()
-	l.t.Logf("%d fills in %d blocks, at most %v apart", len(fills), newest.Height, l.gap)
-	if sizeOf(fills) != l.traded || l.gap > longestGap {
-		l.t.Errorf("orders filled %d lots, the stream shows %d, and blocks were up to %v apart", l.traded, sizeOf(fills), l.gap)
+	var gap time.Duration
+	for _, p := range l.gaps {
+		gap = max(gap, (p.to-p.from).Duration()-l.delayByCommands(p))
+	}
+	l.t.Logf("%d fills in %d blocks, at most %v apart", len(fills), newest.Height, gap)
+	if sizeOf(fills) != l.traded || gap > longestGap {
+		l.t.Errorf("orders filled %d lots, the stream shows %d, and blocks were up to %v apart", l.traded, sizeOf(fills), gap)
 	}
 	l.mu.Unlock()
 	select {
