@@ -94,7 +94,8 @@ function answering(receipt: { received?: boolean; refusal?: { code: string } }):
   };
 }
 
-describe("on a devnet of four validators", { concurrency: true, timeout: 180_000 }, () => {
+// The tests share one thread. If all start at once, a slow machine keeps each waiting until its orders have gone stale.
+describe("on a devnet of four validators", { concurrency: 4, timeout: 180_000 }, () => {
   before(async () => (net = await startDevnet(keys.map((key) => key.address))));
   after(() => net.stop());
 
