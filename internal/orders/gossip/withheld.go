@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -82,14 +83,14 @@ func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
 // long that it should be. The second part keeps the cut level when some validators lag.
 //
 // No witness insists on a lane that has forked or restarted, once it has the proof. Each such lane may be held by
-// other witnesses than the next, so only one is read, which is drawn by lot.
+// other witnesses than the next. So they are drawn by lot, and each is read only if enough hold it and all those before.
 func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts func(origin unit.Validator) bool, advertsAgo int) lane.Credits {
 	if g.answersAreSlow() {
 		return credits
 	}
 	spread := slices.Clone(credits)
-	var rare []rareLane
-	readsAFork := false
+	var rare, forked []rareLane
+	lacksAFork := make([]bool, len(g.peers))
 	for _, i := range rand.Perm(min(len(credits), len(g.peers))) {
 		origin := unit.Validator(i)
 		if !distrusts(origin) {
@@ -111,20 +112,42 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 			if old > spread[origin] {
 				rare = append(rare, rareLane{origin, old - spread[origin]})
 			}
-		case readsAFork:
-			spread[origin] = 0
 		default:
-			spread[origin] = widely
-			readsAFork = widely > 0
+			spread[origin] = 0
+			if work := g.addFork(origin, run, advertsAgo, lacksAFork); work > 0 {
+				forked = append(forked, rareLane{origin, work})
+			}
 		}
 	}
-	for _, l := range g.worthReading(rare) {
+	for _, l := range slices.Concat(g.worthReading(rare), g.worthReading(forked)) {
 		spread[l.origin] += l.work
 	}
 	for origin := range spread {
 		spread[origin] = min(spread[origin], credits[origin])
 	}
 	return spread
+}
+
+// addFork returns how much of a forked lane's run is widely held, up to one batch's worth, by validators that lack none
+// of the cut's other forked lanes. It marks in lacksAFork those that have not named that much.
+//
+// That may include the origin, since a restart has emptied its store. So only one origin's holding is ever taken on trust.
+func (g *Gossip) addFork(origin unit.Validator, run lane.Run, advertsAgo int, lacksAFork []bool) lane.Work {
+	validators := g.seats()
+	work := reachedBy(widePower(validators), validators, func(v int) lane.Work {
+		switch {
+		case lacksAFork[v]:
+			return 0
+		case v == int(origin):
+			return run.Work()
+		}
+		return g.namedWork(v, origin, run, advertsAgo)
+	})
+	work = min(work, lane.MaxBatchWork)
+	for v := range lacksAFork {
+		lacksAFork[v] = lacksAFork[v] || g.namedWork(v, origin, run, advertsAgo) < work
+	}
+	return work
 }
 
 // mostHoldMore reports whether most witnesses hold more than so much of a lane. They may have had it for longer than this validator.
@@ -144,15 +167,16 @@ func (g *Gossip) mostHoldMore(origin unit.Validator, from block.Tip, run lane.Ru
 	return 2*holdingMore > all && holdingMore >= g.seats().OneHonest()
 }
 
-// A rareLane has so much work that has long been here, though most validators do not say that they have it.
+// A rareLane has so much work that many validators may have to pull. Either that has long been here, though most do not
+// say that they have it, or the lane has forked.
 type rareLane struct {
 	origin unit.Validator
 	work   lane.Work
 }
 
-// worthReading picks the rare lanes whose old batches the witnesses should have all the same. Liars can give this
-// validator more than it can pass on in time, so that is one batch's worth in all. If the lanes are too many to be
-// liars', it is the peers that lag, and all are read.
+// worthReading picks the rare lanes that a cut reads all the same. Liars can give this validator more than it can
+// pass on in time, so that is one batch's worth in all. If the lanes are too many to be liars', it is the peers that
+// lag or have restarted, and all are read.
 func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 	validators := g.seats()
 	var power int64
@@ -170,22 +194,34 @@ func (g *Gossip) worthReading(rare []rareLane) (picked []rareLane) {
 	return picked
 }
 
+// widePower is the power that holds a batch *widely*: enough to witness it, even if f of those who say so lie.
+func widePower(validators genesis.Validators) int64 {
+	mostFaulty := validators.OneHonest() - 1
+	return mostFaulty + validators.OneHonest()
+}
+
 // heldWork is how much of a lane's run is widely held, and how much most validators have long held.
-// Widely is by so many that they are enough to witness it, even if f of them lie. The origin counts, as it either has its
-// own batches or is one of the liars.
+// The origin counts, as it either has its own batches or is one of the liars.
 //
 // Widely goes by what peers named so many adverts ago.
 func (g *Gossip) heldWork(origin unit.Validator, run lane.Run, advertsAgo int) (widely, byMost lane.Work) {
 	validators := g.seats()
 	heldBy := func(power int64, ago int) lane.Work {
 		return reachedBy(power, validators, func(v int) lane.Work {
-			if v == int(g.cfg.Self) || v == int(origin) {
+			if v == int(origin) {
 				return run.Work()
 			}
-			views := &g.peers[v].branches
-			return max(views[nextBranch].workHeld(origin, run, ago), views[latestBranch].workHeld(origin, run, ago))
+			return g.namedWork(v, origin, run, ago)
 		})
 	}
-	mostFaulty := validators.OneHonest() - 1
-	return heldBy(mostFaulty+validators.OneHonest(), advertsAgo), heldBy(validators.Power()/2+1, keptTips-1)
+	return heldBy(widePower(validators), advertsAgo), heldBy(validators.Power()/2+1, keptTips-1)
+}
+
+// namedWork is how much of a lane's run validator v had named so many adverts ago. This validator holds it all.
+func (g *Gossip) namedWork(v int, origin unit.Validator, run lane.Run, advertsAgo int) lane.Work {
+	if v == int(g.cfg.Self) {
+		return run.Work()
+	}
+	views := &g.peers[v].branches
+	return max(views[nextBranch].workHeld(origin, run, advertsAgo), views[latestBranch].workHeld(origin, run, advertsAgo))
 }

@@ -189,3 +189,64 @@ func TestACutMayHaveALaneThatGossipDoesNotKnowYet(t *testing.T) {
 		}
 	}
 }
+
+// holderOfRestarts is a validator that holds two incarnations of each of those lanes. The first has one batch of those envelopes.
+func holderOfRestarts(t *testing.T, lanes []unit.Validator, envelopes ...*envelope.Envelope) *spoiler {
+	s := &spoiler{Gossip: told(t)}
+	for _, v := range lanes {
+		origin := lanetest.Origin{Self: v, Key: testkit.ValidatorKey(int(v)), Tip: block.Tip{Incarnation: 1}}
+		s.store.Add(lane.Checked{Batch: origin.Next(0, envelopes...), Verdict: lane.Sound}, lane.Direct, s.now())
+		origin.Tip = block.Tip{Incarnation: 2}
+		s.store.Add(lane.Checked{Batch: origin.Next(1), Verdict: lane.Sound}, lane.Direct, s.now())
+	}
+	return s
+}
+
+// lanesInACarefulCut counts the lanes that a cut of what has spread reads.
+func (s *spoiler) lanesInACarefulCut() int {
+	from := make(block.Cut, len(s.peers))
+	credits := s.OnlySpread(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(s.peers)))
+	isUnread := func(tip block.Tip) bool { return tip == block.Tip{} }
+	return len(slices.DeleteFunc(s.Choose(from, credits, lane.MaxBlockWork), isUnread))
+}
+
+func TestACarefulCutReadsAllRestartedLanesThatTheSameWitnessesHold(t *testing.T) {
+	full := slices.Repeat([]*envelope.Envelope{lanetest.Orders(1, envelope.MaxActions)}, 12)
+	for name, c := range map[string]struct {
+		lanes     []unit.Validator
+		envelopes []*envelope.Envelope
+		want      int
+	}{
+		"two small ones":                     {[]unit.Validator{5, 6}, nil, 2},
+		"small ones of all peers":            {[]unit.Validator{1, 2, 3, 4, 5, 6}, nil, 6},
+		"large ones that may all be liars'":  {[]unit.Validator{5, 6}, full, 1},
+		"more large ones than liars can own": {[]unit.Validator{4, 5, 6}, full, 3},
+	} {
+		s := holderOfRestarts(t, c.lanes, c.envelopes...)
+		s.hearFrom(s, 1, 2, 3, 4) // The other f are silent.
+		if got := s.lanesInACarefulCut(); got != c.want {
+			t.Errorf("of %s, the cut reads %d and not %d", name, got, c.want)
+		}
+	}
+}
+
+// Each lane is widely held by itself, but the proposer may be the only honest validator that could read both.
+func TestACarefulCutReadsOneOfTwoRestartedLanesThatDifferentWitnessesHold(t *testing.T) {
+	proposer := holderOfRestarts(t, []unit.Validator{5, 6})
+	proposer.hearFrom(proposer, 5, 6)
+	proposer.hearFrom(holderOfRestarts(t, []unit.Validator{5}), 1, 2)
+	proposer.hearFrom(holderOfRestarts(t, []unit.Validator{6}), 3, 4)
+	if got := proposer.lanesInACarefulCut(); got != 1 {
+		t.Errorf("the cut reads %d lanes", got)
+	}
+}
+
+func TestACarefulCutDoesNotCountOnSeveralOriginsToHoldWhatTheySealedBeforeRestarting(t *testing.T) {
+	proposer := holderOfRestarts(t, []unit.Validator{1, 2})
+	proposer.hearFrom(proposer, 5, 6)
+	proposer.hearFrom(holderOfRestarts(t, []unit.Validator{2}), 1)
+	proposer.hearFrom(holderOfRestarts(t, []unit.Validator{1}), 2)
+	if got := proposer.lanesInACarefulCut(); got != 1 {
+		t.Errorf("the cut reads %d lanes", got)
+	}
+}
