@@ -22,11 +22,26 @@ func spareTime() time.Duration {
 	if err != nil {
 		return 0
 	}
-	var spareSeconds float64
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Getpid())
+	if err != nil {
+		return 0
+	}
+	niceness := 20 - priority // The system call avoids negative results.
+	var spare time.Duration
 	for number, core := range stat.CPU {
 		if allowed.IsSet(int(number)) {
-			spareSeconds += core.Idle + core.Iowait + core.Nice
+			spare += spareOf(core, niceness)
 		}
 	}
-	return time.Duration(spareSeconds * float64(time.Second))
+	return spare
+}
+
+// spareOf is one core's spare time for a process of that niceness. Linux counts the time of all niced programs together.
+// If this process is one of them, that time includes its own and that of its equals, so none of it is spare.
+func spareOf(core procfs.CPUStat, niceness int) time.Duration {
+	seconds := core.Idle + core.Iowait
+	if niceness <= 0 {
+		seconds += core.Nice
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
