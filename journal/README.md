@@ -10,7 +10,7 @@ things stood when it was written; [docs/](../docs/internals/architecture.md) say
 | Consensus | [the time to a fill](fill-latency.md), [its slowest hundredth](the-calm-tail.md), [a slow host and its traders](slow-hosts.md), [slow hosts in a bare quorum](slow-hosts-in-a-bare-quorum.md), [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the rota](the-rota.md), [wasted turns](wasted-turns.md), [liars and laggards on slow hosts](liars-on-slow-hosts.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
 | The book | [a market maker's actions](market-makers-actions.md), [feeds and statements](feeds-and-statements.md), [fee tiers and adopted stops](fee-tiers.md), [its layout](book-layout.md), [order ids](order-ids.md), [funding and fast makers](funding-and-fast-makers.md), [the setting signed last](last-setting-stands.md), [makers before takers](makers-before-takers.md), [exits](exits.md), [TWAP orders](twap.md), [bounds on matching](matching-bounds.md), [sharing a block](sharing-a-block.md), [real depth and funding](real-depth.md), [outcomes that name their envelope](outcome-fingerprints.md), [the speed of matching](matching-speed.md), [matching on several cores](parallel-matching.md), [winning back what new rules cost](winning-back-the-peak.md), [placements on several cores](parallel-placements.md), [cheaper fills](cheaper-fills.md), [giving way to a match](giving-way-to-a-match.md) |
 | The ledger | [its state](ledger-state.md), [a million accounts](million-accounts.md), [a shorter crash](shorter-crash.md), [records of orders, and the price of a gigabyte](order-records.md), [liquidation](liquidation.md), [the rules of risk](risk-rules.md), [where prices come from](prices.md), [what each theft gained](attack-gains.md), [a second review of the money](second-money-review.md), [a third](third-money-review.md) and [a fourth](fourth-money-review.md), [stops in a reopening book](reopening.md) |
-| Coming back | [the first upgrade](first-upgrade.md), [trying it by hand](upgrade-by-hand.md), [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [one database](one-database.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [what a block commits to](block-digests.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md), [restarts at the peak](restarts-at-the-peak.md), [one way to rank peers and write files](ranking-peers.md) |
+| Coming back | [rescuing the past](rescuing-the-past.md), [the first upgrade](first-upgrade.md), [trying it by hand](upgrade-by-hand.md), [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [one database](one-database.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [what a block commits to](block-digests.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md), [restarts at the peak](restarts-at-the-peak.md), [one way to rank peers and write files](ranking-peers.md) |
 | Speed and overload | [the baseline](baseline.md), [what a validator costs](validator-cost.md), [cheaper quiet blocks](cheaper-quiet-blocks.md), [volumes and a cold store](volumes.md), [an hour at the peak](an-hour-at-the-peak.md), [cheaper signatures](signatures.md), [the cost of a message and of a fill](cheaper-messages.md), [from a cut to a vote](shorter-match.md), [checking a block while it is matched](shadow-draft.md), [twice the peak, and what still misses](twice-the-peak.md), [the new design on separate machines](final-runs-on-separate-machines.md), [a large venue and a large network](size-on-separate-machines.md), [figures before the rota](performance-before-the-rota.md), [earlier figures](earlier-performance.md), [large blocks](large-blocks.md), [faults at the full rate](faults-at-the-peak.md), [past the limit](overload.md), [one budget of work](work-budget.md), [a stated capacity and a window](stated-capacity.md), [why trading collapsed under faults](collapse-under-faults.md), [background work](background-work.md), [the collector and memory](collector-by-memory.md), [what the peak takes](what-the-peak-takes.md), [keeping blocks short](short-blocks.md), [carrying copies once](copies.md), [useful cancels without a book, and short halts](cancels-without-a-book.md), [takers at the cap, and liquidations in cancel-only blocks](takers-and-liquidations-at-the-limit.md), [a window by what commits](window-by-what-commits.md), [the release on separate machines](the-release-on-separate-machines.md) |
 | The API | [admission](api-admission.md), [streams](api-streams.md), [a session for each bot](sessions.md), [observers](observers.md), [their tree](observer-tree.md), [history](history-index.md), [answers that were wrong](wrong-answers.md) |
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [that venue's documents](hyperliquid-documents.md), [wallets that share a nonce](wallet-slots.md), [a crowd of them](crowd-benchmark.md) |
@@ -326,3 +326,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | **open** |
+| 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |

@@ -547,7 +547,7 @@ Seven more seeds never started, because the copy of the rig was incomplete. Mean
 | 4139910c | `storm --schedule resize,fees --observers 1 --seconds 130 --delay 10 --sync-after 32` | 693159 | Passed |
 | e4d0cb90 | `storm --schedule rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 170363 | Passed |
 
-**Two runs lost part of the past, and neither cause is fixed.** In both, `survivor` wiped three validators just after the fourth had jumped over blocks, and before it had fetched all that it missed. No answer was wrong, and the gaps were stated.
+**Two runs lost part of the past, and neither cause was fixed then.** ([Both are now](rescuing-the-past.md).) In both, `survivor` wiped three validators just after the fourth had jumped over blocks, and before it had fetched all that it missed. No answer was wrong, and the gaps were stated.
 
 - In 718544, a flipped bit in the survivor's consensus log had set its archive aside too, 8 s earlier. It had all the blocks and receipts again, but the others never got the finished orders of the first 119 s.
 - In 824187, the survivor had jumped 2.6 s earlier. No validator had blocks 22 to 272, or their receipts. One observer still served every block, and validators do not ask observers.

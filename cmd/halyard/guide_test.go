@@ -169,6 +169,8 @@ func TestTheOperatingGuide(t *testing.T) {
 	load.through("the restore of that copy", func() { operators[2].restoreTheWholeCopy() })
 	load.through("the restore of its archive", func() { operators[2].restoreTheArchive() })
 	load.finish()
+	operators[2].follow("give a copy of the past")
+	operators[2].do(`test -d "$DIR"/data/copy-*/archive/ledger && test -d "$DIR"/data/copy-*/engine`)
 	operators[0].failsToBackUpAndKeepsTheLastBackup()
 	bank.do(fmt.Sprintf("cp -r '%s' .", organiser.path("halyard-net")))
 	followTheCustodyGuide(bank)

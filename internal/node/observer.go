@@ -155,6 +155,7 @@ func (o *observer) assemble() error {
 	}
 	o.seeker = booksync.NewObserverSeeker(booksync.Config{Node: recovering}, o.upstreams.Count())
 	o.backfill = backfill.New(recovering, o.archive, o.Txs, o.upstreams.Count())
+	o.offerLenders()
 	o.outcomes = outcomes.New(outcomes.Config{
 		Self: nobody, Validators: o.upstreams.Count(), Control: o.peers, Annex: o.peers, Archive: o.archive, Pace: o.Genesis.Rules.Pace(),
 		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },
@@ -214,6 +215,7 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.seeker.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.outcomes.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.fillPast(ctx, o.commits.Verify) })
+	group.Go(func() error { return o.upstreams.Lend(ctx, o.lend) })
 	group.Go(func() error { return o.offload(ctx, nil) })
 	group.Go(func() error { return o.census.Observe(ctx) })
 	group.Go(func() error { return o.history.Run(ctx) })
@@ -268,6 +270,11 @@ func (o *observer) Forward(envelopes []*envelope.Envelope) (await func() []error
 }
 
 func (o *observer) Txs(height unit.Height) ([][]byte, error) { return o.archivedTxs(height) }
+
+// lend answers an upstream's question about the past.
+func (o *observer) lend(request []byte) []byte {
+	return backfill.AnswerGetPage(o.archive, o.Txs, o.backfill.Status().LookedTo, request)
+}
 
 // observerNumber stands for an observer where a status has a validator's number.
 const observerNumber = unit.Validator(math.MaxUint16)

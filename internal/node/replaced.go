@@ -4,11 +4,8 @@ package node
 // the place of this validator's, which they move to a folder of its own.
 
 import (
-	"context"
 	"io/fs"
 	"os"
-
-	"github.com/halyard-exchange/halyard/internal/store/archive"
 )
 
 const (
@@ -38,27 +35,6 @@ func (n *node) noticeRestore() error {
 			return err
 		}
 		if err := os.WriteFile(folder.path(noticedMarker), nil, 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// salvageTxs takes from replaced archives the transactions that this one lacks.
-func (n *node) salvageTxs(ctx context.Context) error {
-	for _, folder := range dataFolder(n.Dir).replaced() {
-		_, lacksBlocks, err := n.archive.Gap()
-		if err != nil || !lacksBlocks {
-			return err
-		}
-		old, err := archive.Open(folder.path(archiveDir), archive.Options{Store: n.coldStore})
-		if err != nil { // Its damage may be why it was replaced, and must not count against the archive in use.
-			n.Logger.Warn("a replaced archive cannot be read, so no block is taken from it", "folder", folder, "err", err)
-			continue
-		}
-		err = n.archive.SalvageTxs(ctx, old)
-		_ = old.Close() // Nothing was written to it.
-		if err != nil {
 			return err
 		}
 	}

@@ -28,13 +28,11 @@ type retirements interface {
 	Lineage() *handover.Lineage
 }
 
-var errLacksAncestry = errors.New("its signers have retired, and the peer does not tie it to a later block")
+var errLacksAncestry = errors.New("its commit is not enough, and the sender does not tie it to a later block")
 
 // askForHeaders extends a lineage by a peer's headers from one height towards another. It returns them if all are true.
 func (b *Backfill) askForHeaders(ctx context.Context, peer unit.Validator, l *handover.Lineage, from, to unit.Height) page {
-	began := time.Now()
-	headers, _ := b.fetch(ctx, peer, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})
-	b.restIfSlow(peer, began, time.Now())
+	headers, _ := b.peerSource(peer)(ctx, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})
 	if l.Extend(headers...) != nil {
 		return nil
 	}
@@ -71,28 +69,56 @@ func (b *Backfill) traceAhead(ctx context.Context) (asked bool) {
 type ancestryCheck func(*archive.Record) error
 
 // tracedBy is the check for one page of a peer's, which must give the headers for its own records.
-func (b *Backfill) tracedBy(ctx context.Context, peer unit.Validator) ancestryCheck {
-	var spent time.Duration
+func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryCheck {
+	t := &tracer{archive: b.archive, source: source}
 	return func(record *archive.Record) error {
 		if b.retired == nil || !b.retired.IsOutlived(record.Height) {
 			return nil
 		}
-		l := b.retired.Lineage()
-		for from := l.Nearest(record.Height); from != record.Height; from = l.Nearest(record.Height) {
-			if spent > slowPage || ctx.Err() != nil {
-				return handover.ErrUntraced
-			}
-			began := time.Now()
-			b.askForHeaders(ctx, peer, l, from, record.Height)
-			if l.Nearest(record.Height) >= from && ctx.Err() == nil {
-				return errLacksAncestry
-			}
-			spent += time.Since(began)
+		t.lineage = b.retired.Lineage()
+		return t.tie(ctx, record)
+	}
+}
+
+// A tracer ties the records of one page to a lineage, by the node's own headers and then by those of the page's source.
+type tracer struct {
+	archive      *archive.Archive
+	lineage      *handover.Lineage
+	source       pageSource
+	keepsHeaders bool // The source's are kept for ever, since a receiptPass asks only peers.
+
+	spent     time.Duration
+	hasFailed bool // The source is not asked again.
+}
+
+// tie is an ancestryCheck.
+func (t *tracer) tie(ctx context.Context, record *archive.Record) error {
+	for from := t.lineage.Nearest(record.Height); from != record.Height; from = t.lineage.Nearest(record.Height) {
+		if t.hasFailed {
+			return errLacksAncestry
 		}
-		if l.Extend(record.Commit) != nil { // This also traces its parent, which comes next in a page of blocks.
-			return handover.ErrNoAncestor
+		if t.spent > slowPage || ctx.Err() != nil {
+			return handover.ErrUntraced
 		}
-		return nil
+		began := time.Now()
+		t.extend(ctx, from, record.Height)
+		t.hasFailed = t.lineage.Nearest(record.Height) >= from && ctx.Err() == nil
+		t.spent += time.Since(began)
+	}
+	if t.lineage.Extend(record.Commit) != nil { // This also traces its parent, which comes next in a page of blocks.
+		return handover.ErrNoAncestor
+	}
+	return nil
+}
+
+func (t *tracer) extend(ctx context.Context, from, to unit.Height) {
+	own, _ := t.archive.Ancestry(from, to) // What cannot be read is asked for.
+	if len(own) > 0 && t.lineage.Extend(own...) == nil {
+		return
+	}
+	headers, _ := t.source(ctx, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})
+	if t.lineage.Extend(headers...) == nil && t.keepsHeaders {
+		_, _ = t.archive.KeepAncestry(from, to, headers) // If the disk has failed, so does the storing of the page.
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -46,8 +47,10 @@ type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 // the power have given the same hash. An observer cannot weigh its upstreams, so it needs those hashes signed (signed_hashes.go).
 type Backfill struct {
 	*pager
-	// Salvage, if set, fills gaps from this node's own disk. It runs before any peer is asked, or is told what is here.
-	Salvage func(context.Context) error
+	// These say where else the past may be had (rescue.go). Each may be nil.
+	HasCopies  func() bool
+	OpenCopies func() []Copy
+	Followers  func() []Follower
 
 	peers    int
 	loaded   voter.Head // the ledger that was on the disk at the start
@@ -61,6 +64,7 @@ type Backfill struct {
 	retired     retirements    // nil if the validators never change
 	headersTurn unit.Validator // who was last asked for headers
 	receiptPass receiptPass
+	rescue      rescue
 
 	askAgainAfter time.Duration // the constant, except in tests
 }
@@ -71,14 +75,15 @@ type Status struct {
 	LookedTo unit.Height // Every part has been sought up to this.
 	Fetching []Lack      // Some peer may have these.
 	Gone     []Lack      // Every peer has said that it lacks these.
+	Rescuing bool        // Observers and copies may have some of what the peers lack.
 	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
-	// no peer has them, or too few vouch for them. It is 0 if there has been none since the start.
+	// no peer has them, or too few vouch for them. It is 0 if there has been none since the start, or all have been rescued.
 	Unvouched unit.Height
 }
 
 // IsUnfinished reports whether a node may still have something to fetch, if its book began at that height.
 func (s Status) IsUnfinished(bookBegan unit.Height) bool {
-	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0
+	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0 || s.Rescuing
 }
 
 // A Lack is one item that is not in the archive.
@@ -183,11 +188,6 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	if err := b.archive.MakeGapOfLacking(ctx, b.lacksTxs); err != nil {
 		return err
 	}
-	if b.Salvage != nil {
-		if err := b.Salvage(ctx); err != nil {
-			return err
-		}
-	}
 	for _, s := range b.searches {
 		s.soughtTo, err = b.archive.SoughtTo(s.part)
 		if err != nil {
@@ -195,11 +195,14 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 		}
 		s.top, s.next, s.toNote = s.soughtTo, s.soughtTo, s.soughtTo
 	}
+	defer b.endRound()
+	if err := b.takeFromCopies(ctx); err != nil {
+		return err
+	}
 	b.serving.Store(true)
 	defer b.serving.Store(false)
 	for ctx.Err() == nil {
-		// Later blocks bring their own receipts, and the book may yet follow them.
-		due, err := b.look(b.loaded.State.Withdrawals(), max(b.loaded.Height, b.archive.BookHeight()))
+		due, err := b.look(b.loaded.State.Withdrawals(), b.lastToSeek()) // Later blocks bring their own receipts.
 		if err != nil {
 			return err
 		}
@@ -209,16 +212,27 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 				return err
 			}
 		}
-		if !isBusy {
-			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
-		}
 		for _, s := range due {
 			if err := b.ask(ctx, s); err != nil {
 				return err
 			}
 		}
+		isRescuing, err := b.rescueSome(ctx)
+		if err != nil {
+			return err
+		}
+		if !isBusy && !isRescuing {
+			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
+		}
 	}
 	return ctx.Err()
+}
+
+// lastToSeek is the newest height of which anything is sought. The book may yet follow later ones.
+func (b *Backfill) lastToSeek() unit.Height { return max(b.loaded.Height, b.archive.BookHeight()) }
+
+func (b *Backfill) searchFor(part archive.Part) *search {
+	return b.searches[slices.Index(searchOrder, part)]
 }
 
 func (b *Backfill) lacksTxs(h unit.Height) bool {
@@ -273,6 +287,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		status.Fetching = append(status.Fetching, Lack{archive.Headers, uint64(p.from)})
 	}
 	status.LookedTo = unit.Height(last) // A pass that has just ended may have begun well below lastHeight.
+	status.Rescuing = b.rescue.review(b.Status(), status)
 	b.status.Store(status)
 	return due, nil
 }
@@ -359,31 +374,9 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 	if s.next <= s.soughtTo && last > s.soughtTo {
 		s.top, s.next = last, last
 	}
-	for looked := 0; s.next > s.soughtTo; looked++ {
-		if looked == maxLooked {
-			return false, nil
-		}
-		need, err := b.needOf(s.part, unit.Height(s.next))
-		switch {
-		case err != nil:
-			return false, err
-		case need == lacksRecord && awaitsBlocks:
-			return false, nil
-		case need == lacksRecord:
-			s.next, err = b.belowGap(s.next)
-			if err != nil {
-				return false, err
-			}
-		case need == tooOld:
-			s.next = s.soughtTo
-		case need == lacksItem && !b.hopeless(s, s.next):
-			return true, nil
-		case need == lacksItem:
-			s.givenUp = max(s.givenUp, s.next)
-			s.next--
-		default:
-			s.next--
-		}
+	ready, forgone, err := b.passOver(s, awaitsBlocks)
+	if err := errors.Join(err, b.forgo(s, forgone)); err != nil || s.next > s.soughtTo {
+		return ready, err
 	}
 	s.soughtTo = s.top
 	if s.soughtTo >= s.toNote+noteEvery {
@@ -391,6 +384,37 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 		s.toNote = s.soughtTo
 	}
 	return false, err
+}
+
+// passOver moves a search's pass down, at most to its end. It returns the heights of the items that cannot be had.
+func (b *Backfill) passOver(s *search, awaitsBlocks bool) (ready bool, forgone []uint64, err error) {
+	for looked := 0; s.next > s.soughtTo; looked++ {
+		if looked == maxLooked {
+			return false, forgone, nil
+		}
+		need, err := b.needOf(s.part, unit.Height(s.next))
+		switch {
+		case err != nil:
+			return false, forgone, err
+		case need == lacksRecord && awaitsBlocks:
+			return false, forgone, nil
+		case need == lacksRecord:
+			s.next, err = b.belowGap(s.next)
+			if err != nil {
+				return false, forgone, err
+			}
+		case need == tooOld:
+			s.next = s.soughtTo
+		case need == lacksItem && !b.hopeless(s, s.next):
+			return true, forgone, nil
+		case need == lacksItem:
+			forgone = append(forgone, s.next)
+			s.next--
+		default:
+			s.next--
+		}
+	}
+	return false, forgone, nil
 }
 
 // belowGap is the next height to look at below a block that has no record, or 0 if that block has been pruned.
@@ -503,7 +527,7 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	if g.Hashes {
 		return nil
 	}
-	err := b.store(s, s.next, items, b.tracedBy(ctx, peer))
+	err := b.store(s, s.next, items, b.tracedBy(ctx, b.peerSource(peer)))
 	if errors.Is(err, errFalseHistory) {
 		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
 		s.hear(peer, s.next, nil)

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -49,14 +50,27 @@ func newProtocol1Past(t *testing.T, options archive.Options) *past {
 // newUpgradedPast has blocks of protocol 2 from that height on.
 func newUpgradedPast(t *testing.T, options archive.Options, upgrade unit.Height) *past {
 	t.Parallel()
+	p := newChain(t, upgrade)
+	p.net, p.peers, p.newcomer = meshtest.New(t, 4), map[int]*mesh.Mesh{}, p.jumped(options)
+	return p
+}
+
+// newChain is a past with no network and no newcomer.
+func newChain(t *testing.T, upgrade unit.Height) *past {
 	g := testkit.Genesis(1, 1, "ana", "ben")
 	g.Upgrade.Height = upgrade
-	p := &past{Chain: solo.New(t, g), t: t, net: meshtest.New(t, 4), peers: map[int]*mesh.Mesh{}}
+	p := &past{Chain: solo.New(t, g), t: t}
+	p.trade()
+	return p
+}
+
+func (p *past) trade() {
 	for range pastBlocks {
 		state, height := p.Ledger()
 		p.Pass(unit.Second)
 		if height == 0 {
-			state = p.Commit().State // It sets the chain's clock.
+			state = p.Commit().State   // It sets the chain's clock.
+			p.Pass(unit.Second / 1000) // Virtual time stands still, and the next block's IDs must not meet this one's.
 		}
 		order := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2, Expiry: 1000}
 		sell := testkit.Sign(testkit.Key("ana"), unit.ID(state.Time()), testkit.Place(order),
@@ -64,16 +78,14 @@ func newUpgradedPast(t *testing.T, options archive.Options, upgrade unit.Height)
 			envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Amount: unit.USD, Address: testkit.Address("ben")}})
 		order.Side = unit.Buy
 		if r := p.Commit(sell, testkit.Sign(testkit.Key("ben"), unit.ID(state.Time()), testkit.Place(order))); len(r.Fills) != 1 || len(r.Withdrawals) != 1 {
-			t.Fatalf("the test's block has %d fills and %d withdrawals", len(r.Fills), len(r.Withdrawals))
+			p.t.Fatalf("the test's block has %d fills and %d withdrawals", len(r.Fills), len(r.Withdrawals))
 		}
 	}
-	p.newcomer = p.jumped(options)
-	return p
 }
 
 // jumped is an archive that has only the newest ledger.
 func (p *past) jumped(options archive.Options) *archive.Archive {
-	options.FS = vfs.NewMem()
+	options.FS = cmp.Or[vfs.FS](options.FS, vfs.NewMem())
 	state, height := p.Ledger()
 	a := p.open(options)
 	if err := errors.Join(a.Jump(state, height), a.Close()); err != nil {

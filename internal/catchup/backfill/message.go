@@ -49,6 +49,14 @@ func (m *piece) Read(r *wire.Reader) {
 // It ends before an item that the sender's book has yet to reach, so it may have none.
 type page [][]byte
 
+// lackingAtTop counts the items before the first that the sender has.
+func (m page) lackingAtTop() (count uint64) {
+	for count < uint64(len(m)) && len(m[count]) == 0 {
+		count++
+	}
+	return count
+}
+
 func (m *page) Append(b []byte) []byte {
 	b = wire.AppendUint(b, uint64(len(*m)))
 	for _, item := range *m {

@@ -23,6 +23,8 @@ const (
 	// A page has at most pageItems. It is sent in pieces of pieceBytes, and needs several only if it is one large item.
 	pageItems  = 256
 	pieceBytes = 2 << 20
+	// MaxAnswerBytes bounds what AnswerGetPage returns: a piece, and the request that it answers.
+	MaxAnswerBytes = pieceBytes + 1<<10
 	// maxPageBytes is more than the largest block takes with its fills and notes.
 	maxPageBytes = 128 << 20
 	// hashedBytes bounds what is read from the disk for a page of hashes.
@@ -188,10 +190,15 @@ func (p *pager) onPiece(from unit.Validator, answer *piece) {
 
 // fetch asks a peer for a page. It reports false if the peer is out of reach or gives no page in time.
 func (p *pager) fetch(ctx context.Context, peer unit.Validator, g getPage) (page, bool) {
+	return joinPieces(g, func(g getPage) *piece { return p.fetchPiece(ctx, peer, g) })
+}
+
+// joinPieces asks for each piece of a page in turn. fetchPiece returns nil if one does not come.
+func joinPieces(g getPage, fetchPiece func(getPage) *piece) (page, bool) {
 	var whole []byte
 	for len(whole) < maxPageBytes {
 		g.Offset = uint64(len(whole))
-		answer := p.fetchPiece(ctx, peer, g)
+		answer := fetchPiece(g)
 		if answer == nil || answer.More && len(answer.Bytes) < pieceBytes {
 			return nil, false
 		}

@@ -49,31 +49,53 @@ func (b *Backfill) sweep(ctx context.Context, s *search) error {
 	began := time.Now()
 	defer func() { b.restIfSlow(peer, began, time.Now()) }()
 
-	located, answered := b.fetch(ctx, peer, getPage{Part: s.part, Locate: true, From: 1, To: s.sweep.left[peer]})
+	source := b.peerSource(peer)
+	step, err := b.stepDown(ctx, s, source, s.sweep.left[peer], b.tracedBy(ctx, source))
+	s.sweep.left[peer] = step.left
+	if step.isRefused() {
+		s.sweep.left[peer] = 0
+	}
+	return err
+}
+
+// A sweepStep is what has come of one turn of a source.
+type sweepStep struct {
+	left     uint64 // The source has nothing above this that is lacking. A page begins here.
+	isSilent bool
+	gotPage  bool
+	items    page
+	lie      error // why an item of the page was not stored
+}
+
+// isRefused reports whether the source has not given, or not truly, what it said that it has.
+func (s sweepStep) isRefused() bool {
+	return s.gotPage && (len(s.items) == 0 || len(s.items[0]) == 0 || s.lie != nil)
+}
+
+// stepDown asks a source for its highest item up to top. If that one is lacking here, it stores a page from there on.
+func (b *Backfill) stepDown(ctx context.Context, s *search, fetch pageSource, top uint64, trace ancestryCheck) (sweepStep, error) {
+	located, answered := fetch(ctx, getPage{Part: s.part, Locate: true, From: 1, To: top})
 	if !answered {
-		return nil
+		return sweepStep{left: top, isSilent: true}, nil
 	}
 	var held uint64
 	if len(located) == 1 {
-		held = min(wire.Uint[uint64](wire.NewReader(located[0])), s.sweep.left[peer])
+		held = min(wire.Uint[uint64](wire.NewReader(located[0])), top)
 	}
 	first, last, err := b.lackingUpTo(s.part, held)
-	s.sweep.left[peer] = last
 	if err != nil || last == 0 || last < held {
-		return err
+		return sweepStep{left: last}, err
 	}
 
-	items, answered := b.fetch(ctx, peer, getPage{Part: s.part, From: first, To: last})
+	items, answered := fetch(ctx, getPage{Part: s.part, From: first, To: last})
 	if !answered {
-		return nil
+		return sweepStep{left: last, isSilent: true}, nil
 	}
-	items = items[:min(uint64(len(items)), last-first+1)]
-	err = b.store(s, last, items, b.tracedBy(ctx, peer))
-	if len(items) == 0 || len(items[0]) == 0 || errors.Is(err, errFalseHistory) {
-		s.sweep.left[peer] = 0
-		return nil
+	step := sweepStep{left: last, gotPage: true, items: items[:min(uint64(len(items)), last-first+1)]}
+	if err = b.store(s, last, step.items, trace); errors.Is(err, errFalseHistory) {
+		step.lie, err = err, nil
 	}
-	return err
+	return step, err
 }
 
 func (b *Backfill) nextSweptPeer(w *sweep, now time.Time) (_ unit.Validator, found bool) {
@@ -91,7 +113,11 @@ func (b *Backfill) nextSweptPeer(w *sweep, now time.Time) (_ unit.Validator, fou
 // It also returns the lowest that is worth asking for with it.
 func (b *Backfill) lackingUpTo(part archive.Part, top uint64) (first, last uint64, err error) {
 	if part == archive.Receipts {
-		last, err = b.archive.LackingReceipt(1, top)
+		last, err = b.archive.LackingReceipt(b.searchFor(part).soughtTo+1, top)
+		return 1, last, err
+	}
+	if comesFromTheBook(part) {
+		last, err = b.lackingFromBookUpTo(b.searchFor(part), top)
 		return 1, last, err
 	}
 	if part == archive.Records {

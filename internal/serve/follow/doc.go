@@ -8,6 +8,7 @@
 //	/ledger    a recent ledger, with the block that proves its root                               (Follower)
 //	/orders    envelopes for the upstream's gate, and its verdicts                                (Forwarder)
 //	/ask/KIND  a request of a package under catchup, and its answer                               (Upstreams.Mesh)
+//	/lend      a page of the past that the upstream lacks, and its request for the next           (Upstreams.Lend)
 //	/index     the height that an answer about the present must take in, and its commit          (IndexAsker)
 //	/status    whether the upstream is current, and what it hears of the validators               (Upstreams)
 //	/directions  whether it has a place, and where the observers that follow it are               (Upstreams.Join)

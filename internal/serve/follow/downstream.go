@@ -52,8 +52,10 @@ type downstream struct {
 	ledgers  *rate.Limiter
 	// holding lets the server hold only a few large messages for it, however many calls it leaves unread.
 	holding chan struct{}
-	// ordering does the same for its requests with orders.
+	// ordering does the same for its requests with orders, or with pages of the past.
 	ordering chan struct{}
+
+	borrowing borrowing
 
 	blockStream, ledgerDownload soleCall
 	address                     atomic.Pointer[netip.AddrPort] // of its own follow port, if that may be named to others
@@ -69,13 +71,14 @@ const maxHeld = 4
 
 func newDownstream(key unit.Key, admitted bool) *downstream {
 	d := &downstream{
-		key:      key,
-		admitted: admitted,
-		credit:   gate.WithCaller(context.Background(), nil),
-		bytes:    rate.NewLimiter(bytesPerSecond, maxFrameBytes),
-		ledgers:  rate.NewLimiter(rate.Every(ledgerEvery), 1),
-		holding:  make(chan struct{}, maxHeld),
-		ordering: make(chan struct{}, maxHeld),
+		key:       key,
+		admitted:  admitted,
+		credit:    gate.WithCaller(context.Background(), nil),
+		bytes:     rate.NewLimiter(bytesPerSecond, maxFrameBytes),
+		ledgers:   rate.NewLimiter(rate.Every(ledgerEvery), 1),
+		holding:   make(chan struct{}, maxHeld),
+		ordering:  make(chan struct{}, maxHeld),
+		borrowing: newBorrowing(),
 	}
 	if admitted {
 		d.credit = gate.WithFullCredit(context.Background())
@@ -187,9 +190,11 @@ func (all *downstreams) forgetIdle() {
 	})
 }
 
-func (all *downstreams) count() int {
+func (all *downstreams) count() int { return len(all.list()) }
+
+func (all *downstreams) list() []*downstream {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.forgetIdle()
-	return len(all.byKey)
+	return slices.Collect(maps.Values(all.byKey))
 }

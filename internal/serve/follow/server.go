@@ -138,6 +138,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /seats", s.handle(maxAskBytes, s.serveSeats))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
+	mux.Handle("POST /lend", s.handle(backfill.MaxAnswerBytes, s.borrow))
 	mux.Handle("POST /index", s.handle(0, s.serveIndex))
 	mux.Handle("POST /index/{number}", s.handle(0, s.serveProvedIndex))
 	mux.Handle("POST /status", s.handle(0, s.serveStatus))
@@ -419,5 +420,8 @@ func (s *Server) serveStatements(c *call) error {
 func (s *Server) serveStatus(c *call) error {
 	status := s.Source.Status()
 	c.w.Header().Set(runHeader, s.run)
+	if len(c.from.borrowing.question) > 0 {
+		c.w.Header().Set(asksHeader, "1")
+	}
 	return c.reply(status.Append(nil))
 }

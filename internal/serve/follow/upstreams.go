@@ -68,6 +68,7 @@ type upstream struct {
 
 	lastRun string        // its runHeader at the last poll, or empty if that found it down. Only its poller uses it.
 	doubted chan struct{} // has its poller ask at once
+	asks    chan struct{} // says that it has a question: see lend.go
 
 	tier      atomic.Uint32        // as it last claimed
 	height    atomic.Uint64        // likewise
@@ -142,6 +143,12 @@ func (u *upstream) askStatus(ctx context.Context) (answer []byte, run string, er
 		return nil, "", err
 	}
 	defer response.Body.Close()
+	if response.Header.Get(asksHeader) != "" {
+		select {
+		case u.asks <- struct{}{}:
+		default:
+		}
+	}
 	answer, err = readExactly(response.Body, response.ContentLength, maxStatusBytes)
 	return answer, response.Header.Get(runHeader), err
 }
@@ -313,6 +320,7 @@ func NewUpstreams(
 
 func (ups *Upstreams) newUpstream(address Address, trouble error) (*upstream, error) {
 	u := &upstream{greeting: ups.greeting, received: &ups.received, trouble: trouble, nearest: ups.nearest, doubted: make(chan struct{}, 1)}
+	u.asks = make(chan struct{}, 1)
 	u.address.Store(&address)
 	config, err := tlsConfig(ups.key, func(shown unit.Key) error {
 		if wanted := u.address.Load().Key; wanted != (unit.Key{}) && wanted != shown {

@@ -128,7 +128,9 @@ type Archive struct {
 }
 
 // Open opens or creates the archive in dir.
-func Open(dir string, options Options) (*Archive, error) {
+func Open(dir string, options Options) (*Archive, error) { return open(dir, options, openStore) }
+
+func open(dir string, options Options, openStore func(string, kv.Options) (*store, error)) (*Archive, error) {
 	pace := max(options.Pace, 1)
 	a := &Archive{
 		pace:         pace,
@@ -209,6 +211,7 @@ const (
 	endingsSpace   = 'e' // + height
 	vouchSpace     = 'v' // + height: the hash of its endings; never pruned
 	witnessedSpace = 'd' // + height + the header's hash
+	forgoneSpace   = 'l' // + Part + height: an item that is lacking
 
 	// In both.
 	asideSpace = 'q' // + the key of a false item that came in a restored copy

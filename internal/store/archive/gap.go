@@ -53,6 +53,9 @@ func (g Gap) put(b *batch) {
 // savedHeight is that of the saved ledger.
 func (a *Archive) savedHeight() (unit.Height, error) {
 	last, err := a.ledgerStore.lastHeight(blockSpace)
+	if a.ledgerStore.isCopy { // Only its blocks are of use.
+		return last, err
+	}
 	value, jumpErr := a.ledgerStore.get(jumpKey)
 	jumped, _ := binary.Uvarint(value)
 	return max(last, unit.Height(jumped)), errors.Join(err, jumpErr)

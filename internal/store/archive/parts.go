@@ -215,17 +215,25 @@ func (a *Archive) lackingIn(space byte, first, last uint64) (lacking uint64, err
 	return lacking, err
 }
 
-// LastHeld is the highest number, up to last, of a receipt, a record or a block that is on disk. It is 0 if there is none.
+// LastHeld is the highest number, up to last, of a part's item that is on disk. It is 0 if there is none.
 // A block in a gap does not count. Its record may be here, but its transactions are not.
 func (a *Archive) LastHeld(part Part, last uint64) (uint64, error) {
-	if part == Receipts {
-		return a.lastIn(withdrawalSpace, last)
-	}
-	if part == Records {
-		return a.lastIn(blockSpace, last)
+	switch part {
+	case Receipts:
+		return a.ledgerStore.lastIn(withdrawalSpace, last)
+	case Records:
+		return a.ledgerStore.lastIn(blockSpace, last)
+	case Statements:
+		followed, followedErr := a.bookStore.lastIn(bookSpace, last)
+		fetched, fetchedErr := a.bookStore.lastIn(fetchedSpace, last)
+		return max(followed, fetched), errors.Join(followedErr, fetchedErr)
+	case Terms:
+		return a.bookStore.lastIn(bookSpace, last)
+	case Endings:
+		return a.bookStore.lastIn(endingsSpace, last)
 	}
 	for {
-		number, err := a.lastIn(blockSpace, last)
+		number, err := a.ledgerStore.lastIn(blockSpace, last)
 		if err != nil || number == 0 {
 			return 0, err
 		}
@@ -235,15 +243,6 @@ func (a *Archive) LastHeld(part Part, last uint64) (uint64, error) {
 		}
 		last = uint64(gap.From) - 1
 	}
-}
-
-func (a *Archive) lastIn(space byte, last uint64) (number uint64, err error) {
-	err = a.ledgerStore.scan(space, func(it *pebble.Iterator) {
-		if it.SeekLT(append(numbered(space, last), 0)) {
-			number = uint64(heightOf(it.Key()))
-		}
-	})
-	return number, err
 }
 
 // Holds reports whether an item of Statements, Terms or Endings is here.

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +18,7 @@ import (
 type store struct {
 	db      *kv.DB
 	classes []*class     // see volumes.go
+	isCopy  bool         // see OpenCopy
 	writes  sync.RWMutex // Each write holds it for reading.
 
 	mu     sync.RWMutex
@@ -130,13 +132,24 @@ func (s *store) scan(space byte, f func(*pebble.Iterator)) error {
 }
 
 // lastHeight is the greatest height in a key space, or 0.
-func (s *store) lastHeight(space byte) (last unit.Height, err error) {
+func (s *store) lastHeight(space byte) (unit.Height, error) {
+	last, err := s.lastIn(space, math.MaxInt64)
+	return unit.Height(last), err
+}
+
+// lastIn is the greatest number in a key space, up to top, or 0. If a copy's damage hides
+// that, it is top, so that the numbers below the damage are still tried.
+func (s *store) lastIn(space byte, top uint64) (number uint64, err error) {
+	const aboveEveryPart = 0xff
 	err = s.scan(space, func(it *pebble.Iterator) {
-		if it.Last() {
-			last = heightOf(it.Key())
+		if it.SeekLT(append(numbered(space, top), aboveEveryPart)) {
+			number = uint64(heightOf(it.Key()))
 		}
 	})
-	return last, err
+	if err != nil && s.isCopy {
+		return top, nil
+	}
+	return number, err
 }
 
 // nextHeight is the least height above h in a key space, or 0.

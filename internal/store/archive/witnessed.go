@@ -70,6 +70,9 @@ func (w *witnessed) load(disk *store) error {
 	w.limit = maxOpenBytes
 	w.sizes = map[candidate]int{}
 	w.parts = map[candidate]stowedBook{}
+	if disk.isCopy { // Nothing settles them there.
+		return nil
+	}
 	return disk.scan(witnessedSpace, func(it *pebble.Iterator) {
 		for it.First(); it.Valid(); it.Next() {
 			key := it.Key()

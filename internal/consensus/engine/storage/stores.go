@@ -42,6 +42,11 @@ func Open(dir string, logger *slog.Logger, onDamage func(error)) (*Stores, error
 	if err != nil {
 		return nil, err
 	}
+	return storesIn(db)
+}
+
+// storesIn closes the database if it fails.
+func storesIn(db *database) (*Stores, error) {
 	s := &Stores{db: db, blockDB: oneCommit{dbm.NewPrefixDB(db, []byte("b/"))}, stateDB: dbm.NewPrefixDB(unsynced{db}, []byte("s/"))}
 	s.State = sm.NewStore(s.stateDB, sm.StoreOptions{DiscardABCIResponses: true})
 	if err := comet.Catch(func() error { s.Blocks = store.NewBlockStore(s.blockDB); return nil }); err != nil {

@@ -1,0 +1,115 @@
+package backfill
+
+// This file is about those whom a rescue asks: the node's peers, the observers that follow it, and copies on its own disk.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// followerPageWait bounds how long a stranger can make the searches wait for one page of many pieces.
+const followerPageWait = 4 * pieceWait
+
+// A Follower puts a request to an observer that follows this node. It returns what AnswerGetPage gave there, or nil once ctx ends.
+type Follower func(ctx context.Context, request []byte) []byte
+
+// A Copy is an archive that the node does not run on. It may be damaged, or have come from anybody.
+type Copy struct {
+	Archive *archive.Archive
+	Txs     archive.TxsSource
+	Close   func()
+}
+
+// A pageSource reports false if it gives no page in time.
+type pageSource func(context.Context, getPage) (page, bool)
+
+// peerSource has the peer rest from the searches after a slow page.
+func (b *Backfill) peerSource(peer unit.Validator) pageSource {
+	return func(ctx context.Context, g getPage) (page, bool) {
+		began := time.Now()
+		defer func() { b.restIfSlow(peer, began, time.Now()) }()
+		return b.fetch(ctx, peer, g)
+	}
+}
+
+func (ask Follower) fetch(ctx context.Context, g getPage) (page, bool) {
+	deadline := time.Now().Add(followerPageWait)
+	return joinPieces(g, func(g getPage) *piece {
+		ctx, cancel := context.WithTimeout(ctx, min(pieceWait, time.Until(deadline)))
+		defer cancel()
+		answer, err := wire.DecodeMessage[piece](ask(ctx, g.Append(nil)))
+		if err != nil || answer.getPage != g {
+			return nil
+		}
+		return answer
+	})
+}
+
+func (c Copy) fetch(_ context.Context, g getPage) (page, bool) {
+	return pageOf(c.Archive, c.Txs, &g), true
+}
+
+type lenderKind uint8
+
+const (
+	aPeer lenderKind = iota
+	aFollower
+	aCopy
+)
+
+// A lender is one of those, for the length of a round.
+type lender struct {
+	kind  lenderKind
+	fetch pageSource
+
+	left     uint64        // of the part in hand: the highest number about which it has yet to be asked, or 0
+	untied   uint64        // likewise: the number at which it was put off, for want of headers that tie its item to this node's chain
+	inVain   time.Duration // likewise: how long it has taken since it last gave an item
+	isSilent bool          // It is asked nothing more.
+	isForked bool          // It has a committed block that this node's chain has not.
+}
+
+func (l *lender) isOutOfTime() bool { return l.kind != aCopy && l.inVain > maxInVain }
+
+// checkOf is the ancestryCheck for one page of a lender's.
+//
+// An observer or a copy may have outlived blocks that the network has given up, whose commits are as good as any. So its
+// blocks must be ancestors of this node's own. Only as a last resort does a commit suffice, as a peer's always does.
+func (b *Backfill) checkOf(ctx context.Context, r *round, l *lender) ancestryCheck {
+	asOfAPeer := b.tracedBy(ctx, l.fetch)
+	if l.kind == aPeer {
+		return asOfAPeer
+	}
+	t := &tracer{archive: b.archive, lineage: r.lineage, source: l.fetch, keepsHeaders: r.part() == archive.Receipts}
+	t.hasFailed = l.isOutOfTime()
+	return func(record *archive.Record) error {
+		err := errLacksAncestry
+		if r.lineage != nil {
+			err = t.tie(ctx, record)
+		}
+		l.isForked = l.isForked || errors.Is(err, handover.ErrNoAncestor)
+		if errors.Is(err, errLacksAncestry) && r.isLastResort && !l.isForked {
+			return asOfAPeer(record)
+		}
+		return err
+	}
+}
+
+// ownLineage returns nil if the node has jumped to its newest block, and lacks that one too.
+func (b *Backfill) ownLineage() *handover.Lineage {
+	record, err := b.archive.Block(b.archive.Height())
+	if err != nil {
+		return nil
+	}
+	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
+	if err != nil {
+		return nil
+	}
+	return handover.NewLineage(header)
+}

@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
+)
+
+// A Copy is the blocks in an engine's folder on which no engine runs. Nothing that it gives has been checked.
+type Copy struct{ stores *Stores }
+
+// OpenCopy changes no file. If the database's log is damaged, it goes without the writes that follow the damage.
+func OpenCopy(dir string) (*Copy, error) {
+	db, err := kv.Open(filepath.Join(dir, DatabaseDir), kv.Options{ReadOnly: true, Salvage: true})
+	if err != nil {
+		return nil, err
+	}
+	stores, err := storesIn(newDatabase(db, dir, func(error) {}))
+	if err != nil {
+		return nil, err
+	}
+	return &Copy{stores}, nil
+}
+
+// Txs returns the transactions of a block.
+func (c *Copy) Txs(height uint64) (txs [][]byte, err error) {
+	err = comet.Catch(func() error {
+		block := c.stores.Blocks.LoadBlock(int64(height))
+		if block == nil {
+			return ErrNoBlock
+		}
+		txs = block.Txs.ToSliceOfBytes()
+		return nil
+	})
+	return txs, err
+}
+
+// Close releases the folder.
+func (c *Copy) Close() error { return c.stores.Close() }
