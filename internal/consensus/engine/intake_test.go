@@ -250,7 +250,11 @@ func TestABlockCannotBeProposedInAnotherValidatorsName(t *testing.T) {
 }
 
 func TestDoubleVotesInManyRoundsAreReportedOnce(t *testing.T) {
-	s := newStage(t, 1)
+	s := newStage(t, 1, func(s *stage) {
+		for _, v := range s.honest { // A later height that loses a round must not wait an hour for the liar.
+			s.configs[v].Absent = func(peer int) bool { return peer == s.liars[0] && s.apps[v].height() >= int(s.height) }
+		}
+	})
 	liar := s.liars[0]
 	began := time.Now()
 	for round := range int32(100) {

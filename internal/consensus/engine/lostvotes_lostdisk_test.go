@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 )
@@ -108,6 +110,12 @@ func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
 
 func TestValidatorsThatLostTheChainDoNotBeginAnother(t *testing.T) {
 	w := newNetwork(t, 4)
+	// Were the survivor to stop with precommits for a block that it lacks, the chain would rightly wait for that block for ever.
+	var checked atomic.Int64
+	w.apps[0].onCheck = func(height uint64) error { checked.Store(int64(height)); return nil }
+	w.sift(0, func(vote *cmtproto.Vote) bool {
+		return vote.Type == cmtproto.PrecommitType && vote.Height > max(3, checked.Load())
+	})
 	w.start(w.all()...)
 	w.reach(3, w.all()...)
 	for i, e := range w.engines {
@@ -118,6 +126,7 @@ func TestValidatorsThatLostTheChainDoNotBeginAnother(t *testing.T) {
 	}
 	w.start(1, 2, 3)
 	time.Sleep(3 * signguard.StragglerWait) // ample for a quorum to begin, were it willing
+	w.configs[0].Tap = nil
 	w.start(0)
 	w.reach(w.apps[0].height()+3, w.all()...)
 }
