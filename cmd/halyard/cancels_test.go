@@ -171,6 +171,11 @@ func TestAClientsCancelsGetThrough(t *testing.T) {
 	})
 
 	t.Run("while the account sends far more than its rate", func(t *testing.T) {
+		settings := n.settings("alice")
+		settings.Patience = patience // An offer that was given up might have arrived, and its refusal would then prove nothing.
+		alice, err := client.New(settings)
+		must(t, err)
+		defer alice.Close()
 		doomed := bid
 		doomed.TimeInForce = envelope.IOC
 		flood := send(t, alice, slices.Repeat([]envelope.Action{client.Place(doomed)}, client.MaxSend)...)
