@@ -67,3 +67,18 @@ After 3ba5a2fa the rig carried 503,000 outcomes and 33,000 fills a second for 16
 3. The survey values every account that has lately traded, in every block: about 3 µs a fill in a fall. A bound on how far prices have moved would spare most of that.
 4. A real prefetch instruction would overlap the cancels' misses with work. Loads only overlap them with each other, and are a third of that phase.
 5. The loop of trades still copies each order into the body, and removes each filled order, on its one goroutine.
+
+## The release, against bdc37a1c
+
+bdc37a1c and a1b234c0 ran in turn, three times each, on an idle machine of 32 cores without IFMA. The runs of the costs were sustained, with no violation.
+
+| | bdc37a1c | a1b234c0 |
+|---|---|---|
+| µs a message | 13.3, 11.8, 11.6 | 11.6, 11.3, 11.1 |
+| µs a fill | 43.3, 34.8, 32.8 | 30.6, 30.6, 30.7 |
+| Of those, the voter's check | 10.0, 8.9, 8.6 | 4.5, 4.1, 5.0 |
+| Of those, the match | 17.0, 16.4, 14.3 | 18.7, 17.4, 17.5 |
+| Cores of the worst idle validator among 60 | 0.27, 0.28, 0.30 | 0.29, 0.28, 0.28 |
+| ms that the command adds, for an empty account | 63, 59, 58 | 47, 39, 45 |
+
+The first old run of the costs waited 14 s for its host's cores. The voter's check is the only large gain, and a fill's match has become about 1 µs dearer. An idle validator is no cheaper.
