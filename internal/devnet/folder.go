@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
@@ -30,18 +29,11 @@ const insuranceFund = 1_000_000 * unit.USD
 
 // lock claims dir until the file is closed or this process ends.
 func lock(dir string) (*os.File, error) {
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		file.Close()
+	file, err := durable.TryLock(filepath.Join(dir, lockFile))
+	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("folder_in_use: a devnet is already running in %s: stop it, or use another --dir", dir)
 	}
-	return file, nil
+	return file, err
 }
 
 // stored returns the genesis of the devnet in o.Dir, or nil if there is none.

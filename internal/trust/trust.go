@@ -52,6 +52,11 @@ func loadHandovers(path string) (saved []handover.Handover, err error) {
 
 // saveHandovers only ever adds to the file, in which another run may meanwhile have recorded a retirement that this one has not seen.
 func saveHandovers(g *genesis.Genesis, path string, learned []handover.Handover) error {
+	lock, err := durable.Lock(path + ".lock") // A lock on the file itself would not outlast its replacement.
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	saved, err := loadHandovers(path)
 	if err != nil {
 		return err
@@ -62,9 +67,6 @@ func saveHandovers(g *genesis.Genesis, path string, learned []handover.Handover)
 	}
 	if all.Len() == len(saved) {
 		return nil
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
 	}
 	text, _ := json.Marshal(all.From(0)) // bytes and numbers always marshal
 	return durable.WriteFile(path, text, 0o644)

@@ -3,13 +3,16 @@ package trust
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestTheNextRunKnowsWhoHasRetired(t *testing.T) {
@@ -55,4 +58,27 @@ func TestARunThatBeganEarlierDoesNotUndoWhatAnotherHasSaved(t *testing.T) {
 	require.NoError(t, misled.Learn(founder.HandOver("test", 30, handovertest.Of(9))))
 	require.Equal(t, third.Members(), resume().Validators(40).Members)
 	require.Equal(t, 1, warnings)
+}
+
+func TestOfRunsThatSaveAtOnceTheLongestListWins(t *testing.T) {
+	g := &genesis.Genesis{ChainID: "test", Validators: genesis.Validators{{Key: handovertest.Of(0).Members()[0].Key, Power: 1}}}
+	var all []handover.Handover
+	for i := range 4 {
+		all = append(all, handovertest.Of(i).HandOver("test", unit.Height(10*(i+1)), handovertest.Of(i+1)))
+	}
+	for range 10 {
+		path := filepath.Join(t.TempDir(), "handovers", "test.json")
+		var runs sync.WaitGroup
+		for known := range len(all) {
+			runs.Go(func() {
+				if err := saveHandovers(g, path, all[:known+1]); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		runs.Wait()
+		saved, err := loadHandovers(path)
+		require.NoError(t, err)
+		require.Equal(t, len(all), len(saved))
+	}
 }
