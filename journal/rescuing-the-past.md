@@ -49,3 +49,22 @@ Keeping `SoughtTo` below the hole would have done the same at each start. A buil
 | The 30 s | `TestAStrangerCannotDrawOutARescue` |
 
 `node/rescue_slow_test.go` has four real validators get a block back from an observer, and from a damaged folder.
+Both fail if a validator is offered no observers or copies. Each passed 21 times of 21 on one or two cores of a busy machine.
+
+## The two seeds with the fix
+
+Each ran once on a draft and once on 1f560224, on four cores of a machine with a load of 130 to 210.
+
+| Seed | Code | The past | Otherwise |
+|---|---|---|---|
+| 824187 | Draft | Whole | **P39:** after `survivor` the chain resumed in 10.2 s and 10.5 s. Without the fix it once took 10.4 s |
+| 718544 | Draft | Whole | Passed |
+| 824187 | 1f560224 | Whole | Passed. Nothing was done about P39, so that is chance |
+| 718544 | 1f560224 | **P96:** the finished orders of 4.1 s are gone | **P51,** for one cancel |
+
+The last run met the first one's case. The survivor was killed at 129.2 s, set its data aside, and jumped. The other three were wiped at 139.4 s, while it was still fetching blocks.
+Every block and receipt came back, and the finished orders of the first 129 s. Those from 129.2 s to 133.3 s did not. Then the survivor was down or had no book, there was no observer,
+and so only the wiped validators ever had them. Any of 256 bytes or more may have reached the cold store, where nothing refers to them. Every answer named the gap.
+
+No design closes that window, but it could be shorter. The survivor spent its 7 s on old blocks that its own folder had, since a copy's blocks cannot be tied right after a jump,
+and the next round waits for the searches. Fetching every part of the newest heights before any older block might have saved this run. That was not built.
