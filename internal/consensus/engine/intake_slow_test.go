@@ -31,19 +31,23 @@ func TestNoDoubleVotesLeaveNoLastingCost(t *testing.T) {
 	floodWithDoubleVotes(t, 0)
 }
 
+// blockInterval is the mean over a dozen blocks.
+func (w *network) blockInterval() time.Duration {
+	from := w.apps[0].height() + 2
+	w.reach(from, 0)
+	began := time.Now()
+	w.reach(from+12, 0)
+	return (time.Since(began) / 12).Round(time.Millisecond)
+}
+
 func floodWithDoubleVotes(t *testing.T, votes int) {
 	const n, liar, burst = 4, 3, 20_000
-	w := newNetwork(t, n)
-	w.start(w.all()...)
-	w.reach(5, w.all()...)
-	interval := func() time.Duration {
-		from := w.apps[0].height() + 2
-		w.reach(from, 0)
-		began := time.Now()
-		w.reach(from+12, 0)
-		return (time.Since(began) / 12).Round(time.Millisecond)
+	w, control := newNetwork(t, n), anotherNetwork(t, n)
+	for _, each := range []*network{w, control} {
+		each.start(each.all()...)
+		each.reach(5, each.all()...)
 	}
-	before := interval()
+	before := w.blockInterval()
 
 	e, began := w.engines[liar], time.Now()
 	index, _ := e.validators.GetByAddress(e.addresses[liar])
@@ -66,10 +70,14 @@ func floodWithDoubleVotes(t *testing.T, votes int) {
 	lied := time.Since(began).Round(100 * time.Millisecond)
 	e.Stop()
 	w.start(liar) // honest again
-	after := interval()
+	restarted, controlFrom := time.Now(), control.apps[0].height()
+	after := w.blockInterval()
+	// Other work may have slowed the machine or its disk since. A network that was told no lie shows by how much.
+	meanwhile := (time.Since(restarted) / time.Duration(1+control.apps[0].height()-controlFrom)).Round(time.Millisecond)
 	block := w.engines[0].stores.Blocks.LoadBlock(int64(w.apps[0].height()))
-	t.Logf("%d double votes sent in %v: a block every %v before and %v after, with %d proofs in the last", votes, lied, before, after, len(block.Evidence.Evidence))
-	if after > 3*before {
+	t.Logf("%d double votes sent in %v: a block every %v before and %v after (%v in the control), with %d proofs in the last",
+		votes, lied, before, after, meanwhile, len(block.Evidence.Evidence))
+	if after > 3*max(before, meanwhile) {
 		t.Error("blocks stay slow after the lie has ended")
 	}
 
