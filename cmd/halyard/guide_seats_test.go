@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -103,8 +104,12 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 			for offset := 2; offset < portsEach; offset++ {
 				m.do(fmt.Sprintf(`sed -i "s/:%d'/:%d'/" "$DIR/config.toml"`, from+offset, to+offset))
 			}
+			began := time.Now()
 			shows(m.do(`systemctl stop halyard; systemctl start halyard; cat "$DIR/config.toml"`), fmt.Sprint(":", to+2))
 			g.await("it to have read its config", func() bool { return strings.Count(read(t, m.path("log")), `msg="validator started"`) == 2 })
+			if took := time.Since(began); m == di && took > longestGap {
+				t.Errorf("the restart for which the chain waits took %v", took)
+			}
 		}
 		for i, name := range []string{"cy", "di"} {
 			for _, m := range []*machine{cy, di, eve, anaAgain} {
