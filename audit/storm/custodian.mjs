@@ -93,7 +93,8 @@ export class Custodian {
       const withdrawal = this.owed().find((w) => first < w.height && w.height + 1 < last);
       if (withdrawal && 3 * power(seats.filter((seat) => seat.secret)) > 2 * power(seats))
         await this.tryForgeries(withdrawal, seats, last);
-      if (withdrawal && i === 0 && seats.every((seat) => seat.secret)) await misleadObservers(this, withdrawal, seats);
+      const canForgeFromGenesis = i === 0 && seats.every((seat) => seat.secret) && !Number(record.flags["keep-blocks"]);
+      if (withdrawal && canForgeFromGenesis) await misleadObservers(this, withdrawal, seats);
     }
   }
 

@@ -88,7 +88,7 @@ async function waitFor(test) {
 async function misleadObserver(custodian, withdrawal, { name, swaps, withheld, isInformed }, k) {
   const [validator] = custodian.honest;
   const upstream = Object.assign(new FalseUpstream(validator), { swaps, withheld });
-  const observer = new Validator(custodian.binary, custodian.folder, `misled-${k}`, validator.port + 150 + 2 * k);
+  const observer = new Validator(validator.binary, custodian.folder, `misled-${k}`, validator.port + 150 + 2 * k);
   const [api, admin] = [0, 1].map((i) => `127.0.0.1:${observer.port + i}`);
   observer.flags = ["--genesis", custodian.at("genesis.json"), "--api", api, "--admin", admin];
   observer.flags.push("--upstream", await upstream.start());
