@@ -60,7 +60,8 @@ export default function hummingbot() {
     for (const subscription of topics) socket.send(JSON.stringify({ method: "subscribe", subscription }));
     socket.send(JSON.stringify({ method: "ping" }));
     await eventually(() => assert.equal(on("pong").length, 1));
-    has(on("subscriptionResponse"), topics.map((subscription) => ({ subscription }))); // prettier-ignore
+    const responses = topics.map((subscription) => ({ subscription }));
+    await eventually(() => has(on("subscriptionResponse"), responses)); // A pong does not wait for them.
   });
 
   it("places and cancels under one nonce, as its bare clock may", async () => {
