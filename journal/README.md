@@ -323,6 +323,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 731 | [A client could forget a retirement that it had seen](bug-731-a-forgotten-retirement.md) | fixed |
 | 732 | [Old charters passed for the present](bug-732-charters-of-the-retired.md) | fixed |
 | 733 | [Retired keys could vouch for an observer's book](bug-733-a-book-on-retired-keys.md) | fixed |
+| 734 | [Retired keys could give a validator a false book](bug-734-a-validators-book-on-retired-keys.md) | fixed but for the last resort, which is a stated limit |
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | **open** |

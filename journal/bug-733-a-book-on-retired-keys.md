@@ -6,4 +6,4 @@
 
 **The fix.** For an observer they must also have a third of the present power. A decree always leaves that much with the seats that stay, and otherwise the observer takes a later checkpoint.
 
-**Not for validators.** One that lacks a book may need the last copy, whose anchor a leaver helped to sign. To refuse that would end every resting order, so it is a stated limit.
+**Not for validators.** One that lacks a book may need the last copy, whose anchor a leaver helped to sign. To refuse that would end every resting order, so it was left as a stated limit, which [bug 734](bug-734-a-validators-book-on-retired-keys.md) narrows.

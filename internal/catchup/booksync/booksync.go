@@ -37,6 +37,8 @@ type Config struct {
 	SavedSteps SavedSteps // may be nil
 
 	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
+
+	lastResort *lastResort // New sets it, for all of a Service's parts to share.
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
@@ -51,6 +53,7 @@ type Service struct {
 
 // New registers recovery's messages with the meshes, which must not have started.
 func New(cfg Config) *Service {
+	cfg.lastResort = new(lastResort)
 	resets := reset.New(cfg.Node)
 	s := &Service{Consents: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
 	s.agent = newAgent(s.donor)

@@ -144,14 +144,14 @@ func isCurrent(book replica.Position, head voter.Head) bool {
 }
 
 // passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether any is of use.
-// Liars may sign only those that are too old for the askers.
+// Liars may sign only those that are too old for the askers, and askers put off those that rest on retired keys.
 func (h *holder) passOnSignatures() bool {
 	all := h.agent.certify(&transfer.Want{From: h.seeker.Replica.AdoptsFrom()})
 	if len(all) > 0 {
 		h.seeker.Control.Broadcast(mesh.KindCertified, wire.AppendList(nil, all))
 	}
 	return slices.ContainsFunc(all, func(c certified) bool {
-		return h.agent.powerAskingAfter(c.Height) < h.seeker.Sitting().OneHonest()
+		return !h.seeker.restsOnRetired(&c) && h.agent.powerAskingAfter(c.Height) < h.seeker.Sitting().OneHonest()
 	})
 }
 

@@ -125,9 +125,14 @@ func (s *siege) check(err error) {
 
 // copyOf is a copy with that book, which f+1 have signed, and those sections of batches.
 func (s *siege) copyOf(book []byte, batches ...[]byte) *transfer.Shelf {
+	return s.copySignedFrom(0, book, batches...)
+}
+
+// copySignedFrom is copyOf with the f+1 signers whose numbers begin at first.
+func (s *siege) copySignedFrom(first int, book []byte, batches ...[]byte) *transfer.Shelf {
 	signed := chunked(s.t, book)
 	anchor := &certified{Checkpoint: transfer.Checkpoint{Height: siegeAnchor, Chunks: signed.Chunks}}
-	for v := range siegeLiars + 1 {
+	for v := first; v <= first+siegeLiars; v++ {
 		endorsement := signature.Sign(testkit.ValidatorKey(v), anchorMessage(s.cfg.Genesis.ChainID, anchor.Checkpoint))
 		anchor.Signers = append(anchor.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: endorsement})
 	}

@@ -161,6 +161,9 @@ func takeAnchor(r *copyReader, own *scratch, head voter.Head, expect func(bytes 
 	if err != nil {
 		return nil, err
 	}
+	if r.cfg.putOff(anchor) {
+		return nil, errRetiredSigners
+	}
 	encoded := anchor.Append(nil)
 	if _, err := own.add(bytes.NewReader(encoded), int64(len(encoded))); err != nil {
 		return nil, err

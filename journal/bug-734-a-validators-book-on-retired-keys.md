@@ -1,0 +1,31 @@
+# Bug 734: retired keys could give a validator a false book
+
+**Status: fixed but for the last resort, which is a stated limit.** Found by reading with [bug 733](bug-733-a-book-on-retired-keys.md), and reproduced by `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn`.
+
+**The cause.** A validator gets a book in three ways. The usual offers are weighed by the present seats. A checkpoint that one peer passes on, and a copy's anchor, were weighed only by the seats of their own height.
+The first may be 64 blocks old, and the second 16,384. Both were tried as soon as they were offered, however many honest books there were. One leaver and f sitting liars are enough.
+
+**What a false book leads to.** The test's book has one order, which its trader signed at 100,200 where the true one is at 100,100. To forge the digest takes one addition, since a checkpoint states the part of it that no order accounts for.
+
+| | Seen |
+|---|---|
+| The three blocks since the anchor, matched again | Each gives its header, and the book is adopted |
+| The replica's depth | 100,200, at once |
+| A later block with no order, or with a bid at 99,000 | The true header, so no drift |
+| A later block with a bid at either price | Another header |
+
+By reading: another header stops the validator with `ErrDrift` if the true block commits. Until then it witnesses by the false book, and with f liars that makes f+1 witnesses of a false match.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse retired signatures, as observers do | An anchor keeps only its first f+1 signatures, so one retirement spoils about a third of them. The last copy would be reset |
+| A holder that sits vouches afresh | With one book left, its word is worth no more than a liar's |
+| Count them only when the validator would consent to a reset | A validator whose book is stuck never consents, so trading could stay stopped. And a liar's promise of a copy puts that moment off for minutes, in which the holder may give up |
+| **Count them then, or after 40 s of stopped trading** | Chosen. The holder knows that bound and waits for it. It also writes a copy when the signatures that it has gathered need a leaver's |
+
+**The cost.** In virtual time, a last copy that a leaver signed is taken after 5 s where it took 1 s, and after about 40 s if a liar promises another. Its holder must last that long.
+Added seats can also leave an anchor with under a third of the present power, and it is put off alike. Without a change of seats nothing differs.
+
+**What is left.** In the last resort the false copy and the true one bear the same proof, and the false one was still taken when it alone was offered. Only a digest that cannot be forged would tell them apart, and that is a change of protocol.
+
+**A wrong turn.** The first form of the test passed with the rule switched off, because its forgery was malformed.
