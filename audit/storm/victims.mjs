@@ -20,7 +20,10 @@ function command(custodian, home) {
       const [error, text, said] = await runCommand(custodian.binary, custodian.at(home), words);
       return { status: error?.code ?? 0, text, said };
     },
-    handovers: () => fs.readdirSync(saved).flatMap((name) => JSON.parse(fs.readFileSync(path.join(saved, name)))),
+    handovers() {
+      const file = fs.readdirSync(saved).find((name) => name.endsWith(".json"));
+      return JSON.parse(fs.readFileSync(path.join(saved, file)));
+    },
   };
 }
 
