@@ -141,6 +141,8 @@ About 3,000 new seeds, on code that changed as they ran, found bugs [95](bug-95-
 
 **A seed does not always repeat itself.** One cause is gone: the order of Go's global run queue depended on the collector. Yet one seed of about 40 that were run twice
 since then gave two histories, both of which passed. That was not traced.
+Before 0.2.0, the 25 seeds of `make test-adversary` were each run twice on a busy machine. Seed 4 of `starved` gave two histories, and both passed. Twelve more runs of it all gave the first.
+Such a stray history is at worst a new seed, and [one of 412 of those failed](bug-741-a-lagging-cut-prolongs-a-halt.md). So we estimate that a commit which has passed that target fails it about once in a thousand runs.
 
 ## A patch that no longer restored its bug
 

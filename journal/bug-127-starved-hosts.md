@@ -56,3 +56,33 @@ No run has tried it on a healthy network of 60, or with liars that force large f
 A later [check of the promises](earlier-checks-of-promises.md#the-failures) met what is left with a fifth of a core for each validator, in `floods` (seed 281613). No block came for 13.7 s, and nothing could fill for 52 s.
 
 With the rota and the window, the first case was run once more. No block took over 5.2 s, so P39 was kept. But no client got a fill for 23.7 s, which still breaks P40.
+
+## Measured again before 0.2.0
+
+The first case was run five times on d0952aca, on a busy machine, with every process niced. That found [bug 740](bug-740-niced-validator.md). With its fix, a niced validator judges its cores as any other does.
+The overload lasts from 10 s to 40 s, and the run ends at 70 s.
+
+| | Longest wait for a block, s | For a fill, s | Stale fills in the last 10 s |
+|---|---|---|---|
+| Without that fix | 33.5; 47.1 | Over 55 in both, to the run's end | No fills |
+| With it | 7.1; 12.0; 7.8 | 44.6; 37.8; 48.3 | 8%; 8%; 10% |
+
+So P40 broke in all three runs with the fix, and P39 in one. The checker found no other violation. Each of the three also refused one or two useful cancels as `rate_limited`, of over 30,000. We did not trace those.
+In the one run whose stale fills we read, no validator had answered their cancels.
+
+Two of those runs were profiled from 20 s to 35 s, which gave 10.8 s of samples:
+
+| Work | Share |
+|---|---|
+| Decoding, screening and answering envelopes | 32% |
+| HTTP/2 and its handlers | 15% |
+| Witnessing | 8% |
+| Reviewing cancels that wait for their orders | 6% |
+| Checking signatures | 4% |
+| Collecting garbage in the background | 4% |
+
+**The bottleneck is reading what clients send.** The four have 0.4 of a core for 45,000 messages a second, which is 9 µs for each before any copy or resend. Serving clients takes about half of it and still falls behind,
+so cancels wait in the sockets behind placements that will be refused. Useful cancels of the overload took 17 to 33 s at the median.
+
+We found nothing small that would end it. An overloaded lane already carries no cancel of a refused order and no repeat, and checks no signature of what it refuses. Making the largest item free would give the rest only half as much time again.
+A cure would have to let cancels pass placements before either is read, as on a connection of their own. That changes the API and the clients.

@@ -7,7 +7,7 @@ Each validator had a tenth of a core, yet all 231 lines that it and its peers ha
 
 **The cause.** `cputime` counted the time of niced programs as spare, since they give way. Linux counts that time for all niced programs together, so a niced validator took its own time and its equals' for spare.
 
-**The fix.** Niced time is spare only to a process that is not niced. In the same case the longest wait for a block was then 7.1 s.
+**The fix.** Niced time is spare only to a process that is not niced. In the same case the longest wait for a block was then 7.1, 12.0 and 7.8 s, against 33.5 and 47.1 s without the fix.
 
 **The cost.** A niced validator beside a program that is niced further now counts its cores as full, though it could have more. Its window then goes by what blocks have carried.
 
