@@ -30,3 +30,12 @@ By our estimate that is up to three blocks each. So 15 s would still pass if ove
 - Let a block read several incarnations of a lane. That removes what is left, but changes what a cut is, and so the protocol.
 
 **Tests.** `TestACarefulCutReadsAllRestartedLanesThatTheSameWitnessesHold` fails without the fix. The two tests after it hold the bounds on liars and on origins.
+
+**On 60 validators.** `faults-in-brief.toml` ran on 24 cores of an idle machine, with d0952aca and 1e4992ad in turn. None had a violation, and the fix makes no difference that three runs can show.
+
+| | d0952aca | 1e4992ad |
+|---|---|---|
+| The longest wait for a fill, s | 5.9, 2.6, 2.0 | 2.3, 2.1, 1.7 |
+| Fill p99 as the 19 restart, ms | never, 3,167, 3,249 | 4,586, 3,227, 2,959 |
+
+The first old run waited 28 s for its host's cores, and did not sustain that phase.
