@@ -1052,3 +1052,45 @@ Another reviewer, who wrote neither these changes (1f933d25) nor the product, re
 
 That reviewer also read the log of the run that broke P39, and agrees. The newcomer had the ledger after 6 s, but could not learn what it might sign until the cut ended.
 [The guide](../docs/operating/changing-validators.md) counts a newcomer as faulty until it has caught up, and P40 counts one that is in doubt. P39's own words have neither bound, so the run stays a failure.
+
+## A steady CI, detours and the rescue of the past
+
+A reviewer who wrote none of these changes read every difference in an existing test since d0952aca. It ran none of them, and planted no defect. **Two are less strict than before,** and the rest stand.
+
+| Change | Verdict |
+|---|---|
+| `Test(No)DoubleVotesLeaveNoLastingCost` | **Not as strict.** Its limit is now three times the slower of the pace before and that of a control network. The old one failed with no lie at all, so it was wrong. But the control shares the process and the disk, and so is slowed by a lasting cost in either |
+| `TestTheGuideToChangingValidators` | **Not as strict,** by what its commands take beyond 2 s. No quorum exists then, so no promise is lost. The product's own part, a stop and a start, had no bound at first. It now has one of 10 s |
+| `TestValidatorsThatLostTheChainDoNotBeginAnother` | The test was wrong: a chain that waits for a block which nobody has is within P41's bound. It now avoids that case, and asserts the same |
+| `TestDoubleVotesInManyRoundsAreReportedOnce` | As strict. The liar counts as absent only after the height that is judged |
+| Three tests of the engine whose proposers get an hour | As strict. They assert who is waited for, and no timeout can now pass them by chance |
+| `TestABlockThatIsDatedAheadNeedsAQuorumOfClocks` | Stricter. Its blocks are counted from when the postdating validator votes |
+| `TestAClientsCancelsGetThrough` | As strict. Only the flooding client's patience grew, and the same refusal is required |
+| `TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne` | As strict. The bid may be removed in its own block, and the exit status is still required |
+| `TestHandoversThatWereLeftOutAreTakenLater`, deleted | Rightly: it required [the defect](bug-682-a-forged-detour.md). Its purpose, that blocks in a true detour verify, has new tests in both clients |
+| Two cases of `TestAForgedHandoverChangesNothing`, moved | They no longer require an error, since old handovers are now passed over. They still require that nothing changes, and now that the usurper's own handover is refused |
+| One vector's `bad_proof` became `outlived` | It is still refused with no node, and a new case requires `bad_proof` with one |
+| `TestOnlyABlocksOwnTxsAreSalvaged`, deleted with its code | `TestACopysDamageHidesNothingBelowIt` has the same two kinds of damage, and also requires that the loss is reported |
+| `TestWithdrawalsCannotSpendTheGasForALock` | Stricter. The keys are no longer refilled, and must still be poor at the end |
+| The gate before the local EVM node | Sound. It removes a fault of that program, which answered one block hash from two states. So nothing tests the bridge against such a node |
+| The TypeScript client's devnet tests, four at a time | The same assertions, with less contention |
+| `hummingbot.js`, `replay.js`, `npm-hyperliquid.js` | As strict. Each waits for what the documents do not order. The npm client now runs without its timer for refreshing markets |
+| `forgery.spec.ts`, `false-answers.spec.ts` | As strict. Only their setting up changed |
+| The harnesses of the backfill and of book sync, `checkPublished`, the lab's prover and one planted patch | Moved or adapted. No assertion changed |
+
+### The rigs' own mistakes
+
+That reviewer made these changes, so they need another's verdict. No fault, draw or seed of the storm changed.
+
+| Change | Why | Seen |
+|---|---|---|
+| P87: every item of a snapshot is checked. Only in the block in which a full one begins may ledger updates be any of that block's | The oldest ten were unchecked, and a block can have more | Four new controls. A made-up snapshot with 12 of a block's 13 passes |
+| P233: a node that is silent about a receipt is asked again for 25 s, as long as any question waits. A refusal still fails at once. **That is longer than the 2 s before** | The 2 s were the client's patience before it tries another node. No promise sets a time, and the command's failure was true | Two new controls. A node that was paused for 3 s was asked again once, and gave it |
+| P39, P40: the storm's newcomer is in doubt until it votes, like any validator with a lost record | The storm moves that record from another home, which loses it. It had recorded only a wipe | Two new controls. The seed that failed had the same halt, and kept P39. The new probe `newcomer` excuses nothing, with a true record and a limit of 5 s, and passed five times |
+| The lab's dust account buys and sells in one request | If only its sale was lost, it could never become dust | The seed that failed stripped six accounts. `dust-keeps-its-keys` is still caught |
+
+P39 now states the bound on doubt, which P40 had and the storm has long applied to both. Three rules ask more than a promise does. They are **unchanged,** since no replacement was as strict:
+
+- P51's second rule wants a received cancel committed within 12 blocks. With blocks of 50 ms that is less than the promised 1.25 s, and two runs failed at 0.6 s and 0.7 s.
+- P90 fails a book that was stale when the storm read it. On one core that a compiler shared, the storm stalled for 1.2 s, and the oldest book was 3.7 s old, against 4.4 s. On two cores it was 2.0 s.
+- `survivor` owes the whole past, though a survivor that has just jumped may never have had it. One run without observers [lost 4 s of finished orders](rescuing-the-past.md) so. In the two earlier runs a copy had survived, so there the storm was right.
