@@ -69,7 +69,7 @@ func TestAWitnessHandsTheBlockToANeighbourThatLags(t *testing.T) {
 	live := w.rotation()[:3]
 	proposerOf := func(height int64) p2p.ID { return w.configs[0].peerID(w.rotation()[(height-1)%4]) }
 	for _, v := range live {
-		w.configs[v].Monitor = matching{}
+		w.configs[v].ProposeTimeout, w.configs[v].Monitor = time.Hour, matching{}
 		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return remote{unhelpful{r, new(atomic.Bool)}, proposerOf} }
 		w.configs[v].Recall = func(context.Context, [32]byte) []byte { return tx }
 	}

@@ -122,7 +122,7 @@ func TestAValidatorThatGetsTheBlockLastDoesNotFailTheRound(t *testing.T) {
 	w.useRota(1)
 	live, opened := w.rotation()[:3], make(chan struct{})
 	for _, v := range live[:2] {
-		w.configs[v].Monitor = matching{}
+		w.configs[v].ProposeTimeout, w.configs[v].Monitor = time.Hour, matching{}
 	}
 	w.configs[live[2]].Tap = func(r p2p.Reactor) p2p.Reactor { return blockFilter{r, opened} }
 	w.start(live...)
@@ -133,7 +133,8 @@ func TestAValidatorThatGetsTheBlockLastDoesNotFailTheRound(t *testing.T) {
 	w.requireFirstRounds(1, live)
 }
 
-// requireFirstRounds requires that no round fails up to that height.
+// requireFirstRounds requires that no round fails up to that height. The first proposer needs a long ProposeTimeout,
+// since it rightly declines its turn if its peers take longer than that to start.
 func (w *network) requireFirstRounds(height int, live []int) {
 	w.t.Helper()
 	w.reach(height, live...)
@@ -394,7 +395,7 @@ func TestProposerThatDoesNotVoteIsNotWaitedFor(t *testing.T) {
 	w.useRota(1)
 	others, liar := w.rotation()[:3], w.rotation()[3]
 	for _, v := range others {
-		w.configs[v].Monitor = matching{}
+		w.configs[v].ProposeTimeout, w.configs[v].Monitor = time.Hour, matching{}
 	}
 	w.configs[liar].Tap = func(r p2p.Reactor) p2p.Reactor {
 		return lossyReactor{unhelpful{r, new(atomic.Bool)}, func(*cmtproto.Vote) bool { return true }}
