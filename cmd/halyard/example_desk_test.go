@@ -104,9 +104,11 @@ func TestTheExampleDeskOutlastsAJumpAndItsValidator(t *testing.T) {
 	}
 	said := stopDesk()
 	t.Log(said)
-	counts := regexp.MustCompile(`has ([1-9]\d*) open orders and the validator (\d+), of which (\d+) are`).FindStringSubmatch(said)
+	counts := regexp.MustCompile(`has (\d+) open orders and the validator (\d+), of which (\d+) are`).FindStringSubmatch(said)
 	if counts == nil || counts[1] != counts[2] || counts[1] != counts[3] {
 		t.Errorf("the desk's orders are not the validator's: %q", counts)
+	} else if counts[1] == "0" && !strings.Contains(said, "the last with 0 levels") { // as when blocks trail by over 2.2 s
+		t.Error("none of the desk's last quotes is open")
 	}
 	fills, fees := checkDeskLimits(ctx, t, taker, desk)
 	var s statement.Summary

@@ -35,6 +35,7 @@ type desk struct {
 	sizes  []unit.Lots // of one level, by market
 	rounds []round     // whose levels may have fills that positions lacks
 	sent   int
+	quoted int // levels, in the last round
 
 	mu        sync.Mutex  // guards the rest
 	positions []unit.Lots // by market
@@ -70,7 +71,7 @@ func run(ctx context.Context, c *client.Client) error {
 			log.Print(err)
 		}
 	}
-	log.Printf("stopping after %d rounds in %.1f s: %v", d.sent, time.Since(start).Seconds(), context.Cause(ctx))
+	log.Printf("stopping after %d rounds in %.1f s, the last with %d levels: %v", d.sent, time.Since(start).Seconds(), d.quoted, context.Cause(ctx))
 	return d.leave()
 }
 
@@ -108,6 +109,7 @@ func (d *desk) quote(ctx context.Context) error {
 	d.forgetReplacedRounds(counted)
 
 	actions := []envelope.Action{client.Protect(protectionLimit, time.Second, 0)} // in each round, so that it outlives a reset
+	d.quoted = 0
 	for market, size := range d.sizes {
 		index := prices[market].Price
 		step := max(1, index*spacing/unit.Million)
@@ -120,6 +122,7 @@ func (d *desk) quote(ctx context.Context) error {
 				ladder = append(ladder, client.QuoteLevel{Side: side, Price: index - step*unit.Ticks(side.Signed(level+1)), Size: size})
 			}
 		}
+		d.quoted += len(ladder)
 		actions = append(actions, client.Quote(unit.Market(market), ladder...)...)
 	}
 	// A Send that is interrupted withdraws its orders, and their tickets then stay open until they are too old to commit.
