@@ -71,9 +71,11 @@ func TestABlockThatIsDatedAheadNeedsAQuorumOfClocks(t *testing.T) {
 				w.configs[v].Premature = func(txs [][]byte) bool { return v < c.rightClocks && len(txs[1]) == postdatedBytes }
 			}
 			w.start(w.all()...)
-			w.reach(heights, w.all()...)
+			w.awaitTurnsForAll()
+			top := w.apps[0].height() + heights
+			w.reach(top, w.all()...)
 			committed := false
-			for height := 1; height <= heights; height++ {
+			for height := 1; height <= top; height++ {
 				d, _ := w.apps[0].block(height)
 				committed = committed || d.Proposer == 3
 			}

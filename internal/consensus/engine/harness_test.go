@@ -205,6 +205,17 @@ func (w *network) start(indexes ...int) {
 	}
 }
 
+// awaitTurnsForAll waits until nobody would be passed over for sitting out. Peers believe that of a late starter for up to sittingOutLife.
+func (w *network) awaitTurnsForAll() {
+	for v, late := range w.engines {
+		for _, peer := range w.engines {
+			await(w.t, fmt.Sprintf("validator %d to be given turns", v), func() bool {
+				return late.Voting() && !peer.poll.sitsOut(v, peer.schedule.position().height)
+			})
+		}
+	}
+}
+
 // reach waits until the validators have committed height, and checks that they agree.
 func (w *network) reach(height int, indexes ...int) {
 	w.t.Helper()

@@ -246,6 +246,7 @@ func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
 			return !e.poll.guard.InDoubt(e.poll.guard.Open())
 		})
 	}
+	w.awaitTurnsForAll()
 	armed.Store(true)
 	await(t, "a proposal to be held", func() bool { return held.Load() > 0 })
 	height := held.Load()
@@ -270,8 +271,8 @@ func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
 
 	var slow atomic.Bool
 	slow.Store(true)
-	indexes := w.engines[laggard].indexes
-	fromKeeper := func(e p2p.Envelope) bool { return slow.Load() && indexes[e.Src.ID()] == keeper }
+	keeperID := w.configs[keeper].peerID(keeper)
+	fromKeeper := func(e p2p.Envelope) bool { return slow.Load() && e.Src.ID() == keeperID }
 	for v := range w.configs {
 		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return lossy{r, fromKeeper} }
 		w.configs[v].ProposeTimeout = time.Second

@@ -125,7 +125,13 @@ func TestAValidatorThatGetsTheBlockLastDoesNotFailTheRound(t *testing.T) {
 		w.configs[v].ProposeTimeout, w.configs[v].Monitor = time.Hour, matching{}
 	}
 	w.configs[live[2]].Tap = func(r p2p.Reactor) p2p.Reactor { return blockFilter{r, opened} }
+	allVote, release := context.WithCancel(t.Context())
+	w.apps[live[0]].onPropose = func(int32) { <-allVote.Done() }
 	w.start(live...)
+	for _, v := range live {
+		await(t, "each to vote", w.engines[v].Voting)
+	}
+	release()
 	last, first := w.engines[live[2]], position{height: 1}
 	await(t, "a quorum to be done waiting", func() bool { return last.quorumIsDone(first) })
 	time.Sleep(2 * proposalPoll)
