@@ -80,6 +80,9 @@ func floodWithDoubleVotes(t *testing.T, votes int) {
 	if after > 3*max(before, meanwhile) {
 		t.Error("blocks stay slow after the lie has ended")
 	}
+	if len(block.Evidence.Evidence) > 1 {
+		t.Error("blocks still carry a backlog of proofs against one liar")
+	}
 
 	for _, e := range w.engines {
 		e.Stop()
