@@ -1,6 +1,6 @@
 # Bug 734: retired keys could give a validator a false book
 
-**Status: fixed but for the last resort, which is a stated limit.** Found by reading with [bug 733](bug-733-a-book-on-retired-keys.md), and reproduced by `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn`.
+**Status: a stated limit.** It is fixed but for the last resort. Found by reading with [bug 733](bug-733-a-book-on-retired-keys.md), and reproduced by `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn`.
 
 **The cause.** A validator gets a book in three ways. The usual offers are weighed by the present seats. A checkpoint that one peer passes on, and a copy's anchor, were weighed only by the seats of their own height.
 The first may be 64 blocks old, and the second 16,384. Both were tried as soon as they were offered, however many honest books there were. One leaver and f sitting liars are enough.
