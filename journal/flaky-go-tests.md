@@ -1,0 +1,47 @@
+# Flaky Go tests
+
+## The problem
+
+CI refused two days' work, each time for one test that passes on an idle machine. So the real-time Go tests were run again and again for an hour,
+built as CI builds them, on ten cores that were kept full. That is harsher than CI, which gives each target about eight cores.
+
+| What | Whole runs |
+|---|---|
+| `internal/consensus/engine`, `internal/node/seats` | 7 each |
+| `cmd/halyard`, `internal/orders/gossip` | 5 each |
+| `lab/judge/planted` | 4 |
+| `internal/node` | 3 |
+| `cmd/halyard-lab` | 2 |
+| `client`, and 35 or so cheap packages | 4 to 11 each |
+| Most new tests of 13 cheap packages | 25 more each |
+| 94 slow tests, four or five at a time on four cores | 3 each |
+| The lab's and the devnet's slow tests | 1 each; `TestEveryFounderIsReplacedThroughFaults` 3 |
+
+## What failed
+
+| Test | Cause | How it was shown | Fix |
+|---|---|---|---|
+| `TestAHeaderInAStoreThatIsDownIsNotSaidToBeGone` | **The product:** a `Put` outlived a `Save` that was given up, and read a file as it was closed. A real file refuses that; one in memory panics | A data race and a panic within 25 runs | `Save` lends the file only until it returns. 75 of 75 pass |
+| `TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne` | A slice removed the bid in the bid's own block, so the bid's command rightly failed | Its message | That end is expected too |
+| `TestTheGuideToChangingValidators` | The 10 s between blocks included the test's own commands, while it held the quorum away | A gap of 7.5 s; commands of up to 34 s | They count for 2 s at most, and the restart among them has 10 s of its own |
+| `TestAClientsCancelsGetThrough` | An offer took over 2 s, so the client rightly reported doubt and not `rate_limited` | Its message | That client waits for every answer |
+| `TestTheExampleDeskOutlastsAJumpAndItsValidator` | The desk and the validator agreed on no open orders. The desk quotes nothing while 12 rounds are unaccounted for | **Inferred.** Five more runs, two with a halt of 3 s, did not repeat it | None is allowed only if the desk's last round had no levels |
+| `TestValidatorsThatLostTheChainDoNotBeginAnother` | The survivor held two precommits for a block that only the wiped disks had, which [rightly halts the chain](../docs/operating/halted-chain.md#giving-up-blocks-that-nobody-has) | 0 of 100 by chance; 4 of 4, with the same symptoms, when the block was withheld | The survivor hears no precommit before the block |
+| `TestDoubleVotesInManyRoundsAreReportedOnce` | A lost round gave the turn to the silent liar, with an hour's timeout | Where it stood | The liar is absent after its height |
+| `TestDoubleVotesLeaveNoLastingCost` | It compared the pace of blocks with that of some seconds before | With no lie at all, 3 of 12 runs were 3.4 to 3.8 times as slow | A control network runs meanwhile, and the proofs in a block are counted |
+| `TestProposerThatDoesNotVoteIsNotWaitedFor` | The first proposer declines if its peers take over 3 s to start | A delay put in | It waits for them |
+
+## Delays find more than repetition
+
+The last of these failed once in over twenty runs. One run of the engine's tests with 3.5 s put in after the first validator's start, and one with 1.4 s before the last's, found four more:
+
+- `TestAWitnessHandsTheBlockToANeighbourThatLags` and `TestAValidatorThatGetsTheBlockLastDoesNotFailTheRound` had the same cause. The second also let its proposer begin before the others could vote.
+- `TestABlockThatIsDatedAheadNeedsAQuorumOfClocks` and `TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock` counted on the turn of a late starter. To wait until it voted was not enough, since its peers believe for a second that it sits out.
+- The latter's filter also took the laggard for the keeper whenever the keeper was validator 0.
+
+## Risks that remain
+
+- The guides' load has four minutes in all. They take 50 to 105 s, and ran out three times when starved to about a third of their speed or less. A newcomer then catches up hardly faster than the chain grows. The limit was left.
+- `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn` allows two lost turns of six, and lost just two in 18 runs of 18, since a lane is held back for long only the second time. It is steady, and has no slack.
+- `none-variety` needs its scripts to run on time. It passed 4 of 4, and fails if blocks take several seconds.
+- The node's slow tests that wipe three disks of four could meet the same rightful halt as the engine's. None did.
