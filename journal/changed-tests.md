@@ -1055,16 +1055,18 @@ That reviewer also read the log of the run that broke P39, and agrees. The newco
 
 ## A steady CI, detours and the rescue of the past
 
-A reviewer who wrote none of these changes read every difference in an existing test since d0952aca. It ran none of them, and planted no defect. **Two are less strict than before,** and the rest stand.
+A reviewer who wrote none of these changes read every difference in an existing test since d0952aca. It ran none of them, and planted no defect. **Three are less strict than before,** and the rest stand.
 
 | Change | Verdict |
 |---|---|
-| `Test(No)DoubleVotesLeaveNoLastingCost` | **Not as strict.** Its limit is now three times the slower of the pace before and that of a control network. The old one failed with no lie at all, so it was wrong. But the control shares the process and the disk, and so is slowed by a lasting cost in either |
+| `Test(No)DoubleVotesLeaveNoLastingCost` | **Not as strict.** Its limit is now three times the slower of the pace before and that of a control network. The old one failed with no lie at all, so it was wrong. But the control shares the process and the disk, and so is slowed by a lasting cost in either. A bound of one proof in the last block now makes up for part of that |
+| `TestTheExampleDeskOutlastsAJumpAndItsValidator` | **Not as strict.** A desk whose last round had no levels now passes with no open orders, so the last comparison can be empty. It must still have quoted in every market just before |
+| `TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock` | The test was wrong: its filter could silence a second validator. It asserts the same |
 | `TestTheGuideToChangingValidators` | **Not as strict,** by what its commands take beyond 2 s. No quorum exists then, so no promise is lost. The product's own part, a stop and a start, had no bound at first. It now has one of 10 s |
 | `TestValidatorsThatLostTheChainDoNotBeginAnother` | The test was wrong: a chain that waits for a block which nobody has is within P41's bound. It now avoids that case, and asserts the same |
 | `TestDoubleVotesInManyRoundsAreReportedOnce` | As strict. The liar counts as absent only after the height that is judged |
 | Three tests of the engine whose proposers get an hour | As strict. They assert who is waited for, and no timeout can now pass them by chance |
-| `TestABlockThatIsDatedAheadNeedsAQuorumOfClocks` | Stricter. Its blocks are counted from when the postdating validator votes |
+| `TestABlockThatIsDatedAheadNeedsAQuorumOfClocks` | Stricter. Its blocks are counted from when the postdating validator has turns |
 | `TestAClientsCancelsGetThrough` | As strict. Only the flooding client's patience grew, and the same refusal is required |
 | `TestATWAPThatRemovedTheTradersOwnQuoteDoesNotExitWithOne` | As strict. The bid may be removed in its own block, and the exit status is still required |
 | `TestHandoversThatWereLeftOutAreTakenLater`, deleted | Rightly: it required [the defect](bug-682-a-forged-detour.md). Its purpose, that blocks in a true detour verify, has new tests in both clients |

@@ -727,13 +727,13 @@ These shared five cores of a busy machine, three at a time. Every run is listed.
 
 | Commit | Run | Seed | Result |
 |---|---|---|---|
-| d0952aca, 1f560224, 2796d810 | `make storm`, 13 times, once on one core | 1 | Passed |
+| d0952aca to d858e83f | `make storm`, 16 times, once on one core | 1 | Passed |
 | d0952aca | `calm`, and its controls | | Passed, with 94 of 94 |
 | d0952aca | `founders`, twice | 1 | **P232, P233:** [bug 682](bug-682-a-forged-detour.md), in both clients. In the first, the storm also gave its observers a folder with no format marker |
 | d0952aca | The same, with nodes that take no height for outlived | 2 | All three forgeries of P280 were noticed, as was bug 682 |
 | d0952aca | `boundaries --observers 1 --keep-blocks 64 --seconds 60` | 1 | Bug 682 |
 | d0952aca | `founders,store --local-blocks 64 --observers 1 --seconds 60` | 578588 | Bug 682 |
-| d0952aca | `rollout,founders --observers 2 --seconds 60 --delay 10 --sync-after 32` | 727156 | Bug 682. The storm also started its new observers on the old release, which is mended and was not run again |
+| d0952aca | `rollout,founders --observers 2 --seconds 60 --delay 10 --sync-after 32` | 727156 | Bug 682. The storm also started its new observers on the old release, which is mended. It passed on d858e83f |
 | d0952aca | `founders --keep-blocks 64 --observers 1` | 641023 | The storm asked for a pruned block, and ended |
 | d0952aca | `rollout --observers 1`; `rollout,power --validators 7 --seconds 60` | 1; 273927 | Passed |
 | d0952aca | `rollout --round-trip 2ms --observers 1 --sync-after 32` | 613712 | **P51:** a cancel took 0.7 s, which [was over 12 blocks](changed-tests.md#the-rigs-own-mistakes) |
@@ -743,4 +743,5 @@ These shared five cores of a busy machine, three at a time. Every run is listed.
 | 1f560224 | `crashloop,halts,flicker --seconds 90 --delay 10`; `calm`, with a pause as receipts were fetched | 730399 | Passed |
 | 2796d810 | `founders --observers 1 --delay 10`; `resize,fees` | 964365; 520948 | The storm read a new lock file as handovers, and ended. Once that was mended, both passed |
 | 2796d810 | `rollout --observers 1 --delay 10 --sync-after 32`; `seats,bookless,survivor,decrees` | 385741; 669715 | Passed |
+| d858e83f | `founders,lies --validators 7`; `boundaries,bookless,books`; `survivor,observers,damage` | 928936; 952136; 936769 | Passed |
 | d0952aca, 2796d810 | The probes `newcomer` (5 times), `settlement` (3), `unsafe-decrees`, `custodians` and `move` (2 each), and `mainnet` | New | Passed |
