@@ -37,6 +37,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/room"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
@@ -51,6 +52,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -118,6 +120,8 @@ type node struct {
 	jump     *statesync.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 
+	inherited []admission.Outstanding // the last life's cancels, until gossip has them
+
 	awaited atomic.Pointer[engine.Turn] // the turn whose block is awaited
 	census  *census.Census
 
@@ -155,9 +159,11 @@ func runValidator(ctx context.Context, cfg Config) error {
 	if err := dataFolder(cfg.Dir).reconsider(); err != nil {
 		return err
 	}
+	var cancels []admission.Outstanding
 	for ctx.Err() == nil {
-		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil)}
+		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), inherited: cancels}
 		err := n.live(ctx)
+		cancels = n.outstandingCancels()
 		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
 		case !damaged(err):
@@ -211,6 +217,18 @@ func (n *node) land(err error) error {
 		return cmp.Or(n.archive.Jump(n.jump.State, n.jump.Height), err)
 	}
 	return err
+}
+
+// outstandingCancels lists those that a life which has ended had taken from traders, and that the next must carry.
+func (n *node) outstandingCancels() []admission.Outstanding {
+	if n.gossip == nil {
+		return n.inherited
+	}
+	var committed block.Cut
+	if n.jump != nil && n.jump.State != nil {
+		committed = n.jump.State.Cut()
+	}
+	return append(n.inherited, n.gossip.Outstanding(committed)...)
 }
 
 // errJump ends a life of the validator, so that the next begins from a fetched

@@ -220,15 +220,38 @@ func (w *Writer) leadsTo(tip block.Tip) bool {
 // now. Its cancels must not be lost, since this validator would refuse them as copies if they were sent again.
 func (w *Writer) startAfter(tip block.Tip) {
 	for len(w.uncommitted) > 0 {
-		envelopes, _ := w.uncommitted[0].Unverified() // Only a test's Sealer makes a malformed batch.
-		w.release()
-		for _, e := range envelopes {
-			if e.HasCancel() {
-				w.Add(e.WithoutPlacements())
-			}
+		for _, e := range w.uncommitted[0].cancels() {
+			w.Add(e)
 		}
+		w.release()
 	}
 	w.tip = block.Tip{Incarnation: tip.Incarnation + w.leap}
+}
+
+// CancelsAfter lists the cancels that the Writer has taken, and that a ledger with that tip may not have read.
+func (w *Writer) CancelsAfter(tip block.Tip) (cancels []*envelope.Envelope) {
+	isLost := !w.leadsTo(tip)
+	for _, b := range w.uncommitted {
+		if isLost || tip.Before(b.Tip()) {
+			cancels = append(cancels, b.cancels()...)
+		}
+	}
+	return append(cancels, cancelsOf(w.waiting)...)
+}
+
+func (b sealed) cancels() []*envelope.Envelope {
+	envelopes, _ := b.Unverified() // Only a test's Sealer makes a malformed batch.
+	return cancelsOf(envelopes)
+}
+
+// cancelsOf lists the envelopes that have cancels, without their placements.
+func cancelsOf(envelopes []*envelope.Envelope) (cancels []*envelope.Envelope) {
+	for _, e := range envelopes {
+		if e.HasCancel() {
+			cancels = append(cancels, e.WithoutPlacements())
+		}
+	}
+	return cancels
 }
 
 // release forgets the oldest uncommitted batch.

@@ -67,6 +67,27 @@ func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
 	}
 }
 
+// While blocks are cancel-only, a trial is made with a cancel. It must leave most of the 1.25 s that a cancel is promised.
+func TestACancelOnTrialIsSoonCarriedIfNoOtherLaneHasIt(t *testing.T) {
+	r := newRig(t)
+	r.terms.CancelOnly = true
+	r.rest(1, 7)
+	r.rest(1, 8)
+	sentToBoth, sentHere := r.envelope(1, cancel(7)), r.envelope(1, cancel(8))
+	_ = r.offer(sentToBoth)
+	r.hearHigherLane(sentToBoth)
+	if err := r.offer(sentHere); err != nil || r.hasCarried(sentHere) {
+		t.Fatalf("the cancel got %v, and was carried at once: %t", err, r.hasCarried(sentHere))
+	}
+	for range 600 * unit.Millisecond / tick {
+		r.hearHigherLane(r.envelope(2, place))
+		r.wait(tick)
+	}
+	if !r.hasCarried(sentHere) {
+		t.Error("the cancel is still held")
+	}
+}
+
 func TestALaneThatPretendsToBeSlowCannotHoldACancelForLong(t *testing.T) {
 	r := newRig(t)
 	r.standBy()

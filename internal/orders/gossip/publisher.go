@@ -146,7 +146,7 @@ func (p *Publisher) CutWork(b budget.Budget) lane.Work {
 
 // committed follows each block, after which all lanes together have that backlog.
 func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Usage, fills int, backlog lane.Work) {
-	tip, share := state.Cut().Resized(int(p.cfg.Self) + 1)[p.cfg.Self], state.Budget().LaneOf(p.cfg.Self)
+	tip, share := p.ownTip(state.Cut()), state.Budget().LaneOf(p.cfg.Self)
 	var work lane.Work
 	for _, used := range usage {
 		work += used.Work
@@ -162,6 +162,11 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.terms.TotalBacklog = backlog
 		p.updateTerms()
 	})
+}
+
+// ownTip is this lane's place in a cut, which may be from before the validator had its seat.
+func (p *Publisher) ownTip(cut block.Cut) block.Tip {
+	return cut.Resized(int(p.cfg.Self) + 1)[p.cfg.Self]
 }
 
 // tick gives the backlog of all lanes, and the time since which a quorum has been heard from.

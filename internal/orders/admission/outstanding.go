@@ -1,0 +1,49 @@
+package admission
+
+// This file passes cancels from one Queue to the next, when a running validator starts its parts again after a state sync.
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Outstanding is the cancels of an envelope that a validator has taken, and that it does not know to have committed.
+type Outstanding struct {
+	*envelope.Envelope
+	unchecked bool
+}
+
+// Outstanding lists every cancel that the Queue has, those first that are likeliest to end an order.
+// It leaves out the placements, which would be stale.
+func (q *Queue) Outstanding() (cancels []Outstanding) {
+	add := func(list ...waiting) {
+		for _, w := range list {
+			if w.HasCancel() {
+				cancels = append(cancels, Outstanding{w.WithoutPlacements(), w.unchecked})
+			}
+		}
+	}
+	for _, l := range q.urgent.order.items {
+		add(l.items...)
+	}
+	for _, d := range q.due {
+		add(d.waiting)
+	}
+	add(q.ordinary.items...)
+	for _, h := range q.standby.unheard {
+		add(h.waiting)
+	}
+	add(q.standby.uncommitted.items...)
+	for i, c := range q.early.cancels {
+		beginsEnvelope := i == 0 || c.in != q.early.cancels[i-1].in
+		if beginsEnvelope && c.in.Envelope != nil {
+			add(*c.in)
+		}
+	}
+	return cancels
+}
+
+// Inherit takes over a cancel from an earlier Queue. Its sender has had an answer already.
+func (q *Queue) Inherit(c Outstanding, now unit.Time) {
+	q.takeUp(waiting{Envelope: c.Envelope, since: now, unchecked: c.unchecked, isOwed: true}, now)
+}
