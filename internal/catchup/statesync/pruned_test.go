@@ -137,3 +137,40 @@ func TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump(t *testing.T) {
 		})
 	}
 }
+
+// A hopefulChain has halted, and its engine has not yet waited long enough to call the validator stranded.
+type hopefulChain struct {
+	haltedChain
+	isGone bool
+}
+
+func (c hopefulChain) Behind() (uint64, bool) { return haltedAt, false }
+func (c hopefulChain) NextBlockIsGone() bool  { return c.isGone }
+
+func TestAHaltedChainIsNotKeptWaitingForABlockThatNobodyHas(t *testing.T) {
+	for name, test := range map[string]struct{ isGone, hasOrders, jumps bool }{
+		"nobody has the next block": {isGone: true, jumps: true},
+		"a peer has it":             {},
+		"a jump would cost a book":  {isGone: true, hasOrders: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				g := testkit.Genesis(4, 1, "ana")
+				all, state := newLedgerNetwork(t, g), ledger.New(g)
+				seeker, survivor := all[0], all[1]
+				seeker.Replica.Position.Store(replica.Position{Restoring: test.hasOrders})
+				defer survivor.shelf.Close()
+				survivor.onWant(seeker.Self, &transfer.Want{})
+				survivor.shelf.Restock(survivor.prepare(Snapshot{haltedAt, state}, true))
+
+				ctx, cancel := context.WithTimeout(t.Context(), haltedAfter+2*time.Second)
+				defer cancel()
+				found, err := seeker.Seek(ctx, hopefulChain{haltedChain{state.Root()}, test.isGone}, 4*haltedAt)
+				if jumps := found.Height == haltedAt; jumps != test.jumps {
+					t.Errorf("that it jumps is %v, with the error %v", jumps, err)
+				}
+				time.Sleep(time.Second) // for the messages that are on their way
+			})
+		})
+	}
+}

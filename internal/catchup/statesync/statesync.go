@@ -166,7 +166,7 @@ func (l *Service) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 			continue
 		}
 		// A jump costs the book in memory, so it is made only if the blocks have not come meanwhile.
-		behind, stranded := chain.Behind()
+		behind, stranded := l.behind(chain, &need)
 		if !stranded && behind <= farBehind/2 {
 			l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", f.Height)
 			continue
@@ -230,12 +230,25 @@ func (r *wantRun) extend(now time.Time) time.Duration {
 	return now.Sub(r.first)
 }
 
-func (l *Service) targets(chain Chain, need *jumpNeed) (targets, bool) {
-	behind, stranded := chain.Behind()
+// behind is chain.Behind, which waits some seconds for the next block in case it is on its way. A validator with no orders
+// to lose waits less if every peer says that it lacks that block, and the chain has halted and may be waiting for it.
+func (l *Service) behind(chain Chain, need *jumpNeed) (blocks uint64, stranded bool) {
+	blocks, stranded = chain.Behind()
+	now := time.Now()
+	need.noteTop(l.Head.Load().Height+unit.Height(blocks), now)
+	waitsInVain := blocks > 0 && need.hasHalted(now) && chain.NextBlockIsGone()
+	return blocks, stranded || waitsInVain && !l.mayHaveOrders()
+}
+
+func (l *Service) mayHaveOrders() bool {
 	book := l.Replica.Position.Load()
-	mayHaveOrders := book.Book.Orders > 0 || book.Restoring
+	return book.Book.Orders > 0 || book.Restoring
+}
+
+func (l *Service) targets(chain Chain, need *jumpNeed) (targets, bool) {
+	behind, stranded := l.behind(chain, need)
 	// A book is not worth waiting for once every peer has pruned the block that it needs next.
-	hasOrders := mayHaveOrders && !chain.NextBlockIsGone()
+	hasOrders := l.mayHaveOrders() && !chain.NextBlockIsGone()
 	head := l.Head.Load().Height
 	need.hasSpareBook = false
 	for v := 0; l.PeerBook != nil && v < l.Room(); v++ {
@@ -252,6 +265,17 @@ type jumpNeed struct {
 	top          unit.Height // the highest that is known to be decided
 	topSince     time.Time
 	hasSpareBook bool // a peer says that it has the book of that height, so this validator's is not the last
+}
+
+func (n *jumpNeed) noteTop(decided unit.Height, now time.Time) {
+	if decided > n.top {
+		n.top, n.topSince = decided, now
+	}
+}
+
+// hasHalted reports whether the top has long been the same.
+func (n *jumpNeed) hasHalted(now time.Time) bool {
+	return n.top > 0 && now.Sub(n.topSince) >= haltedAfter
 }
 
 // targets are the heights that are worth a jump.
@@ -271,9 +295,7 @@ func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders 
 	}
 	// The next height is never worth a jump, which would need that block just the same.
 	t = targets{from: head + 2, to: head + unit.Height(behind)}
-	if t.to > n.top {
-		n.top, n.topSince = t.to, now
-	}
+	n.noteTop(t.to, now)
 	guardsBook := hasOrders && behind <= n.farBehind && now.Sub(n.following) < strandedWithBook
 	if stranded && !guardsBook {
 		t.urgent = true
@@ -281,7 +303,7 @@ func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders 
 	}
 	t.from = max(t.from, head+unit.Height(n.farBehind/2)+1)
 	// If all but a few have lost their disks, no third can offer a ledger, and nothing trades while every block is applied again.
-	t.urgent = (!hasOrders || n.hasSpareBook) && now.Sub(n.topSince) >= haltedAfter
+	t.urgent = (!hasOrders || n.hasSpareBook) && n.hasHalted(now)
 	return t, behind > n.farBehind
 }
 

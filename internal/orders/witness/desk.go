@@ -96,7 +96,7 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 // ready waits until this validator can work on a block, checks that the
 // proposer is entitled to ask, and returns what the block would follow.
 func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool) {
-	if d.Genesis.IsProtocol1(s.Height) || !d.awaitTurn(ctx, turns, s.Height) {
+	if d.Genesis.IsProtocol1(s.Height) || !d.awaitBook(ctx) || !d.awaitTurn(ctx, turns, s.Height) {
 		return voter.Head{}, false
 	}
 	var now turn
@@ -109,6 +109,13 @@ func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool
 		return voter.Head{}, false
 	}
 	return d.parentOf(ctx, s)
+}
+
+// awaitBook reports whether this validator has a book, or gets one before ctx ends. If most are fetching theirs, the
+// proposal waits for the first of them, and nobody asks again. A proposer does not wait, since it can offer an empty block.
+func (d *desk) awaitBook(ctx context.Context) bool {
+	at, _ := d.Replica.Position.Await(ctx, func(p replica.Position) bool { return p.HasBook || d.proposer == d.Self })
+	return at.HasBook
 }
 
 // awaitTurn reports whether it is the proposer's turn at that height, or about

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -114,6 +116,26 @@ func TestAWitnessWorksOnlyForTheProposer(t *testing.T) {
 	n.proposer.Store(2)
 	if err := n.ask(Request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}, time.Minute); err != errAbstain {
 		t.Fatalf("got %v out of turn", err)
+	}
+}
+
+// After most validators have lost their disks, no block commits until one of them witnesses the survivor's.
+func TestAValidatorThatGetsItsBookDuringATurnWitnessesThatTurnsCut(t *testing.T) {
+	n := newNetwork(t)
+	late := n.validators[1]
+	withBook := late.Replica.Position.Load()
+	late.Replica.Position.Store(replica.Position{})
+	answered := make(chan error, 1)
+	request := &Request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}
+	late.desks[0].ask(request, func(_ *match.Result, err error) { answered <- err })
+	select {
+	case err := <-answered:
+		t.Fatalf("it answered %v before it had a book", err)
+	case <-time.After(100 * time.Millisecond):
+	}
+	late.Replica.Position.Store(withBook)
+	if err := <-answered; err != nil {
+		t.Fatalf("with its book, it answered %v", err)
 	}
 }
 
