@@ -20,6 +20,7 @@ const (
 	emptyBlocksPerRenewal = maxShrink + 2
 
 	// After doubtVotersAfter failed turns, a cut no longer counts on those who have voted lately to save its batches.
+	// Rounds of caught liars do not count: they fail whoever votes, and a cut at a laggard's pace can prolong a halt.
 	doubtVotersAfter = 3
 	// A cut waits for laggards for at most firstLagLimit. Each empty block in a row doubles the limit.
 	firstLagLimit   = 4 * time.Second
@@ -73,7 +74,7 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 // could spoil one honest cut after another with batches that they give to its proposer alone.
 func (s *Service) credits(head voter.Head, outlook Outlook) lane.Credits {
 	voters := outlook.Voters
-	if head.Idle+outlook.FailedRounds >= doubtVotersAfter {
+	if head.Idle+outlook.Unexplained >= doubtVotersAfter {
 		voters = nil
 	}
 	lagLimit := firstLagLimit << min(head.Idle, maxLagDoublings)

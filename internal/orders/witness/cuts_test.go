@@ -30,13 +30,37 @@ func TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace(t *testing.T) {
 	}{
 		"it votes":                           {Outlook{Voters: all}, true},
 		"it does not vote":                   {Outlook{Voters: []bool{true, true, false, true}}, false},
-		"it shows its votes only to us":      {Outlook{Voters: all, FailedRounds: doubtVotersAfter}, false},
+		"it shows its votes only to us":      {Outlook{Voters: all, FailedRounds: doubtVotersAfter, Unexplained: doubtVotersAfter}, false},
 		"it votes, and one round has failed": {Outlook{Voters: all, FailedRounds: 1}, true},
 	} {
 		v.outlook.Store(c.outlook)
 		head := v.Head.Load()
 		if isFresh := !slices.Equal(v.cutAfter(head), head.State.Cut()); isFresh != c.isFresh {
 			t.Errorf("if %s, that the cut is fresh is %v", name, isFresh)
+		}
+	}
+}
+
+// A cut at a laggard's pace reads no fresh reports, so a slow block that has one counts as a halt.
+func TestTurnsThatCaughtLiarsWasteCastNoDoubtOnTheVoters(t *testing.T) {
+	v := newNetwork(t).validators[0]
+	v.Lanes = laggardsView{v.Lanes}
+	all := []bool{true, true, true, true}
+	for name, c := range map[string]struct {
+		liars, others, emptyBlocks int
+		isFresh                    bool
+	}{
+		"three liars' rounds":                    {liars: 3, isFresh: true},
+		"four, which call for a fallback":        {liars: 4, isFresh: true},
+		"three, and two others":                  {liars: 3, others: 2, isFresh: true},
+		"three, and three others":                {liars: 3, others: 3},
+		"three, one other, and two empty blocks": {liars: 3, others: 1, emptyBlocks: 2},
+	} {
+		v.outlook.Store(Outlook{Voters: all, FailedRounds: c.liars + c.others, Unexplained: c.others})
+		head := v.Head.Load()
+		head.Idle = c.emptyBlocks
+		if isFresh := !slices.Equal(v.cutAfter(head), head.State.Cut()); isFresh != c.isFresh {
+			t.Errorf("after %s, that the cut is fresh is %v", name, isFresh)
 		}
 	}
 }
