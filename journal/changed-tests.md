@@ -1082,7 +1082,7 @@ A reviewer who wrote none of these changes read every difference in an existing 
 
 ### The rigs' own mistakes
 
-That reviewer made these changes, so they need another's verdict. No fault, draw or seed of the storm changed.
+That reviewer made these changes, so they have [another's verdict](#a-second-verdict-on-the-rigs). No fault, draw or seed of the storm changed.
 
 | Change | Why | Seen |
 |---|---|---|
@@ -1096,3 +1096,25 @@ P39 now states the bound on doubt, which P40 had and the storm has long applied 
 - P51's second rule wants a received cancel committed within 12 blocks. With blocks of 50 ms that is less than the promised 1.25 s, and two runs failed at 0.6 s and 0.7 s.
 - P90 fails a book that was stale when the storm read it. On one core that a compiler shared, the storm stalled for 1.2 s, and the oldest book was 3.7 s old, against 4.4 s. On two cores it was 2.0 s.
 - `survivor` owes the whole past, though a survivor that has just jumped may never have had it. One run without observers [lost 4 s of finished orders](rescuing-the-past.md) so. In the two earlier runs a copy had survived, so there the storm was right.
+
+### A second verdict on the rigs
+
+Another reviewer, who wrote neither these changes nor the product, read them, and every other difference in a test or rig since d0952aca that had no verdict. It planted no defect.
+**Two rules of the storm are less strict than before,** and one of those is as strict as its promise only because the promise was narrowed. None must be undone.
+
+| Change | Verdict |
+|---|---|
+| P87's snapshot | Stricter. The old rule was wrong, and ten items that it skipped are now checked. The order of ledger updates is unchecked, as it was |
+| P233: a silent node is asked again | **Not as strict as before, and as strict as the promise,** which sets no time. A node that drops one request and answers the next now passes. The verdict counts each repeat, so a run shows whether it needed the change |
+| P39, P40: a newcomer is in doubt | **Not as strict as before.** The rule and P39 were both changed after a run had failed, and the system was not. The bound is sound, since a validator with a lost record that voted sooner could fork the chain. But the doubt lasts until the node itself says that it votes, so while another is faulty, any slowness of a newcomer is excused. Giving the storm's newcomers true records would have needed no excuse |
+| The probe `newcomer` | It makes up for only part of that. Its newcomer has caught up before the boundary, and it has no load, so it shows blocks and not trading |
+| The lab's dust account | As strict. The script was wrong, and the checker still requires a stripped account and no fill by its lost key |
+| Forged headers have no links to the true past, and a detour is chained | As strict: the same eight forgeries, each with its control. No forgery now has true links |
+| No observer is misled in a run that prunes | The new check was wrong, since it needs a block that is gone. So P280 is not tried with pruning |
+| Misled observers run the validators' release; a lock file is passed over | The rig was wrong. It asserts the same |
+| The probes, split into files | Moved. No assertion changed |
+| The new checks of mock nodes and of `rollout` | They only add, but ask **less than their promises.** A client's handovers are counted, and not compared (P232). No peer lies about a protocol (P113) |
+| `TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace` | As strict for honest proposers' failed rounds. For those of caught liars, a new test requires the opposite, which is [a trade](bug-741-a-lagging-cut-prolongs-a-halt.md) |
+| The bounds that the first review asked for, on proofs and on a restart; `TestOnlyTheLockedBlockIsTakenAsACandidate`; the tests of bugs 750 and 751 | Additions and a renaming |
+
+The storm's 12 blocks for a cancel (P51) stay as they were, though at 50 ms they ask more than the promise.
