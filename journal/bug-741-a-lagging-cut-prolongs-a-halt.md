@@ -56,5 +56,5 @@ In seeds of that kind which passed under both rules, the longest stall was from 
 Its three failed rounds came before the fix can change a cut, and the fourth committed in 0.5 s. The time to match and save a cut had risen from under 0.1 s to about 1.1 s on several validators at once, while their use of the processor and their gossip stayed as they were.
 A large test suite had just begun on the same disk. So we think that the disk stalled, but did not measure it.
 
-That run also had 18 s without a cut and 20.6 s without a fill, while four validators were down and four lagged. No liar had been caught yet, so the fix played no part. The checker did not count it as a violation.
-A laggard refused one cut after another as not level, for leaving out batches of its own lane. We did not trace that further.
+That run also had 18 s without a cut and 20.6 s without a fill, while four validators were down and five lagged, which left only f with timely gossip. No liar had been caught yet, so the fix played no part. The checker did not count it as a violation.
+A laggard refused one cut after another as not level, for leaving out batches of its own lane. We did not trace that further. A run of a1a8fd77 with seed 601394 had the same stall, for 16.4 s.

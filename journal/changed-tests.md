@@ -1118,3 +1118,4 @@ Another reviewer, who wrote neither these changes nor the product, read them, an
 | The bounds that the first review asked for, on proofs and on a restart; `TestOnlyTheLockedBlockIsTakenAsACandidate`; the tests of bugs 750 and 751 | Additions and a renaming |
 
 The storm's 12 blocks for a cancel (P51) stay as they were, though at 50 ms they ask more than the promise.
+Its rule for P194 seems to ask more too, and also stays: it carries a protection's pause across a reset of the book, which failed seed 386827.

@@ -721,6 +721,85 @@ No check was loosened for these.
 Five runs of the lab missed some of [its targets](../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
 In `drawn-4`, 0.25% of a phase's fills were stale, against 0.1%. No validator that stayed in service had received those cancels. The last phase was not normal in `restarts-in-a-settlement`, `all-crash` and `observers`, where some takers found no quote. In the first of those, traders also lacked margin, and in the second 1.3% of messages were not accepted.
 
+## The check of 52946c9e
+
+Of 52 runs, 51 passed, and one failed by a mistake in a check. `git show d0952aca:audit/results.md` has its verdict on each promise.
+
+### The runs
+
+**[The storm](../audit/storm/README.md):** `make storm ARGS='--schedule … --seed SEED'`. A seed fixes the faults, and not the load. Together these had 69,025 fills, 47 power cuts and 15 changes of seats.
+
+| Schedule and flags | Seed | Result |
+|---|---|---|
+| `blackout,bookless,books --observers 1 --seconds 110 --delay 10` | 709627 | Passed |
+| `boundaries,store,power,observers --observers 2 --local-blocks 64 --seconds 130 --delay 10 --sync-after 32` | 797138 | Passed |
+| `seats,bookless,survivor,decrees --observers 1 --seconds 140 --delay 10 --sync-after 32` | 533948 | Passed |
+| `decrees,power,flicker --observers 1 --seconds 130 --delay 10 --sync-after 32` | 837689 | Passed |
+| `resize,fees --observers 1 --seconds 130 --delay 10 --sync-after 32` | 949893 | Failure 1 |
+| `calm --seconds 25` | 631317 | Passed |
+| `damage,eio,hang --seconds 110 --delay 5 --sync-after 32` | 953731 | Passed |
+| `rollback,snapshot,reboot --volumes --seconds 110 --delay 10` | 597305 | Passed |
+| `frenzy,power,beyond --observers 1 --seconds 110 --delay 20 --sync-after 32` | 568539 | Passed |
+| `boundaries,lies,rollback --validators 7 --seconds 120 --delay 10` | 535704 | Passed |
+| `flap,records,splits --seconds 120 --delay 20` | 742933 | Passed |
+| `lies,power,fees --seconds 110 --delay 10` | 955781 | Passed |
+| `power,within,seats --round-trip 2ms --seconds 100` | 647538 | Passed |
+| `power,term,fees --observers 1 --seconds 110 --delay 10 --funding` | 360449 | Passed |
+| `rolling,damage,store --local-blocks 64 --seconds 120 --delay 10 --sync-after 32` | 998391 | Passed |
+| `observers,halts,flicker --observers 3 --seconds 110 --delay 20` | 546049 | Passed |
+| `full,crashloop,signers --seconds 110 --delay 10` | 804530 | Passed |
+| `ports,flap,stutter,lag,links --seconds 110 --delay 20` | 627815 | Passed |
+| `rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 269568 | Passed |
+| `forgeries --seconds 60 --delay 10` | 886679 | Passed |
+
+**[The lab](../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+
+| Workload | N | S | V | Seed | Result |
+|---|---|---|---|---|---|
+| `audit/restarts-in-a-settlement` | 4 | 1 | 2 | 117479 | Passed |
+| `price-jump` | 4 | 0.03 | 4 | 604531 | Passed |
+| `audit/observers` | 4 | 0.005 | 2 | 825640 | Passed |
+| `audit/drawn-4` | 4 | 0.02 | 2 | 935372 | Passed |
+| `audit/desks` | 4 | 0.03 | 2 | 108988 | Passed |
+| `crash-day` | 4 | 0.02 | 4 | 356634 | Passed |
+| `audit/all-crash` | 7 | 0.005 | 2 | 111329 | Passed |
+| `faults-in-brief` | 13 | 0.02 | 2 | 375559 | Passed |
+| `overload-and-halt` | 4 | 0.02 | 2 | 793804 | Passed |
+| `changing-network` | 7 | 0.006 | 2 | 656942 | Passed |
+| `lies/wasted-turns` | 7 | 0.005 | 2 | 285096 | Passed |
+| `eip712` | 4 | 0.01 | 2 | 645765 | Passed |
+| `floods` | 4 | 0.01 | 1 | 116983 | Passed |
+| `lies/false-fills` | 7 | 0.004 | 1 | 331381 | Passed |
+| `lies/false-order` | 7 | 0.004 | 1 | 728522 | Passed |
+| `audit/one-book-left` | 4 | 0.01 | 0 | 895125 | Passed |
+| `disasters/restored-quorum` | 4 | 0.01 | 0 | 946440 | Passed |
+
+**The others.**
+
+| Command | Seeds | Result |
+|---|---|---|
+| `make upgrade ARGS='-trials killed,stopped'`, from db3998e8's own binary | None | Passed |
+| The Go tests of `make test-bridge ARGS='-seed SEED'` | 540242 | Passed |
+| `make tree ARGS='-observers 16 -hubs 3 -kill 0.25 -seed SEED'` | 689307 | Passed |
+| `make adversary SEEDS=14 ARGS='-first SEED'` | 903658 | Passed |
+| `make adversary SEEDS=8 ARGS='-extra=seats -first SEED'` | 572472 | Passed |
+| `make adversary SEEDS=4 ARGS='-extra=framing -first SEED'` | 466679 | Passed |
+| `make adversary SEEDS=2 ARGS='-extra=starved -validators 15 -first SEED'` | 882497 | Passed |
+| `node audit/storm/probe.mjs CASE SEED`: `exit-status`, `overtaken`, `held-stops`, `requotes` | 102683, 237030, 455625, 334378 | Passed |
+| The same: `mainnet`, `late-cancels`, `dead-orders`, `crumbs` | 624453, 956679, 465906, 440203 | Passed |
+
+**The checks can fail.** The storm noticed all 76 spoiled copies of its `calm` record.
+
+### The failures
+
+No check was loosened, and no run was repeated.
+
+1. **P87: the storm called a socket's snapshot "not the latest", and was wrong.** The snapshot had the latest 100 ledger updates, which began with the last 12 of one block's 13.
+   The storm sorts a block's updates in an order of its own, and allows for that only in the oldest 10. The check has been mended since.
+
+Five runs of the lab missed one of [its targets](../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
+In `drawn-4`, 0.13% of a phase's fills were stale, against 0.1%. In the last phase of `restarts-in-a-settlement`, 86.7% of messages were accepted, and over 1% of takers never filled.
+
 ## The runs after the check of 52946c9e
 
 These shared five cores of a busy machine, three at a time. Every run is listed. Those with seed 1 or 2 were made while the checks were written.
