@@ -16,7 +16,7 @@ export function quotes(j) {
     for (const order of endings.length ? account.orders.filter(isQuote) : [])
       for (const reason in RULES) {
         const reaches = (e) => e.reason === reason && order.id < e.below && (e.market ?? order.market) === order.market;
-        const ending = endings.find(reaches);
+        const ending = endings.find((e) => reaches(e) && !(order.outcomes[0]?.height > e.resetAt));
         if (ending) judge(j, order, ending);
       }
   }
@@ -38,7 +38,11 @@ function endingsOf(j, address) {
   let deadline = 0;
   let protection = new Protection();
   for (const { height, header, outcomes, fills } of j.blocks.filter((b) => b.header)) {
-    if (header.reset) [deadline, protection] = [0, new Protection()];
+    if (header.reset) {
+      [deadline, protection] = [0, new Protection()];
+      // The pause ends with its setting, so it does not reach an order that a later block reads.
+      for (const e of endings) if (e.reason === "protection") e.resetAt ??= height;
+    }
     const done = outcomes.filter((o) => o.account === address && o.status === "done").sort((a, b) => a.id - b.id);
     for (const a of done.flatMap((o) => j.actions.get(`${address}:${o.id}`) ?? [])) {
       if (a.kind === "quote") endings.push({ reason: "replaced", height, below: a.id, market: a.market });
