@@ -56,3 +56,34 @@ This does not test the adverts, whose rate changed only above 31 validators, nor
 
 These runs replace two older figures. Nine such validators had sustained only the first phase, and shed 1 to 5% in the others. Six had carried the calm peak at 621 / 871 for 30 s.
 bcc6ed08 sustains every phase too, so that gain is not from the last day's changes.
+
+## The final build
+
+bdc37a1c and a1a8fd77 took turns in the same way, three times each, with the new seed 82211 and default settings, on an idle AMD EPYC of 32 cores without IFMA. Two validators were down, and then three more lagged.
+No run had a violation, and none was repeated. a1a8fd77 sustained every phase, with no stale fill. Each row is one run, and figures in bold miss their target.
+
+| Fill p50 / p99 / cancel p99, ms | Down | From 10 s after the crash | Lagging too | Back | Calm |
+|---|---|---|---|---|---|
+| Target for p99 | 2,500 | 1,500 | 2,500 | 2,500 | 2,500 |
+| bdc37a1c | 1,004 / 1,526 / 1,637 | 1,028 / **1,548** / **1,669** | 2,221 / **never** / **6,611** | 1,299 / **never** / **7,861** | 899 / 1,283 / 1,390 |
+| | 801 / 1,278 / 1,335 | 805 / 1,287 / 1,352 | 1,080 / 1,612 / 1,702 | 1,049 / 2,258 / 2,356 | 857 / 1,387 / 1,460 |
+| | 818 / 1,267 / 1,326 | 808 / 1,255 / 1,330 | 1,102 / 1,668 / 1,795 | 950 / 1,802 / 1,955 | 805 / 1,320 / 1,349 |
+| a1a8fd77 | 792 / 1,258 / 1,323 | 785 / 1,258 / 1,346 | 1,074 / 1,824 / 1,903 | 955 / 1,658 / 1,854 | 816 / 1,199 / 1,256 |
+| | 791 / 1,168 / 1,223 | 781 / 1,160 / 1,224 | 1,050 / 2,178 / 2,203 | 848 / 1,400 / 1,510 | 765 / 1,156 / 1,202 |
+| | 765 / 1,182 / 1,221 | 760 / 1,138 / 1,182 | 1,063 / **2,618** / **2,605** | 865 / 1,534 / 1,661 | 753 / 1,140 / 1,185 |
+
+| In the four phases | Accepted, % | Fills, % | Longest gap, s | MiB |
+|---|---|---|---|---|
+| bdc37a1c | 100, **96.6**, **87.1**, 100 | 98.8, **91.5**, **77.9**, 99.9 | 0.7, 2.7, **7.3**, 0.6 | 3,156, 3,876, **4,496**, **4,805** |
+| | All | 98.9, 98.9, 99.2, 99.2 | 0.6, 0.8, 1.4, 0.6 | 3,220, 3,661, **4,548**, **4,550** |
+| | All | 98.6, 98.6, 99.7, 98.8 | 0.7, 0.9, 0.8, 0.5 | 3,280, 3,579, 4,095, **4,259** |
+| a1a8fd77 | All | 98.7, 98.6, 99.3, 99.4 | 0.7, 1.0, 0.7, 0.6 | **6,094, 6,771, 7,291, 7,297** |
+| | All | 98.8, 98.7, 99.5, 99.1 | 0.5, 1.2, 0.6, 0.5 | **6,039, 6,765, 7,347, 7,360** |
+| | 100, 99.9, 100, 100 | 98.7, 98.6, 99.6, 99.4 | 0.8, 1.6, 0.7, 0.4 | **6,159, 6,977, 7,781, 7,783** |
+
+- **The old build's first run is no fair comparison.** It did not sustain two phases, but the machine's cores waited 22 s for their host in that run, and under 3 s in each of the others. It does show how little two cores have to spare.
+- **The new build's tail in the lag is longer** in all three runs than in the old one's other two, with much the same median. One run missed 2,500 ms, by 118 for fills and 105 for cancels.
+  The cause was not traced. e4d0cb90 had 2,107 to 2,283 there with another seed, so these runs do not show that the last fixes did it.
+- **Its tail is shorter on the return and when calm,** in every run.
+- **It holds about 3 GiB more,** which matches the spare memory that a node now uses by default. Both builds miss 4 GiB, and neither was given `memory_mib`.
+- Whether the last phase is within a quarter of a calm run's p99 was not checked, since these nine had no calm run.
