@@ -1118,4 +1118,14 @@ Another reviewer, who wrote neither these changes nor the product, read them, an
 | The bounds that the first review asked for, on proofs and on a restart; `TestOnlyTheLockedBlockIsTakenAsACandidate`; the tests of bugs 750 and 751 | Additions and a renaming |
 
 The storm's 12 blocks for a cancel (P51) stay as they were, though at 50 ms they ask more than the promise.
-Its rule for P194 seems to ask more too, and also stays: it carries a protection's pause across a reset of the book, which failed seed 386827.
+
+### A protection's pause ends at a reset
+
+Seed 386827 failed P194, and 34edbeb8 then changed the storm's rule. A reviewer who wrote neither that change nor the product found that **the judge was wrong, and the product right.**
+The new rule is **less strict than before across a reset, and as strict as the promise.** The run still counts as failed, and was not repeated.
+
+- **The promise.** The page on quoting says that a reset ends protection, and P194 has that bound. Both predate the run, though neither names the pause apart. The matcher keeps the pause as a mark in the book, and a reset begins an empty book. P262 has protection last only as the book does.
+- **The record.** Protection pulled in block 68, for 7 s. Block 85 reset the book, 1.25 s later by the blocks' times. Six quotes with IDs above the reset's floor rested in block 86, and were replaced in block 91. None filled.
+- **Judged again,** the record passes. P194 has 892 checks instead of 906, and every other count is the same. The 14 are those of the six quotes, and of a seventh that was replaced in block 86.
+- **What is excused:** only a quote whose first outcome follows a reset, and only from a pull before that reset. P27 still forbids an older order to fill, and a later pull still reaches the new ones. The old pull also no longer justifies cancelling such a quote as `protection`.
+- **The rule can fail.** With every pause in the record raised to 20 s, 265 of its checks fail, some after each of the two resets.
