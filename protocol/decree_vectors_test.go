@@ -53,7 +53,7 @@ func TestDecreeVectors(t *testing.T) {
 		ChainID: chainID, Time: time.UnixMicro(nonce).UTC(), Rules: genesis.DefaultRules(),
 		Validators: genesis.Validators{{Name: "v0", Key: keyOf(2), Power: 1}},
 		Markets:    []genesis.Market{genesis.NewMarket("BTC", unit.USD/10, 10, 64_000*unit.USD)},
-		Upgrade:    genesis.Upgrade{Operators: []unit.Key{signature.KeyOf(key)}},
+		Upgrade:    genesis.Upgrade{Founding: genesis.Protocol2, Operators: []unit.Key{signature.KeyOf(key)}},
 	}
 	charters := charter.Founding(g)
 	var decrees []object

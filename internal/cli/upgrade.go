@@ -275,7 +275,7 @@ func printUpgrade(out io.Writer, f *upgrade.File) error {
 }
 
 func describeUpgrade(out io.Writer, terms genesis.Upgrade) {
-	fmt.Fprintf(out, "Protocol 2 begins at block %d (upgrade %v).\n", terms.Height, terms.Hash())
+	fmt.Fprintf(out, "Protocol %d begins at block %d (upgrade %v).\n", terms.Protocol(), terms.Height, terms.Hash())
 }
 
 func describeDraft(out io.Writer, g *genesis.Genesis, draft *upgrade.File) {

@@ -23,12 +23,12 @@ func WithOperators(g *genesis.Genesis) *genesis.Genesis {
 	return g
 }
 
-// Decree is a network's first, for protocol 3, after any edits. It expires a day
+// Decree is a network's first, for the next protocol, after any edits. It expires a day
 // after the genesis, and is signed by just enough of the first operators.
 func Decree(g *genesis.Genesis, edits ...func(*charter.Decree)) *charter.Decree {
 	d := &charter.Decree{
 		Genesis: g.Hash(), Amends: charter.OfUpgrade, Expires: unit.TimeOf(g.Time.AddDate(0, 0, 1)),
-		Changes: charter.Changes{charter.ProtocolTerm(genesis.Protocol2 + 1)},
+		Changes: charter.Changes{charter.ProtocolTerm(g.Upgrade.Protocol() + 1)},
 	}
 	for _, edit := range edits {
 		edit(d)

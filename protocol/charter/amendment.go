@@ -136,7 +136,7 @@ func (h History) Describe(n Number) []string {
 	case OfGenesis:
 		return []string{"The genesis."}
 	case OfUpgrade:
-		return []string{"Protocol 2 begins, and the operators' keys are named."}
+		return []string{fmt.Sprintf("Protocol %d begins, and the operators' keys are named.", h.Protocol(n))}
 	}
 	return h[n].Changes.Describe(h.Terms(n - 1))
 }

@@ -1,7 +1,8 @@
 // Package charter is the part of a network that its operators can change, and the decrees by which they change it.
 //
-// The genesis is charter 0. Charter 1 begins protocol 2 and names the operators' keys. Each later charter is made
-// by a Decree. The ledger keeps them all, so the terms of any height can be looked up, and a block.CharterProof shows them to a client.
+// The genesis is charter 0. Charter 1 begins protocol 2, or a later one in a new network, and names the operators' keys.
+// Each later charter is made by a Decree. The ledger keeps them all, so the terms of any height can be looked up,
+// and a block.CharterProof shows them to a client.
 //
 // A charter is stored as the Changes in which it differs from the one before. Any release can read a list of terms
 // whose kinds it does not know, so a binary that is too old for a chain can still prove to itself that it is.
@@ -44,7 +45,7 @@ func Founding(g *genesis.Genesis) History {
 		OfGenesis: {Changes: Changes{ProtocolTerm(genesis.Protocol1)}, terms: g.Founding()},
 		OfUpgrade: {
 			Height:  max(g.Upgrade.Height, 1),
-			Changes: Changes{ProtocolTerm(genesis.Protocol2), operatorsTerm(g.Upgrade.Operators, len(g.Founding().Validators))},
+			Changes: Changes{ProtocolTerm(g.Upgrade.Protocol()), operatorsTerm(g.Upgrade.Operators, len(g.Founding().Validators))},
 			terms:   g.Founding(),
 		},
 	}

@@ -14,5 +14,8 @@ func (u *Upgrade) Hash() unit.Hash {
 	for _, key := range u.Operators {
 		terms = append(terms, key[:]...)
 	}
+	if u.Protocol() > Protocol2 {
+		terms = wire.AppendUint(terms, u.Protocol())
+	}
 	return unit.Sum(terms)
 }

@@ -45,8 +45,8 @@ type Claims struct {
 	upgrade.Entry
 }
 
-// cardVersion is 1 because the first release's cards, which had no operator key, had no version either.
-const cardVersion = 1
+// cardVersion is that of a card's layout. Version 1, which names no protocol, is read too.
+const cardVersion = 2
 
 func (c *Claims) message() []byte {
 	text, _ := json.Marshal(c) // strings and keys always marshal

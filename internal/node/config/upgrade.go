@@ -65,13 +65,13 @@ func ReadUpgrade(path string) (*upgrade.File, error) {
 }
 
 // checkVersion comes before a JSON file is read, so that a later layout is not reported as a mistake.
-func checkVersion(text []byte, known int) error {
+func checkVersion(text []byte, newest int) error {
 	var file struct{ Version int }
 	if err := textfile.UnmarshalJSON(text, &file, textfile.IgnoreUnknown); err != nil {
 		return err
 	}
-	if file.Version != known {
-		return fmt.Errorf("it has version %d, and this release reads version %d", file.Version, known)
+	if file.Version < 1 || file.Version > newest {
+		return fmt.Errorf("it has version %d, and this release reads versions 1 to %d", file.Version, newest)
 	}
 	return nil
 }

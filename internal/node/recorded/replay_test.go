@@ -121,7 +121,7 @@ func (r *replay) open(name string) []recordedBlock {
 	if r.protocol == genesis.Protocol1 {
 		r.genesis.Upgrade.Height = unit.Height(len(chain.Blocks) + 1)
 	} else {
-		testkit.WithOperators(r.genesis)
+		testkit.WithOperators(r.genesis).Upgrade.Founding = r.protocol
 	}
 	r.voter, r.matcher = voter.New(0, ledger.New(r.genesis)), match.New(r.genesis)
 	return chain.Blocks

@@ -6,6 +6,7 @@
 //   - A network that began with protocol 1 drafts a File for a height above its chain, and a quorum signs that.
 //     Any block that a quorum has voted for is known to an honest signer, and so lies below the height.
 //   - A new network begins at height 1. Every seat says so in its entry, so the file needs no other signature.
+//     It begins with the newest protocol that all those entries name, so the same entries always found the same network.
 //
 // Like a vote, these signatures name the chain by its id and not by the hash of its genesis.
 // So founders may still edit markets and rules. The package does no I/O.
@@ -15,6 +16,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -22,8 +24,11 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Version is that of the file's layout.
-const Version = 1
+// The versions of the file's layout.
+const (
+	Version      = 2
+	firstVersion = 1 // still that of a file whose entries name no protocol
+)
 
 // FoundingHeight is the Height of a network that has never had protocol 1.
 const FoundingHeight unit.Height = 1
@@ -43,6 +48,16 @@ type File struct {
 type Entry struct {
 	OperatorKey   unit.Key `json:"operator_key"`
 	OperatorProof []byte   `json:"operator_proof"` // by the consensus key
+	// Protocol is the newest that a founder's binary has. Founders of protocol 2 left it out.
+	Protocol genesis.Protocol `json:"protocol,omitempty"`
+}
+
+func (e Entry) message(chainID string, isFounder bool) []byte {
+	content := wire.AppendBool(e.OperatorKey[:], isFounder)
+	if e.Protocol != 0 {
+		content = wire.AppendUint(content, e.Protocol)
+	}
+	return signature.Message("halyard/operator", chainID, content)
 }
 
 // A Seat is one validator's part of a File.
@@ -54,23 +69,25 @@ type Seat struct {
 
 // Enter is the first step of a seat in a network that has protocol 1.
 func Enter(chainID string, consensus ed25519.PrivateKey, operator unit.Key) *File {
-	entry := Entry{operator, ed25519.Sign(consensus, entryMessage(chainID, operator, false))}
-	return &File{Version: Version, ChainID: chainID, Seats: []Seat{{Key: signature.KeyOf(consensus), Entry: entry}}}
+	entry := Entry{OperatorKey: operator}
+	entry.OperatorProof = ed25519.Sign(consensus, entry.message(chainID, false))
+	return &File{Version: firstVersion, ChainID: chainID, Seats: []Seat{{Key: signature.KeyOf(consensus), Entry: entry}}}
 }
 
 // Founder is a seat of a network that has yet to make its first block.
 func Founder(chainID string, consensus ed25519.PrivateKey, operator unit.Key) Seat {
-	entry := Entry{operator, ed25519.Sign(consensus, entryMessage(chainID, operator, true))}
+	entry := Entry{OperatorKey: operator, Protocol: genesis.Newest}
+	entry.OperatorProof = ed25519.Sign(consensus, entry.message(chainID, true))
 	return Seat{Key: signature.KeyOf(consensus), Entry: entry}
 }
 
 // Founding is the file of a new network, given all of its founders.
 func Founding(chainID string, founders []Seat) *File {
-	return &File{Version: Version, ChainID: chainID, Height: FoundingHeight, Seats: founders}
-}
-
-func entryMessage(chainID string, operator unit.Key, isFounder bool) []byte {
-	return signature.Message("halyard/operator", chainID, wire.AppendBool(operator[:], isFounder))
+	f := &File{Version: firstVersion, ChainID: chainID, Height: FoundingHeight, Seats: founders}
+	if slices.ContainsFunc(founders, func(s Seat) bool { return s.Protocol != 0 }) {
+		f.Version = Version
+	}
+	return f
 }
 
 // Draft gathers what Enter returned for a quorum of seats or more into a file for them to sign.
@@ -78,7 +95,7 @@ func Draft(g *genesis.Genesis, height unit.Height, entries []*File) (*File, erro
 	if height <= FoundingHeight {
 		return nil, fmt.Errorf("%w: the height must be above %d", ErrInvalid, FoundingHeight)
 	}
-	f := &File{Version: Version, ChainID: g.ChainID, Height: height}
+	f := &File{Version: firstVersion, ChainID: g.ChainID, Height: height}
 	for _, entry := range entries {
 		for _, seat := range entry.Seats {
 			f.Seats = append(f.Seats, Seat{Key: seat.Key, Entry: seat.Entry})
@@ -108,6 +125,9 @@ func (f *File) Terms(g *genesis.Genesis) (genesis.Upgrade, error) {
 		}
 		terms.Operators[number] = seat.OperatorKey
 		entered += g.Validators[number].Power
+		if offered := max(seat.Protocol, genesis.Protocol2); terms.Founding == 0 || offered < terms.Founding {
+			terms.Founding = offered
+		}
 	}
 	needed := g.Validators.Quorum() // or no decree could ever pass
 	if f.Height == FoundingHeight {
@@ -125,7 +145,7 @@ func (f *File) checkEntry(g *genesis.Genesis, seat Seat) (unit.Validator, error)
 		return 0, fmt.Errorf("%v is not the consensus key of a validator", seat.Key)
 	}
 	name := g.Validators[number].Name
-	if !verify(seat.Key, entryMessage(f.ChainID, seat.OperatorKey, f.Height == FoundingHeight), seat.OperatorProof) {
+	if !verify(seat.Key, seat.message(f.ChainID, f.Height == FoundingHeight), seat.OperatorProof) {
 		return 0, fmt.Errorf("%s has not signed its entry for this purpose, or it was changed since", name)
 	}
 	if err := CheckOperatorKey(g, seat.OperatorKey); err != nil {

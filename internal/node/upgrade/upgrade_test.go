@@ -1,12 +1,14 @@
 package upgrade
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -73,6 +75,7 @@ func TestAFileThatHasBeenChangedBindsNobody(t *testing.T) {
 		"a seat left out":        func(f *File) { f.Seats = f.Seats[1:] },
 		"a seat twice":           func(f *File) { f.Seats[0] = f.Seats[1] },
 		"another's operator key": func(f *File) { f.Seats[0].OperatorKey = operator(9) },
+		"another protocol":       func(f *File) { f.Seats[0].Protocol = genesis.Protocol2 },
 		"a short proof":          func(f *File) { f.Seats[0].OperatorProof = nil },
 		"a stranger":             func(f *File) { f.Seats = append(f.Seats, entries(9)[0].Seats...) },
 		"a new entry": func(f *File) {
@@ -116,5 +119,26 @@ func TestADraftNeedsAQuorumOfGoodOperatorKeys(t *testing.T) {
 	}
 	if err := f.Sign(g, testkit.ValidatorKey(3)); !errors.Is(err, ErrInvalid) {
 		t.Errorf("a validator signed away its own operator key: %v", err)
+	}
+}
+
+// A founder that joins again from the old cards, with a later binary, must find the network that it left.
+func TestANetworkBeginsWithTheNewestProtocolThatAllFoundersName(t *testing.T) {
+	f := founding()
+	newest, err := f.Verify(g)
+	if err != nil || newest.Protocol() != genesis.Newest {
+		t.Fatalf("new founders begin with protocol %d: %v", newest.Protocol(), err)
+	}
+	for i := range f.Seats {
+		seat := &f.Seats[i]
+		seat.Protocol = 0
+		seat.OperatorProof = ed25519.Sign(testkit.ValidatorKey(i), seat.message(g.ChainID, true))
+		terms, err := f.Verify(g)
+		if err != nil || terms.Protocol() != genesis.Protocol2 || terms.Hash() == newest.Hash() {
+			t.Errorf("with %d founders of protocol 2, it begins with protocol %d and the hash %v: %v", i+1, terms.Protocol(), terms.Hash(), err)
+		}
+	}
+	if version := Founding(g.ChainID, f.Seats).Version; version != 1 {
+		t.Errorf("the file of those founders has version %d, which their release cannot read", version)
 	}
 }

@@ -20,7 +20,7 @@ func TestChartersAreProvedByTheNewestBlockWithAHeader(t *testing.T) {
 		t.Fatal(err)
 	}
 	equal(t, "the height of the proof", asOf.Height, empty-1)
-	equal(t, "the protocol", charters.ProtocolAt(empty), 2)
+	equal(t, "the protocol", charters.ProtocolAt(empty), 3)
 	proof := call(t, v.client().GetCharters, &pb.GetChartersRequest{}).Proof
 	for i := range proof {
 		if _, err := asOf.Charters(flip(proof, i)); !errors.Is(err, client.ErrBadProof) {
