@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func must[T any](value T, err error) T {
@@ -147,6 +149,61 @@ func TestNoPowerCutIsTakenForDamage(t *testing.T) {
 		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
 		check(t, db.Close())
 	}
+}
+
+// changeManifestsOften makes Pebble begin another manifest at nearly every flush.
+func changeManifestsOften(o *pebble.Options) { o.MaxManifestFileSize = 1 }
+
+// Just before a sync, most is at stake. Each cut keeps another half of what was not yet durable.
+func TestAPowerCutBeforeAnySyncIsNotTakenForDamage(t *testing.T) {
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 3))
+	var mu sync.Mutex
+	var cuts []vfs.FS
+	cutPower := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			mu.Lock()
+			defer mu.Unlock()
+			for range 12 {
+				cuts = append(cuts, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+			}
+		}
+		return nil
+	})
+	db := must(Open("db", Options{FS: errorfs.Wrap(files, cutPower), Tune: changeManifestsOften}))
+	for i := range 6 {
+		check(t, put(db, i, 10))
+		check(t, db.Flush())
+	}
+	check(t, db.Close())
+	if len(cuts) == 0 {
+		t.Fatal("nothing was synced")
+	}
+	for i, left := range cuts {
+		if err := readAll(left, 0); err != nil {
+			t.Fatalf("after power cut %d of %d: %v", i, len(cuts), err)
+		}
+	}
+}
+
+// A note is never synced, so a power cut can bring back one about a manifest that has since been deleted.
+func TestAnOldNoteOfADeletedManifestIsNotTakenForDamage(t *testing.T) {
+	files := vfs.NewMem()
+	db := must(Open("db", Options{FS: files, Tune: changeManifestsOften}))
+	first := newest(files, "MANIFEST")
+	old, _, err := readNote(files, "db/"+manifestNote)
+	check(t, err)
+	writes := 0
+	for ; err == nil; _, err = files.Stat(first) {
+		check(t, put(db, writes, 10))
+		check(t, db.Flush())
+		db.pebble.TestOnlyWaitForCleaning()
+		writes++
+	}
+	check(t, db.Close())
+	note := must(files.Create("db/"+manifestNote, ""))
+	must(note.Write(old.encode()))
+	check(t, note.Close())
+	check(t, readAll(files, writes))
 }
 
 func TestACopyOfARunningDatabaseOpensThoughItsNoteIsNewerThanItsLog(t *testing.T) {

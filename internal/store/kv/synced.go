@@ -193,8 +193,8 @@ func readNote(files vfs.FS, path string) (note syncNote, counts bool, err error)
 func (n syncNote) check(files vfs.FS, dir string) error {
 	name := string(bytes.TrimRight(n.Name[:], "\x00"))
 	in, err := files.Open(files.PathJoin(dir, name))
-	if errors.Is(err, fs.ErrNotExist) && hasLogAfter(files, dir, name) {
-		return nil // Pebble has finished with it.
+	if errors.Is(err, fs.ErrNotExist) && !isLostLog(files, dir, name) {
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -207,8 +207,13 @@ func (n syncNote) check(files vfs.FS, dir string) error {
 	return err
 }
 
-func hasLogAfter(files vfs.FS, dir, name string) bool {
+// isLostLog reports whether a file that is absent was the newest log, whose loss Pebble would not notice.
+//
+// Pebble itself misses the one manifest that it needs, which its marker names. A note may name another: one that has
+// since been deleted, or a new one whose name a power cut took before the marker had moved.
+func isLostLog(files vfs.FS, dir, name string) bool {
 	number, _, isLog := wal.ParseLogFilename(name)
 	logs, _ := wal.Scan(wal.Dir{FS: files, Dirname: dir}) // If it fails, there are none.
-	return isLog && len(logs) > 0 && logs[len(logs)-1].Num > number
+	hasLater := len(logs) > 0 && logs[len(logs)-1].Num > number
+	return isLog && !hasLater
 }
