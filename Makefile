@@ -41,8 +41,8 @@ NODE_PACKAGES := $(patsubst ./%/package-lock.json,%,$(shell $(SOURCES) -name pac
 TS_CLIENT = client/typescript/dist/index.js
 CONTRACTS = contracts/out/Bridge.bin
 WEB_APP = web/dist/app/index.html
-HAVE_NODE = command -v npm >/dev/null && \
-	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
+HAVE_NODE := $(shell command -v npm >/dev/null && \
+	node -e 'const [major, minor] = process.versions.node.split("."); if (major * 100 + +minor >= 2019) console.log("yes")')
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
 .PHONY: release test-release contracts test-bridge $(NETWORK_TESTS) test-long test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
@@ -58,9 +58,8 @@ contracts: $(CONTRACTS) ## Compile the bridge's contract, and fetch the EVM node
 $(CONTRACTS): contracts/node_modules/.installed contracts/compile.ts $(wildcard contracts/src/*.sol)
 	cd contracts && npm run build
 
-build: go ## Build bin/halyard, with the trading screen in it if there is Node, and bin/halyard-lab
-	@if $(HAVE_NODE); then $(MAKE) --no-print-directory web; \
-	else echo "Building without the trading screen, which needs Node 20.19 or later and npm: https://nodejs.org/"; fi
+build: go $(if $(HAVE_NODE),web) ## Build bin/halyard, with the trading screen in it if there is Node, and bin/halyard-lab
+	@test -n "$(HAVE_NODE)" || echo "Building without the trading screen, which needs Node 20.19 or later and npm: https://nodejs.org/"
 	$(GO) build -ldflags "-X main.commit=$(COMMIT)" -o bin/ ./cmd/...
 
 release: web contracts ## Build archives, Debian packages and the packed TypeScript client in dist/; needs GoReleaser 2
