@@ -10,4 +10,4 @@
 
 **Cost.** Each make starts Node once.
 
-**Test.** `TestMakeInstallsAndBuildsEachNodePackageOnce` counts the steps of a dry run. Four ran twice without the fix.
+**Test.** `TestMakeInstallsAndBuildsEachNodePackageOnce` counts the steps of a dry run. Three ran twice without the fix.

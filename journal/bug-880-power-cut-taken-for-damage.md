@@ -1,6 +1,6 @@
 # Bug 880: after a power cut, a sound database is taken for damaged
 
-**Status: fixed.** It broke P45: a node comes back by itself after a power cut. The fault was ours, and not Pebble's or the simulated disk's.
+**Status: fixed.** It broke P45, by which no fault makes an honest node exit. The fault was ours, and not Pebble's or the simulated disk's.
 
 **Who found it.** `.ci/run` on a fresh clone. `TestNoPowerCutIsTakenForDamage` failed in 9 of 192 runs, with `open db/MANIFEST-N: file does not exist`.
 
