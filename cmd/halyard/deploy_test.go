@@ -24,6 +24,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/testkit/program"
 )
 
 const deployDir = "../../deploy/"
@@ -46,9 +47,7 @@ func dashboardQueries(t *testing.T) (queries []string) {
 }
 
 func TestPromtoolAcceptsTheRulesAndTheDashboard(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("NOT RUN: this needs promtool, which comes with Prometheus")
-	}
+	program.Need(t, "promtool", "which comes with Prometheus")
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for i, query := range dashboardQueries(t) {
 		rules += fmt.Sprintf("  - {record: query%d, expr: %q}\n", i, query)

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/program"
 )
 
 var tracedSync = regexp.MustCompile(`f(?:data)?sync\(\d+<([^>]*)>`)
@@ -16,9 +18,7 @@ var tracedSync = regexp.MustCompile(`f(?:data)?sync\(\d+<([^>]*)>`)
 // A command that says that it has made a file must have synced it, and its folder. Otherwise a power cut in the next
 // half minute leaves the file empty.
 func TestWhatACommandHasMadeSurvivesAPowerCut(t *testing.T) {
-	if _, err := exec.LookPath("strace"); err != nil {
-		t.Skip("strace is needed to see what has been synced")
-	}
+	program.Need(t, "strace", "to see what has been synced")
 	binary, dir, trace := filepath.Join(t.TempDir(), "halyard"), t.TempDir(), filepath.Join(t.TempDir(), "trace")
 	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/halyard").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/program"
 )
 
 // storedBytes is the size of all that a validator's consensus database holds.
@@ -216,9 +218,7 @@ func dropUnsyncedBytes(t *testing.T, trace string, dirs []string) {
 // CometBFT writes the parts of a block of over 640 KiB without a sync, and counts on the synced write that follows.
 // That must hold even if the database begins a new journal in between.
 func TestEveryValidatorStartsAgainAfterAPowerCut(t *testing.T) {
-	if _, err := exec.LookPath("strace"); err != nil {
-		t.Skip("strace is needed to see which bytes have been synced")
-	}
+	program.Need(t, "strace", "to see which bytes have been synced")
 	for name, blockBytes := range map[string]int{"small blocks": 500 << 10, "large blocks": 1500 << 10} {
 		t.Run(name, func(t *testing.T) {
 			const n = 4

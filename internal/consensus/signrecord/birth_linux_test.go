@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/program"
 )
 
 // Each version of the record is a new file, and a file system soon gives it the number of an older version.
@@ -44,9 +46,7 @@ func TestOpenSyncsTheFolderThatAKilledProcessMayNotHave(t *testing.T) {
 		open(t, path)
 		return
 	}
-	if _, err := exec.LookPath("strace"); err != nil {
-		t.Skip("strace is needed to see what has been synced")
-	}
+	program.Need(t, "strace", "to see what has been synced")
 	path := newHome(t)
 	command := exec.Command("strace", "-f", "-y", "-e", "trace=fsync", os.Args[0], "-test.run", "^"+t.Name()+"$")
 	command.Env = append(os.Environ(), variable+"="+path)

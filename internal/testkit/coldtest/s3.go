@@ -16,6 +16,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/devnet/ports"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/program"
 )
 
 // An S3 is rclone's S3 server, which checks signatures, behind a proxy that makes the faults.
@@ -25,11 +26,9 @@ type S3 struct {
 	Dir string // holds the bucket's files
 }
 
-// StartS3 skips the test if rclone is not installed. The server ends with the test.
+// StartS3 needs rclone. The server ends with the test.
 func StartS3(t *testing.T) *S3 {
-	if _, err := exec.LookPath("rclone"); err != nil {
-		t.Skip("this needs rclone 1.65 or later, for its S3 server")
-	}
+	program.Need(t, "rclone", "1.65 or later, for its S3 server")
 	root := t.TempDir()
 	s := &S3{Dir: filepath.Join(root, "bucket")}
 	s.AccessKey, s.SecretKey = "halyard", "only-for-tests"
