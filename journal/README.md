@@ -92,7 +92,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 64 | [An index that was wrong for one block, or stale, was cashed at a bystander's expense](bug-64-wrong-index-cashed.md) | fixed |
 | 65 | [One address could take all subscriptions, query turns or bytes](bug-65-one-address-takes-all.md) | fixed |
 | 66 | [A liar chooses the price limit of a market order](bug-66-false-index.md) | fixed |
-| 67 | [A cut is committed long after it was witnessed](bug-67-kept-cut.md) | [a stated limit](stated-limits.md) |
+| 67 | [A cut is committed long after it was witnessed](bug-67-kept-cut.md) | **open** |
 | 68 | [Every TWAP was starved, and wash trades shut out ordinary takers](bug-68-starved-slices-and-takers.md) | fixed |
 | 69 | [A replacement was turned into a cancel, which could end a stop](bug-69-replacement-into-a-cancel.md) | fixed |
 | 70 | [A cancel by client id lost to a fill of its own block](bug-70-cancel-by-name-under-a-used-id.md) | fixed |
@@ -140,10 +140,10 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 113 | [Blocks that keep taking over 5 s stay cancel-only](bug-113-slow-blocks-never-trade.md) | fixed |
 | 114 | [A lying relay lets a proposer hide a cancel for over 1.25 s](bug-114-relay-hides-a-cancel.md) | fixed |
 | 115 | [A gap that bankrupts very many pools stops blocks for over 10 s](bug-115-one-plan-for-all-pools.md) | fixed |
-| 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | [a stated limit](stated-limits.md) |
-| 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | [a stated limit](stated-limits.md) |
-| 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | [a stated limit](stated-limits.md) |
-| 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | [a stated limit](stated-limits.md) |
+| 116 | [A richer taker drops tiny orders instead of filling them](bug-116-crumbs-are-dropped.md) | **open** |
+| 117 | [f liars and two lost disks reset the book](bug-117-liars-and-two-lost-disks.md) | **open** |
+| 118 | [If only f+1 have timely gossip, a block waits for a laggard to get its orders](bug-118-laggards-are-waited-for.md) | a stated limit |
+| 119 | [A stop waits while another market of its pool is stale](bug-119-stop-waits-in-a-stale-pool.md) | a stated limit |
 | 120 | [A liar could have an observer shun all its honest upstreams](bug-120-honest-upstreams-shunned.md) | fixed |
 | 121 | [A stream that was turned away could still take its orders](bug-121-stream-turned-away-takes-orders.md) | fixed |
 | 122 | [A lock whose block had gone with the disk halted the chain for good](bug-122-lock-without-its-block.md) | fixed |
@@ -151,16 +151,16 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 124 | [Lanes that place orders only to cancel them crowd out placements](bug-124-churn-crowds-out-orders.md) | fixed |
 | 125 | [A restarted validator threw away the cancels that waited in its sockets](bug-125-restart-drops-waiting-cancels.md) | fixed |
 | 126 | [Liars that pretend to lag keep every cut 4 s old](bug-126-pretended-lag.md) | fixed |
-| 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **partly fixed** |
+| 127 | [On starved hosts an overload stops blocks, and then trading, for too long](bug-127-starved-hosts.md) | **open** |
 | 128 | [On thin uplinks, one failed round keeps rounds failing](bug-128-thin-uplinks.md) | fixed |
 | 129 | [Some blocks still go through every account, and millions of them would take over 10 s](bug-129-passes-over-all-accounts.md) | fixed |
-| 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | [a stated limit](stated-limits.md) |
-| 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | [a stated limit](stated-limits.md) |
+| 130 | [Liars put off a needed reset one after another, each for as long as a copy takes](bug-130-liars-put-off-a-reset.md) | **open** |
+| 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | **open** |
 | 132 | [The command gave a wrong count for a cancel of many orders](bug-132-count-of-a-cancel-of-many.md) | fixed |
 | 133 | [After a step of its clock, a validator misjudged whether a quorum was silent](bug-133-silence-after-a-clock-step.md) | fixed |
-| 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | [a stated limit](stated-limits.md) |
-| 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | [a stated limit](stated-limits.md) |
-| 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | [a stated limit](stated-limits.md) |
+| 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | a stated limit |
+| 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | a stated limit |
+| 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | **open** |
 | 137 | [A validator with a lost record counted as heard before its remote signer had shown its lock](bug-137-heard-before-its-signer.md) | fixed |
 | 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
 | 139 | [A `cancelByCloid` was told that its order had ended, and then ended it](bug-139-cancel-by-cloid-called-too-late.md) | fixed |
@@ -190,7 +190,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 163 | [`halyard check` passed a home whose data was of another network](bug-163-check-passes-another-networks-data.md) | fixed |
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
 | 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
-| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | [a stated limit](stated-limits.md) |
+| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | **open** |
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
 | 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |
@@ -277,7 +277,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 250 | [Cancelling on the screen hid a partial fill in Activity](bug-250-cancel-hid-a-fill.md) | fixed |
 | 251 | [A transfer to a subaccount's subaccount lost the money](bug-251-subaccount-of-a-subaccount.md) | fixed |
 | 252 | [After a crash loop in a halt, cancels were called received and then waited a block for each restart](bug-252-crash-loop-delays-cancels.md) | fixed |
-| 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | [a stated limit](stated-limits.md) |
+| 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | a stated limit |
 | 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | fixed |
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |
 | 256 | [On a starved host, dials piled up until none could finish](bug-256-dials-pile-up.md) | fixed |
@@ -323,7 +323,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 731 | [A client could forget a retirement that it had seen](bug-731-a-forgotten-retirement.md) | fixed |
 | 732 | [Old charters passed for the present](bug-732-charters-of-the-retired.md) | fixed |
 | 733 | [Retired keys could vouch for an observer's book](bug-733-a-book-on-retired-keys.md) | fixed |
-| 734 | [Retired keys could give a validator a false book](bug-734-a-validators-book-on-retired-keys.md) | fixed but for the last resort, which is a stated limit |
+| 734 | [Retired keys could give a validator a false book](bug-734-a-validators-book-on-retired-keys.md) | a stated limit |
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 741 | [A cut that waits for laggards makes a slow block count as a halt](bug-741-a-lagging-cut-prolongs-a-halt.md) | fixed |
@@ -331,3 +331,12 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | fixed |
 | 751 | [When one disk of four survives, the first block can take over 10 s](bug-751-slow-start-after-one-survives.md) | fixed |
 | 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |
+| 879 | [A parallel make installs the screen's packages twice at once](bug-879-parallel-make-races.md) | fixed |
+| 880 | [After a power cut, a sound database is taken for damaged](bug-880-power-cut-taken-for-damage.md) | fixed |
+| 923 | [Liars or funded accounts can make blocks cancel-only](bug-923-forced-cancel-only.md) | **open** |
+| 924 | [A stranger can get in a trader's way for $10](bug-924-cheap-ways-to-block.md) | **open** |
+| 928 | [The first height of a large fault can take seconds](bug-928-first-height-of-a-fault.md) | **open** |
+| 934 | [Liars with turns in a row stop fills for 5 to 15 s](bug-934-liars-in-a-row.md) | **open** |
+| 936 | [Nobody trades while a very large bankruptcy is planned](bug-936-planning-stops-trading.md) | **open** |
+| 937 | [Many restarts in one halt stop fills for 15 to 20 s](bug-937-one-incarnation-a-block.md) | **open** |
+| 940 | [A TWAP's slices wait while other orders trade](bug-940-slices-wait.md) | **open** |

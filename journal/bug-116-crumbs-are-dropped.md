@@ -1,6 +1,6 @@
 # Bug 116: a richer taker drops tiny orders instead of filling them
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -52,3 +52,5 @@ One placement can now take half of the room for trades that it finds, as several
 ## Attempts to break the fix
 
 The code was read for a fill ahead of a crumb that stays, and for work that no bound covers now that crumbs take no steps. Neither was found, and no new test was run. The argument above had left out a taker that goes on in later blocks.
+
+**Opened again.** A stated limit is no fix. `TestTinyOrdersAreMetBeforeAWorsePrice` shows the bug as an expected failure, beside the test of its bound.

@@ -1,6 +1,6 @@
 # Bug 117: f liars and two lost disks reset the book
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -41,3 +41,5 @@ None, since nothing has changed.
 `TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` in `internal/orders/gossip` is an expected failure. It runs only the decision to give up a book, on the adverts of that case, and commits no reset.
 In its control one holder has lost its disk and the other is down, and the books wait.
 `TestABlockThatTwoHonestValidatorsHoldSoonReachesAThird` holds the time until a third copy under 10 s.
+
+**Opened again.** A stated limit is no fix. `TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` shows the bug as an expected failure, beside the test of its bound.

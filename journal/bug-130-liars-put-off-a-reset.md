@@ -1,6 +1,6 @@
 # Bug 130: liars put off a needed reset one after another, each for as long as a copy takes
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -43,3 +43,5 @@ No format or message has changed. None of this was measured at the design peak, 
 The fix let liars fill the disk, and an honest copy that cannot be written fails. An anchor's age was found out only after 16,384 blocks' batches had been kept, so each try could leave those of another stretch of the chain.
 The age is now checked first, which reads those blocks once more if the anchor is over 16,384 heights back (`TestLiarsCannotFillTheDiskWithTheBatchesOfOldBlocks`).
 The code was also read for a way to spoil the shared batches, or to have a reset not wait for an honest donor's timely tries, and none was found.
+
+**Opened again.** A stated limit is no fix. `TestALiarWithATrueCopyDoesNotPutOffAReset` shows the bug as an expected failure, beside the test of its bound.

@@ -1,6 +1,6 @@
 # Bug 131: a witness that verifies late lets a taker pass an old cancel
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -39,3 +39,5 @@ In `internal/orders/gossip`: `TestAWitnessWhoseBookTrailedKnowsHowOldACancelIs`,
 
 Without the count of the parked time, its test fails.
 A test then showed that the fix was incomplete: only a batch's first copy counted, so a liar that relayed a cancel ahead of its origin, and kept that copy waiting in its own queue, hid the time for which the origin's was parked. The copy that has waited longest now counts, which gives a liar nothing that a parked copy alone would not. `TestALiarsEarlierCopyDoesNotHideHowLongACancelWasParked` fails without that.
+
+**Opened again.** A stated limit is no fix. `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs` shows the bug as an expected failure, beside the test of its bound.

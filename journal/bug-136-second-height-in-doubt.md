@@ -1,6 +1,6 @@
 # Bug 136: validators that are back from lost disks stop again if one peer falls silent
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -68,3 +68,5 @@ The answer of a peer that moves on meanwhile was found by reading. `TestAPeerTha
 The proof and the code were read against liars that hide locks, restored disks, stale answers, released locks, power cuts, block sync, several recoveries at once, second crashes and unequal power, and none of those broke it.
 One step of the proof was false: a peer whose record was kept only by its remote signer showed no lock until that signer connected, and that early answer ended the doubt about a height at which the old rule was safe.
 That is [bug 137](bug-137-heard-before-its-signer.md), which has a test and is fixed.
+
+**Opened again.** A stated limit is no fix. `TestOneSilentPeerDoesNotStopAValidatorThatCameBackToALock` shows the bug as an expected failure, beside the test of its bound.

@@ -1,6 +1,6 @@
 # Bug 166: a wiped validator kept back the precommit that would decide its lost block again
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -44,3 +44,5 @@ The test fails with the fix undone. By reading, a liar cannot choose what is sen
 
 **The open case was reproduced on four real validators.** The link between 2 and 3 was cut, so that 3 skipped a turn of 2's. Validator 0 was killed just after its precommit, 1 was wiped after it had signed at the next height, and 2 stayed down.
 The other three were halted for the 60 s that they were given, in four runs of four, and went on within 4 s of 2's return. Without the wipe they went on by themselves, in four of four.
+
+**Opened again.** A stated limit is no fix. `TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped` shows the bug as an expected failure, beside the test of its bound.

@@ -1,6 +1,6 @@
 # Bug 67: a cut is committed long after it was witnessed
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -73,3 +73,5 @@ A proposer whose clock is about 3 s slow loses its turns. No format changed.
 
 The rule for old cuts was read for a halt on a locked block or on slow hosts, and none was found. `TestLiarsCannotCommitACutLongAfterItWasWitnessed` used to skip itself if its one taker
 missed the liar's block. It now sends a taker for every cut, and fails if it cannot be set up.
+
+**Opened again.** A stated limit is no fix. `TestLiarsCannotKeepAnEndorsementForALaterRound` shows the bug as an expected failure, beside the test of its bound.

@@ -9,60 +9,76 @@ import (
 	"testing"
 )
 
-// A bug is open in three places at once: its file in the journal, its entry among the limitations' open defects,
-// and the mark on its test. An entry names the journal's file in a comment, which readers do not see.
-func TestTheLimitationsListExactlyTheOpenBugs(t *testing.T) {
-	const root = "../.."
-	read := func(path string) string {
-		text, err := os.ReadFile(path)
-		must(t, err)
-		return string(text)
-	}
-	_, defects, _ := strings.Cut(read(root+"/docs/limitations.md"), "\n## Open defects\n")
-	defects, _, _ = strings.Cut(defects, "\n## ")
-	listed := map[string]bool{}
-	for _, entry := range strings.Split(defects, "\n- ")[1:] {
-		named := regexp.MustCompile(`<!-- (bug-\S+\.md) -->`).FindStringSubmatch(entry)
-		if named == nil {
-			t.Fatalf("this open defect names no file of the journal: %s", entry)
-		}
-		listed[named[1]] = true
-	}
-	index := read(root + "/journal/README.md")
+const repository = "../.."
 
+// A bug is open in three places at once: its file in the journal, its line among the README's known issues,
+// and the mark on its test. A line names the journal's file in a comment, which readers do not see.
+func TestTheKnownIssuesTheJournalAndTheExpectedFailuresAgree(t *testing.T) {
+	listed, marked := knownIssues(t), expectedFailures(t)
+	index := textOf(t, repository+"/journal/README.md")
 	closed := regexp.MustCompile(`\*\*Status: (fixed|a stated limit)\.\*\*`)
-	open := map[string]bool{}
-	entries, err := filepath.Glob(root + "/journal/bug-*.md")
+	entries, err := filepath.Glob(repository + "/journal/bug-*.md")
 	must(t, err)
 	for _, path := range entries {
 		name := filepath.Base(path)
 		number := strings.TrimLeft(strings.Split(name, "-")[1], "0")
-		open[number] = !closed.MatchString(read(path))
-		if listed[name] != open[number] {
-			t.Errorf("bug %s is open: %v, and is among the open defects of docs/limitations.md: %v", number, open[number], listed[name])
+		isOpen := !closed.MatchString(textOf(t, path))
+		if isMarked := marked[number] != ""; listed[name] != isOpen || isMarked != isOpen {
+			t.Errorf("%s is open: %v, is a known issue: %v, and has an expected failure: %v", name, isOpen, listed[name], isMarked)
 		}
-		delete(listed, name)
 		if !strings.Contains(index, name) {
 			t.Errorf("the journal's index lacks %s", name)
 		}
+		delete(listed, name)
+		delete(marked, number)
 	}
 	for name := range listed {
-		t.Errorf("docs/limitations.md names %s, which the journal lacks", name)
+		t.Errorf("the README names %s, which the journal lacks", name)
 	}
+	for number, path := range marked {
+		t.Errorf("%s expects a failure for bug %s, which the journal lacks", path, number)
+	}
+}
 
-	mark := regexp.MustCompile(`knownbug\.Open\(t, (\d+),`)
-	must(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+// knownIssues returns the journal's files that the README's known issues name.
+func knownIssues(t *testing.T) map[string]bool {
+	_, section, found := strings.Cut(textOf(t, repository+"/README.md"), "\n## Known issues\n")
+	if !found {
+		t.Fatal("the README has no known issues")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := map[string]bool{}
+	for _, line := range strings.Split(section, "\n- ")[1:] {
+		named := regexp.MustCompile(`<!-- (bug-\S+\.md) -->`).FindStringSubmatch(line)
+		if named == nil {
+			t.Fatalf("this known issue names no file of the journal: %s", line)
+		}
+		listed[named[1]] = true
+	}
+	return listed
+}
+
+// expectedFailures returns, for each bug that has a marked test, a file with such a mark.
+func expectedFailures(t *testing.T) map[string]string {
+	isTest := regexp.MustCompile(`(_test\.go|\.(test|spec)\.ts)$`)
+	mark := regexp.MustCompile(`(?:knownbug\.Open\(t, |knownBug\()(\d+),`)
+	marked := map[string]string{}
+	must(t, filepath.WalkDir(repository, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Name() == "node_modules" || entry.Name() == "out" {
 			return fs.SkipDir
 		}
-		if !strings.HasSuffix(path, "_test.go") {
-			return nil
-		}
-		for _, marked := range mark.FindAllStringSubmatch(read(path), -1) {
-			if !open[marked[1]] {
-				t.Errorf("%s expects a failure for bug %s, which the journal does not call open", path, marked[1])
+		if isTest.MatchString(path) {
+			for _, found := range mark.FindAllStringSubmatch(textOf(t, path), -1) {
+				marked[found[1]] = path
 			}
 		}
 		return nil
 	}))
+	return marked
+}
+
+func textOf(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	must(t, err)
+	return string(text)
 }

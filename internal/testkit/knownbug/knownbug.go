@@ -1,7 +1,7 @@
 // Package knownbug marks the test of an open bug as expected to fail.
 //
 // Such a test is not skipped. It runs in a process of its own, and must fail in the way that the bug makes it fail.
-// When a change fixes the bug, the mark itself fails, and must be removed together with the bug's entry in docs/limitations.md.
+// When a change fixes the bug, the mark itself fails, and must be removed together with the bug's line among the README's known issues.
 package knownbug
 
 import (
