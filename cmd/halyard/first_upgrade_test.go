@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/testkit/localmarks"
 	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -219,4 +220,26 @@ func TestOperatorsUpgradeANetworkThatTheFirstReleaseLeftStopped(t *testing.T) {
 	u.fails("node --home "+first, "not_upgraded")
 	u.run("upgrade agree --home %s %s", first, agreed)
 	u.run("check --home %s", first)
+}
+
+// A restored volume must agree again before it can start, and a new container has no mark that could expose it.
+func TestAgreeingVouchesForARecordOnlyIfAskedTo(t *testing.T) {
+	u := newUserOfFirstRelease(t, "stopped")
+	home := func(i int) string { return config.HomeOf(filepath.Join(u.home, "devnet"), i) }
+	var entries, signed string
+	for i := range 3 {
+		key := u.run("upgrade key %s/operator-%d.key", u.home, i)
+		entries += " " + u.saveOutput(fmt.Sprint("entry-", i), "upgrade enter --home %s --operator-key %s", home(i), key)
+	}
+	draft := u.saveOutput("draft", "upgrade draft --home %s %s", home(0), entries)
+	for i := range 3 {
+		signed += " " + u.saveOutput(fmt.Sprint("signed-", i), "upgrade sign --home %s %s", home(i), draft)
+	}
+	must(t, os.Chtimes(filepath.Join(home(0), signrecord.FileName), time.Now(), time.Now()))
+	for want, flags := range []string{"", "--vouch"} {
+		u.run("upgrade agree --home %s %s %s", home(0), flags, signed)
+		if marks, _ := os.ReadDir(filepath.Join(home(0), localmarks.Folder)); len(marks) != want {
+			t.Errorf("with the flags %q, it left the marks %v", flags, marks)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
@@ -220,22 +221,24 @@ func signUpgrade(cmd *cobra.Command, seat seatFlags, expected unit.Height, path 
 
 func agreeCommand() *cobra.Command {
 	var dir string
+	var vouches bool
 	cmd := &cobra.Command{
 		Use: "agree --home DIR SIGNED...", Short: "Commit a stopped validator, observer or signer to the upgrade",
 		Long: `Give it the signed copies of over two thirds of the power, or the upgrade.json of a node that has agreed.
 It writes upgrade.json into the home folder, which the first release can then no longer open.
 
-Run it as the user that the node runs as. You vouch that the folder is the one that the validator last
-ran on, so do not run it on a volume that has just been restored from a snapshot.`,
-		Example: "  halyard upgrade agree --home /var/lib/halyard signed/*.json",
+Run it as the user that the node runs as. Without --vouch, the validator learns from its peers
+what it may sign, as after a reboot. Never give --vouch on a volume that has been restored.`,
+		Example: "  halyard upgrade agree --vouch --home /var/lib/halyard signed/*.json",
 		Args:    usage.Arguments(1, genesis.MaxValidators),
-		RunE:    func(cmd *cobra.Command, paths []string) error { return agree(cmd.OutOrStdout(), dir, paths) },
+		RunE:    func(cmd *cobra.Command, paths []string) error { return agree(cmd.OutOrStdout(), dir, paths, vouches) },
 	}
 	homeFlag(cmd, &dir)
+	cmd.Flags().BoolVar(&vouches, "vouch", false, "give your word that the key last signed from this very folder, under the first release")
 	return cmd
 }
 
-func agree(out io.Writer, dir string, paths []string) error {
+func agree(out io.Writer, dir string, paths []string, vouches bool) error {
 	home, err := homeToUpgrade(dir)
 	if err != nil {
 		return err
@@ -251,6 +254,11 @@ func agree(out io.Writer, dir string, paths []string) error {
 	}
 	if err := node.Agree(home, copies[0]); err != nil {
 		return err
+	}
+	if vouches {
+		if err := signrecord.Vouch(home.Record()); err != nil {
+			return err
+		}
 	}
 	describeDraft(out, home.Genesis, copies[0])
 	fmt.Fprintf(out, "Start the node on this release. Add %s to your backup.\n", filepath.Join(dir, config.UpgradeFile))

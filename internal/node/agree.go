@@ -43,8 +43,7 @@ func savedHeight(home *config.Home) (unit.Height, error) {
 }
 
 // Agree commits a stopped node to an upgrade that binds its network. From then on this release opens the home
-// folder, and the first release does not. It also vouches that the record of signatures is the newest, which the first
-// release had no way to show. If it refuses, it has changed nothing. After a crash it can be called again.
+// folder, and the first release does not. If it refuses, it has changed nothing. After a crash it can be called again.
 func Agree(home *config.Home, f *upgrade.File) error {
 	g, data := *home.Genesis, dataFolder(home.DataDir())
 	var err error
@@ -68,9 +67,6 @@ func Agree(home *config.Home, f *upgrade.File) error {
 	if parting, parts := data.partsFrom(g.Upgrade); parts && reached >= parting {
 		return fmt.Errorf("%w: this node has reached block %d, and its rules differ from that upgrade's from block %d on",
 			ErrOtherUpgrade, reached, parting)
-	}
-	if err := signrecord.Vouch(home.Record()); err != nil {
-		return err
 	}
 	if err := config.WriteUpgrade(filepath.Join(home.Dir, config.UpgradeFile), f); err != nil {
 		return err

@@ -43,6 +43,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/wal"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 )
 
 // App is the replicated state machine. The engine calls one method at a time,
@@ -175,6 +176,11 @@ func (e *Engine) start(app App) (err error) {
 	if e.candidates, err = openCandidates(e.stores.DB()); err != nil {
 		return err
 	}
+	release, err := signrecord.Claim(e.cfg.Record)
+	if err != nil {
+		return err
+	}
+	e.closeStores = sync.OnceValue(func() error { return errors.Join(e.stores.Close(), release()) })
 	e.signer, err = openSigner(e.cfg, e.self, e.signerNeeds())
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
 					t.Fatal(err)
 				}
 				if disk == "snapshot" { // Its record looks true, until a peer hands back the vote.
-					if err := w.engines[3].signer.record.SaveAs(filepath.Join(backup, lastSignatureFile)); err != nil {
+					if err := w.engines[3].signer.record.SaveAs(filepath.Join(backup, lastSignatureFile), w.configs[3].Validators[3].PubKey); err != nil {
 						t.Fatal(err)
 					}
 				}

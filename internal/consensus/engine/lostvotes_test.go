@@ -32,6 +32,7 @@ func (s *stage) stopAll() {
 func (w *network) recordNilVotes(v int, last votingStep) {
 	record, err := signrecord.Open(filepath.Join(w.configs[v].Dir, lastSignatureFile), "test")
 	w.check(err)
+	w.check(record.UseWith(w.configs[v].Validators[v].PubKey, signrecord.Node))
 	for round := range last.at.round + 1 {
 		for _, e := range w.bothVotes(v, position{last.at.height, round}, cmtproto.BlockID{}) {
 			vote := e.Message.(*cmtcons.Vote).Vote

@@ -60,7 +60,9 @@ func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	record.UseWith(cfg.seating().at(1)[self].PubKey)
+	if err := record.UseWith(cfg.seating().at(1)[self].PubKey, signrecord.Node); err != nil {
+		return nil, err
+	}
 	if record.Unmarkable != nil {
 		cfg.Logger.Warn("every restart will count as a reboot: set "+signrecord.RuntimeDirVariable+" to a private folder in memory",
 			"why", record.Unmarkable)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -170,5 +171,17 @@ func TestEachEndRefusesAStranger(t *testing.T) {
 				t.Error("they are connected")
 			}
 		})
+	}
+}
+
+func TestASecondSignerOnAFolderIsRefused(t *testing.T) {
+	p := newPair(t)
+	link := p.listen()
+	p.serve()
+	p.await("the signer", link.Connected)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if err := Serve(ctx, p.server); !errors.Is(err, signrecord.ErrInUse) {
+		t.Errorf("the second signer ended with %v", err)
 	}
 }

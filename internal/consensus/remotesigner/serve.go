@@ -52,11 +52,18 @@ func Serve(ctx context.Context, cfg ServeConfig) error {
 	if err != nil {
 		return err
 	}
+	release, err := signrecord.Claim(cfg.Record)
+	if err != nil {
+		return err
+	}
+	defer release()
 	record, err := signrecord.Open(cfg.Record, cfg.ChainID)
 	if err != nil {
 		return err
 	}
-	record.UseWith(cfg.Key.Public().(ed25519.PublicKey))
+	if err := record.UseWith(cfg.Key.Public().(ed25519.PublicKey), signrecord.Signer); err != nil {
+		return err
+	}
 	if record.Unmarkable != nil {
 		cfg.Logger.Warn("every restart will count as a reboot: set "+signrecord.RuntimeDirVariable+" to a private folder in memory",
 			"why", record.Unmarkable)

@@ -34,7 +34,11 @@ type File struct {
 	record  Record
 	madeFor string // the key that the file names, if any
 	marked  string // the digest of the version on disk, if it is known to be the newest
+	found   string // the digest of the version that was read
+	keyMark mark   // empty until UseWith
 
+	// opened is the identity of the file that was read, if there was one.
+	opened string
 	// made is the identity of the file, if this process has made it, and writes is how often it has been written over.
 	made   string
 	writes int64
@@ -52,17 +56,25 @@ func CreateFor(path string, key ed25519.PublicKey) error {
 
 // Create writes an empty record that any key may use. It is for test rigs, whose keys are not in the folder.
 func Create(path string) error {
-	return new(File).SaveAs(path)
+	return (&File{path: path}).saveInNewFolder(Record{})
 }
 
 // UseWith must be called before a key signs with the record. It gives a Loss if the record was made for another key,
 // as when an old key has been put into a new folder: the record then says nothing of what that key has signed.
-func (f *File) UseWith(key ed25519.PublicKey) {
+// It does so too if the key has gone on from another folder.
+func (f *File) UseWith(key ed25519.PublicKey, keeper Keeper) error {
 	if f.madeFor != "" && f.madeFor != hex.EncodeToString(key) {
-		f.Loss = errors.New("it was made for another key")
-		f.record = Record{ForgotTo: Unknown}
+		f.record = Record{}
+		f.lose(errors.New("it was made for another key"))
 	}
 	f.madeFor = ""
+	f.keyMark = f.keyMarkOf(key, keeper)
+	return f.checkKeyMark()
+}
+
+func (f *File) lose(why error) {
+	f.Loss, f.marked = why, ""
+	f.record = f.record.doubted(why)
 }
 
 // Open reads a record in order to sign with it. It fails only if the disk does, or the folder cannot be written:
@@ -88,7 +100,7 @@ func Open(path, chainID string) (*File, error) {
 	if f.marked == "" {
 		return f, nil
 	}
-	return f, m.set(f.marked) // That process may also have left a mark that names the version before.
+	return f, m.narrowTo(f.marked) // That process may also have left a mark that names the version before.
 }
 
 func syncIfPresent(path string) error {
@@ -122,6 +134,7 @@ func Read(path, chainID string) (*File, error) {
 	default:
 		f.record, f.Loss = believe(text, identity, chainID)
 		f.madeFor = keyNamedIn(text)
+		f.found, f.opened = digest(text), identity
 	}
 	if errors.Is(f.Loss, ErrOtherVersion) {
 		return nil, fmt.Errorf("%w: run the release that wrote %s", f.Loss, path)
@@ -132,7 +145,7 @@ func Read(path, chainID string) (*File, error) {
 		}
 	}
 	if f.Loss != nil {
-		f.record = f.record.doubted(f.Loss)
+		f.lose(f.Loss)
 	}
 	return f, nil
 }
@@ -159,13 +172,19 @@ func keyNamedIn(text []byte) string {
 	return origin.Key
 }
 
-// SaveAs writes the record to another path, as the same record and not as a copy. It is for test rigs that copy a
+// SaveAs writes a node's record to another path, as the same record and not as a copy. It is for test rigs that copy a
 // folder to stand for the same disk after a crash.
-func (f *File) SaveAs(path string) error {
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+func (f *File) SaveAs(path string, key ed25519.PublicKey) error {
+	same := &File{path: path, chainID: f.chainID}
+	same.keyMark = same.keyMarkOf(key, Node)
+	return same.saveInNewFolder(f.record)
+}
+
+func (f *File) saveInNewFolder(record Record) error {
+	if err := durable.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}
-	return (&File{path: path, chainID: f.chainID}).save(f.record)
+	return f.save(record)
 }
 
 // Record returns what is on disk.
@@ -265,7 +284,11 @@ func (f *File) save(next Record) error {
 // write goes over a page of the file that this process has made. The first write of a process makes a new file, so
 // that a copy from an earlier run is known for one even if it is put back in place.
 func (f *File) write(record Record) error {
-	if identity, err := identify(f.path); err != nil || identity != f.made {
+	identity, err := identify(f.path)
+	if known := cmp.Or(f.made, f.opened); err == nil && known != "" && identity != known {
+		return errReplaced
+	}
+	if err != nil || identity != f.made {
 		return f.replace(record)
 	}
 	write := f.writes + 1
@@ -313,12 +336,8 @@ func (f *File) replace(record Record) error {
 // install has put make a version durable. The mark names both versions meanwhile, so that a kill is never taken
 // for a rollback. It names only the new one before that one's signature can leave.
 func (f *File) install(version string, put func() error) error {
-	m, err := markOf(f.path)
-	if err != nil {
-		return err
-	}
 	if f.marked != "" {
-		if err := m.set(f.marked, version); err != nil {
+		if err := f.setMarks(f.marked, version); err != nil {
 			return err
 		}
 	}
@@ -326,7 +345,7 @@ func (f *File) install(version string, put func() error) error {
 		return err
 	}
 	f.marked = version
-	return m.set(version)
+	return f.setMarks(version)
 }
 
 // fill writes a record to both pages of a draft, and syncs it. It returns the draft's identity and the record's digest.

@@ -33,12 +33,16 @@ const (
 	markBytes = 256
 	// vouchedWord is in a mark that rests on an operator's word, and not on a write.
 	vouchedWord = "vouched"
+
+	folderMarkSuffix = ".mark"
 )
 
 var (
 	errRebooted   = errors.New("this machine has restarted since it was written, so it may be from a snapshot")
-	errUnvouched  = errors.New("the first release wrote it, and `halyard upgrade agree` has not vouched for it since this machine started")
+	errUnvouched  = errors.New("the first release wrote it, and `halyard upgrade agree --vouch` has not vouched for it since this machine started")
 	errRolledBack = errors.New("this machine has written a newer one, so it is from a snapshot")
+
+	errMayHaveMoved = errors.New("an earlier release wrote it, and some key has since signed from another folder of this machine")
 
 	// thisBoot begins every mark, so that none outlives a reboot even if its folder does.
 	thisBoot = sync.OnceValue(func() string { return "boot-" + strings.TrimSpace(bootID()) })
@@ -113,13 +117,30 @@ type mark string
 
 // markOf names a mark after the record's folder, by whatever path that is reached.
 func markOf(record string) (mark, error) {
-	home := filepath.Dir(record)
-	number, born, err := birth(home)
+	number, born, err := birth(filepath.Dir(record))
+	return mark(filepath.Join(runtimeDirOf(record), fmt.Sprintf("%x-%x%s", number, born, folderMarkSuffix))), err
+}
+
+// setMarks sets the folder's mark, and the key's once that is known.
+func (f *File) setMarks(digests ...string) error {
+	if f.keyMark != "" {
+		if err := f.keyMark.set(digests...); err != nil {
+			return err
+		}
+	}
+	m, err := markOf(f.path)
+	if err != nil {
+		return err
+	}
+	return m.set(digests...)
+}
+
+func runtimeDirOf(record string) string {
 	folder := cmp.Or(os.Getenv(RuntimeDirVariable), defaultRuntimeDir())
 	if !filepath.IsAbs(folder) {
-		folder = filepath.Join(home, folder)
+		folder = filepath.Join(filepath.Dir(record), folder)
 	}
-	return mark(filepath.Join(folder, fmt.Sprintf("%x-%x.mark", number, born))), err
+	return folder
 }
 
 // defaultRuntimeDir is the same under systemd as in a shell. With two places, the one that was not in use would go on

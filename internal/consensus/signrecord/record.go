@@ -41,9 +41,14 @@ type Record struct {
 // doubted returns what is left of a record after that loss.
 func (r Record) doubted(loss error) Record {
 	wasWhole := r.ForgotTo == 0 || r.ForgotTo < r.Last().Height
-	r.Rebooted = (loss == errRebooted || loss == errUnvouched) && (wasWhole || r.Rebooted)
+	r.Rebooted = isLikeReboot(loss) && (wasWhole || r.Rebooted)
 	r.ForgotTo = Unknown
 	return r
+}
+
+// isLikeReboot reports whether a loss is only a want of proof that the record is the newest.
+func isLikeReboot(loss error) bool {
+	return loss == errRebooted || loss == errUnvouched || loss == errMayHaveMoved
 }
 
 // Votes lists the signed votes that are not nil.

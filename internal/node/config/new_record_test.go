@@ -18,7 +18,9 @@ func TestTheRecordOfANewKeyNamesThatKey(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		record.UseWith(key.Public().(ed25519.PublicKey))
+		if err := record.UseWith(key.Public().(ed25519.PublicKey), signrecord.Node); err != nil {
+			t.Fatal(err)
+		}
 		return record.Loss
 	}
 	if loss := lossWith(key); loss != nil {

@@ -196,7 +196,7 @@ func (p *process) restoreRecord(disk string) {
 	if p.record == nil {
 		return
 	}
-	if err := p.record.SaveAs(recordOn(disk)); err != nil {
+	if err := p.record.SaveAs(recordOn(disk), p.key.Public().(ed25519.PublicKey)); err != nil {
 		p.fail("restoring %v's record: %v", p, err)
 	}
 	if p.alive() {
