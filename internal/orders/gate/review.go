@@ -26,13 +26,15 @@ type provisional struct {
 
 func (p *provisional) Unwrap() error { return p.error }
 
-// laterBlockCanUndo reports whether the ledger's refusal rests on an account, a key, a price or the height.
+// laterBlockCanUndo reports whether the ledger's refusal rests on an account, a key, a price, the charters or the height.
 func laterBlockCanUndo(e *envelope.Envelope, refused error) bool {
 	switch refusal.CodeOf(refused) {
-	case refusal.UnknownAccount, refusal.KeyNotAllowed, refusal.InsufficientMargin, refusal.BadAmount, refusal.ExpiryTooFar:
+	case refusal.UnknownAccount, refusal.KeyNotAllowed, refusal.InsufficientMargin, refusal.BadAmount, refusal.ExpiryTooFar,
+		refusal.UnknownMarket, refusal.BadDeposit:
 		return true
 	}
-	return RestsOnIndex(e, refusal.CodeOf(refused))
+	isDecree := func(a envelope.Action) bool { return a.Kind == envelope.Decree }
+	return slices.ContainsFunc(e.Actions, isDecree) || RestsOnIndex(e, refusal.CodeOf(refused))
 }
 
 // RestsOnIndex reports whether a refusal may be that of a TWAP's slices, which are valued at the index.
