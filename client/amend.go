@@ -6,7 +6,8 @@ import (
 )
 
 // Shrink lets an order fill at most size in all, counting what it has filled. The order keeps its ID and
-// its place in the queue, and is cancelled if too little is left. Shrink may safely overtake that order.
+// its place in the queue, and is cancelled if too little is left. Shrink may overtake that order.
+// It is refused for a protected or fill-or-kill order, and cancels one that it has overtaken by a block.
 func Shrink(order unit.ID, size unit.Lots) envelope.Action {
 	return envelope.Action{Kind: envelope.Shrink, Target: order, Order: envelope.Order{Size: size}}
 }

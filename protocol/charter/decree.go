@@ -143,7 +143,7 @@ func (h History) MadeBy(d *Decree) (Number, bool) {
 }
 
 // Admit returns a refusal unless a block with that height and time may enact d, on the network with that genesis.
-// It does not look at the signatures. Its verdict is the same in every release, whatever protocols that has.
+// It does not look at the signatures. Its verdict is the same in every release that has the protocol in force.
 func (h History) Admit(d *Decree, network unit.Hash, height unit.Height, now unit.Time) error {
 	last := h.Last()
 	n, enacted := h.MadeBy(d)
@@ -186,7 +186,27 @@ func (h History) admitChanges(changes Changes, now unit.Time) error {
 	if name, found := RetiredCustodian(after.Validators, after.Custodians); found {
 		return fmt.Errorf("the retired key of %q would still attest deposits: change the custodians in the same decree", name)
 	}
-	return a.Margins.checkNotice(h.Newest(), now)
+	if !a.Seats.isEmpty() && h.Protocol(h.Last()) >= genesis.Protocol3 && !canDecree(after.Validators, h.Operators(h.Last())) {
+		return fmt.Errorf("no further decree could pass: one holds %d signatures, and so many seats with operator keys would be no quorum", MaxSignatures)
+	}
+	return a.Margins.checkNotice(h, now)
+}
+
+// canDecree reports whether the signatures that fit in a decree can be a quorum of those seats.
+// The seats beyond the list of operators are new, and each of those has a key.
+func canDecree(seats genesis.Validators, operators []unit.Key) bool {
+	var powers []int64
+	for i, v := range seats {
+		if i >= len(operators) || operators[i] != (unit.Key{}) {
+			powers = append(powers, v.Power)
+		}
+	}
+	slices.Sort(powers)
+	var most int64
+	for _, power := range powers[max(len(powers)-MaxSignatures, 0):] {
+		most += power
+	}
+	return most >= seats.Quorum()
 }
 
 // RetiredCustodian names a retired seat whose key is one of the custodians'.

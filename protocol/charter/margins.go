@@ -43,24 +43,39 @@ func (c *MarginChange) margins() genesis.Margins {
 	return ms
 }
 
-// Raises reports whether c asks more than any margins that a market has now, or has been promised.
-func (c *MarginChange) Raises(terms *genesis.Genesis, now unit.Time) bool {
-	i, found := terms.MarketNamed(c.Name)
+// Raises reports whether c, in a decree that commits now, asks more than any margins that its market may have before c begins.
+// Scheduled margins that c overrides in time never apply, so nobody can have relied on them. Protocol 2 counts those too.
+func (c *MarginChange) Raises(h History, now unit.Time) bool {
+	m, found := marketBefore(h.Newest(), c.Name)
 	if !found {
 		return false
 	}
-	m := terms.Markets[i].AsOf(now)
-	return c.margins().Exceed(m.Margins()) || slices.ContainsFunc(m.Scheduled, c.margins().Exceed)
+	m = m.AsOf(now)
+	rules, asked := &h.Newest().Rules, c.margins()
+	// A charter begins at a height, whose time is not known yet. This allows for blocks at half their pace.
+	begins := max(asked.From, now+2*unit.Time(NoticeOf(rules))*rules.BlockInterval)
+	return asked.Exceed(m.Margins()) || slices.ContainsFunc(m.Scheduled, func(scheduled genesis.Margins) bool {
+		mayApply := scheduled.From < begins || h.Protocol(h.Last()) < genesis.Protocol3
+		return mayApply && asked.Exceed(scheduled)
+	})
+}
+
+// Withdraws reports whether c asks nowhere more than its market's present margins, and less than some that are scheduled.
+func (c *MarginChange) Withdraws(terms *genesis.Genesis, now unit.Time) bool {
+	m, _ := marketBefore(terms, c.Name)
+	m = m.AsOf(now)
+	asksMore := func(scheduled genesis.Margins) bool { return scheduled.Exceed(c.margins()) }
+	return slices.ContainsFunc(m.Scheduled, asksMore) && !c.margins().Exceed(m.Margins())
 }
 
 // timeLayout is RFC 3339.
 const timeLayout = "2006-01-02T15:04:05Z07:00"
 
 // checkNotice is for a decree that commits now.
-func (cs MarginChanges) checkNotice(before *genesis.Genesis, now unit.Time) error {
-	notice := before.Rules.NoticeOfMargins()
+func (cs MarginChanges) checkNotice(h History, now unit.Time) error {
+	notice := h.Newest().Rules.NoticeOfMargins()
 	for _, c := range cs {
-		if earliest := now + notice; c.margins().From < earliest && c.Raises(before, now) {
+		if earliest := now + notice; c.margins().From < earliest && c.Raises(h, now) {
 			const text = "%s's margins rise, which needs %v of notice: they cannot begin before %s"
 			return fmt.Errorf(text, c.Name, notice.Duration(), earliest.Clock().Format(timeLayout))
 		}

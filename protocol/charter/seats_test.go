@@ -81,3 +81,19 @@ func TestAnUnsafeChangeOfSeatsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNoChangeOfSeatsMayEndAllDecrees(t *testing.T) {
+	admit := func(h charter.History, seats charter.SeatChanges) error {
+		return h.Admit(testkit.Amend(h, charter.Amendment{Seats: seats}), h.Newest().Hash(), 10, 0)
+	}
+	add := charter.SeatChanges{Add: []charter.Seat{testkit.Seat(400)}}
+	require.NoError(t, admit(founded(358), add))
+	require.ErrorContains(t, admit(founded(359), add), "no further decree")
+
+	g := testkit.WithOperators(testkit.Genesis(7, 1))
+	clear(g.Upgrade.Operators[5:])
+	retire := charter.SeatChanges{Retire: []string{"v0"}}
+	require.ErrorContains(t, admit(charter.Founding(g), retire), "no further decree")
+	g.Upgrade.Founding = 2
+	require.NoError(t, admit(charter.Founding(g), retire), "blocks of protocol 2 must replay")
+}

@@ -121,3 +121,6 @@ func (r *Rules) validate(c *checker) {
 	}
 	within(c, "margin_notice_us", r.MarginNotice, 0, 30*24*hour)
 }
+
+// TargetAhead is how far after a block's time the ID that a cancel, a shrink or a replacement names may be.
+func (r *Rules) TargetAhead() unit.Time { return 3 * r.NonceAhead }

@@ -15,12 +15,16 @@ export function quotes(j) {
     const endings = endingsOf(j, account.address);
     for (const order of endings.length ? account.orders.filter(isQuote) : [])
       for (const reason in RULES) {
-        const reaches = (e) => e.reason === reason && order.id < e.below && (e.market ?? order.market) === order.market;
+        const reaches = (e) => e.reason === reason && order.id < limitFor(e, order) && (e.market ?? order.market) === order.market;
         const ending = endings.find((e) => reaches(e) && !(order.outcomes[0]?.height > e.resetAt));
         if (ending) judge(j, order, ending);
       }
   }
 }
+
+// limitFor is the ID below which an ending reaches orders, once the settings up to an order's first block have shortened its pause.
+const limitFor = ({ below, shortenings = [] }, order) =>
+  shortenings.reduce((limit, s) => (s.height <= order.outcomes[0]?.height ? Math.min(limit, s.below) : limit), below);
 
 function judge(j, order, { reason, height, sequence = -1 }) {
   if (order.end?.height < height || order.gone <= height || !order.outcomes.length) return;
@@ -35,6 +39,7 @@ function judge(j, order, { reason, height, sequence = -1 }) {
 // endingsOf lists what ended an account's quotes, oldest first. One with a `sequence` came after that fill of its block.
 function endingsOf(j, address) {
   const endings = [];
+  const pauseEnd = ({ pause }, { time }) => time + Math.max(pause, j.record.genesis.rules.nonce_ahead_us) + 1;
   let deadline = 0;
   let protection = new Protection();
   for (const { height, header, outcomes, fills } of j.blocks.filter((b) => b.header)) {
@@ -47,7 +52,9 @@ function endingsOf(j, address) {
     for (const a of done.flatMap((o) => j.actions.get(`${address}:${o.id}`) ?? [])) {
       if (a.kind === "quote") endings.push({ reason: "replaced", height, below: a.id, market: a.market });
       if (a.kind === "quotes_after") deadline = a.deadline;
-      if (a.kind === "protect") protection.terms = a;
+      if (a.kind !== "protect") continue;
+      protection.terms = a;
+      for (const e of endings) e.shortenings?.push({ height, below: pauseEnd(a, header) });
     }
     if (deadline && header.time >= deadline) {
       endings.push({ reason: "dead_man", height, below: deadline });
@@ -59,9 +66,8 @@ function endingsOf(j, address) {
       const counts = fill.sequence > pulledAfter && isQuote(j.actions.get(`${address}:${fill.maker.order}`) ?? {});
       if (!counts || !protection.isReached(fill.size * lotValue(j.record.genesis.markets[fill.market], fill.price), header.time))
         continue;
-      const pause = Math.max(protection.terms.pause, j.record.genesis.rules.nonce_ahead_us);
       pulledAfter = fills.findLastIndex((f) => f.taker.account === fill.taker.account && f.taker.order === fill.taker.order);
-      endings.push({ reason: "protection", height, sequence: pulledAfter, below: header.time + pause + 1 });
+      endings.push({ reason: "protection", height, sequence: pulledAfter, below: pauseEnd(protection.terms, header), shortenings: [] });
       j.figure("protections that pulled");
     }
   }

@@ -66,7 +66,7 @@ func draftDecreeCommand() *cobra.Command {
 			return err
 		}
 		terms, expires := charters.Newest(), unit.TimeOf(time.Now().Add(life).Round(time.Second))
-		amendment, err := changes.amendment(terms, asOf.Time, expires+terms.Rules.NoticeOfMargins())
+		amendment, err := changes.amendment(charters, asOf.Time, expires+terms.Rules.NoticeOfMargins())
 		if err != nil {
 			return err
 		}

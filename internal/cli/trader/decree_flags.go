@@ -120,9 +120,9 @@ func parseTier(text string) (from unit.Micros, first, second unit.Decimal, err e
 	return from, first, second, cmp.Or(errFrom, errFirst, errSecond)
 }
 
-// amendment is what the flags order of those terms. Any margins that rise, and have no time of their own, get raisesFrom.
-func (f *changeFlags) amendment(terms *genesis.Genesis, now, raisesFrom unit.Time) (*charter.Amendment, error) {
-	a := new(charter.Amendment)
+// amendment is what the flags order of the newest charter. Any margins that rise, and have no time of their own, get raisesFrom.
+func (f *changeFlags) amendment(charters charter.History, now, raisesFrom unit.Time) (*charter.Amendment, error) {
+	a, terms := new(charter.Amendment), charters.Newest()
 	if f.file != "" {
 		text, err := os.ReadFile(f.file)
 		if err == nil {
@@ -142,7 +142,12 @@ func (f *changeFlags) amendment(terms *genesis.Genesis, now, raisesFrom unit.Tim
 		return nil, err
 	}
 	for i := range a.Margins {
-		if c := &a.Margins[i]; c.From.IsZero() && c.Raises(terms, now) {
+		if c := &a.Margins[i]; c.From.IsZero() && c.Raises(charters, now) {
+			if c.Withdraws(terms, now) { // With a later time it would leave the rise in place.
+				const text = "these margins cannot withdraw the rise of %s's, since they are above scheduled ones in some respect and so need notice: " +
+					"decree the lower of the present and the scheduled for each rate"
+				return nil, refusal.Errorf(refusal.BadRequest, text, c.Name)
+			}
 			c.From = raisesFrom.Clock()
 		}
 	}

@@ -266,6 +266,14 @@ func (b *Book) Mark(a *Account, scope Scope, id unit.ID) {
 	}
 }
 
+// LowerMark lowers an account's mark in a scope to id, if it is higher.
+func (b *Book) LowerMark(a *Account, scope Scope, id unit.ID) {
+	if n := (note{a.address, scope, id}); id < b.Marked(a, scope) {
+		b.marks.set(n)
+		b.remember(a, n.mix())
+	}
+}
+
 // MarkLasting is Mark for a mark that lasts until the horizon is span beyond id. It does not count towards Latest.
 // A scope must always be given the same span.
 func (b *Book) MarkLasting(a *Account, scope Scope, id unit.ID, span unit.Time) {

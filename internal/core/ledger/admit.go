@@ -114,7 +114,7 @@ func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Tim
 		if s.DepositCredited(a.Account.Number) {
 			return refusal.Errorf(refusal.Replayed, "deposit %d has been credited already", a.Account.Number)
 		}
-		if _, exists := s.Account(a.Account.Address); !exists && !s.isInsurance(a.Account.Address) && a.Account.Amount < s.genesis.Rules.MinDeposit {
+		if _, exists := s.Account(a.Account.Address); !exists && !s.isFund(a.Account.Address) && a.Account.Amount < s.genesis.Rules.MinDeposit {
 			return refusal.Errorf(refusal.BadAmount, "a deposit that opens an account must be at least %v", s.genesis.Rules.MinDeposit)
 		}
 		if !a.Account.Attested(s.genesis) {
@@ -134,7 +134,7 @@ func (s *State) admitFunding(account *Account, actions []envelope.Action) error 
 	equity := wide.Max(s.standing(account).equity(), wide.Zero)
 	for i := range actions {
 		o := &actions[i].Order
-		if actions[i].Kind != envelope.Place || o.ReduceOnly || o.Replaces != 0 {
+		if actions[i].Kind != envelope.Place || o.ReduceOnly || o.Replaces != 0 || o.HasTriggerPrice() {
 			return nil
 		}
 		p := account.position(o.Market)

@@ -104,7 +104,7 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 // replayOpening takes the steps that come before the trades.
 func (d *Draft) replayOpening(body *block.Body) error {
 	d.Open(body.Reports, body.Impacts)
-	d.Fold(body.Closed)
+	d.ReplayClosed(body.Closed)
 	if body.Decree != nil {
 		if code := d.Act(body.Decree); code != refusal.None {
 			return refusal.Errorf(code, "the decree")

@@ -33,7 +33,7 @@ func (d *Draft) deleverage(due []pool, end int) {
 		if !p.health().Due() {
 			continue // it has been the counterparty to a worse pool
 		}
-		for _, position := range p.closable() {
+		for _, position := range p.liquidable() {
 			d.deleveragePosition(p, &position, others, end)
 		}
 	}

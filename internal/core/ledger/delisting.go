@@ -4,8 +4,11 @@ package ledger
 //
 // Its index moves to the decree's price and stays there. That is a move like any other, so whoever it bankrupts
 // is dealt with first. Every pool is then solvent, and closing a position at the index changes nobody's equity.
+// So a position that waits for its turn needs no margin: see market.isRiskless.
 
 import (
+	"cmp"
+
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -13,6 +16,13 @@ import (
 
 // MaxClosingFills bounds the fills with which one block closes the positions of settled markets. Each closes at least one.
 const MaxClosingFills = 4096
+
+// WithClosingShare is WithSettlementShare for MaxClosingFills.
+func (s *State) WithClosingShare(fills int) *State {
+	changed := *s
+	changed.testedClosings = fills
+	return &changed
+}
 
 // awaitsSettlement reports whether a decree has fixed a price for market i that is not yet its index. Such a market
 // counts as stale, since whoever knows its next price could open a sure winner against a sure bankrupt, or withdraw ahead of a loss.
@@ -29,7 +39,7 @@ func (m *market) fixIndex() {
 
 // closeSettled closes longs against shorts, both in the order of their addresses, with no fee.
 func (d *Draft) closeSettled() {
-	room := min(MaxClosingFills, block.MaxMatches-len(d.fills))
+	room := min(cmp.Or(d.testedClosings, MaxClosingFills), block.MaxMatches-len(d.fills))
 	for i := range d.markets {
 		if m := &d.markets[i]; m.spec.IsSettled() && m.openInterest > 0 && room > 0 {
 			room -= d.closePositions(unit.Market(i), room)

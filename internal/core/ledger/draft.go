@@ -288,21 +288,6 @@ func (d *Draft) accountEdits() []addressedAccount {
 	return slices.Concat(edits[:]...)
 }
 
-// Reset is the block that declares the book lost. It voids every ID that could
-// have been admitted so far, so that no order comes back without its cancel.
-func (s *State) Reset(height unit.Height) *Result {
-	next := *s
-	next.enterCharter(height)
-	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
-	next.resets++ // changes the root, so that a reset's certificate works once
-	r := &Result{State: &next, Header: block.Header{Reset: true}}
-	next.notesHash = r.encodeNotes(s, nil, noDigests)
-	next.seal()
-	r.hashBody(noDigests)
-	r.hashLists(new(transcript))
-	return r.after(height, s)
-}
-
 // hashBody and hashLists fill in the part of the header that does not depend on the state.
 func (r *Result) hashBody(digests func() block.BookDigests) {
 	// The front is encoded last, since its digests may have to wait. Room is left for it, so that the rest need not move.

@@ -85,7 +85,7 @@ func (s *stake) takerFee() unit.Decimal {
 }
 
 // countVolume adds the block's trades to their owners' volumes. It leaves out those by which a tier could be had with no risk
-// or for nothing: trades within one owner's accounts, and those in a market whose two fees cancel out.
+// or for nothing: trades within one owner's accounts, and those whose two fees cancel out.
 func (d *Draft) countVolume() {
 	if len(d.genesis.FeeTiers) == 0 {
 		return
@@ -93,7 +93,7 @@ func (d *Draft) countVolume() {
 	for i := range d.fills {
 		f := &d.fills[i]
 		spec := d.markets[f.Market].spec
-		if f.Kind != block.Trade || spec.MakerFee+spec.TakerFee == 0 {
+		if f.Kind != block.Trade || d.feesCancelOut(f, spec) {
 			continue
 		}
 		if maker, taker := d.Trader(f.Maker.Account).Owner(), d.Trader(f.Taker.Account).Owner(); maker != taker {
@@ -102,6 +102,15 @@ func (d *Draft) countVolume() {
 			d.addVolume(taker, value)
 		}
 	}
+}
+
+// feesCancelOut goes by the rates and not by the sums, which are rounded.
+func (d *Draft) feesCancelOut(f *block.Fill, spec *genesis.Market) bool {
+	if d.protocol < genesis.Protocol3 {
+		return spec.MakerFee+spec.TakerFee == 0
+	}
+	tiers, maker, taker := d.genesis.FeeTiers, d.Trader(f.Maker.Account), d.Trader(f.Taker.Account)
+	return tiers.MakerFee(spec, maker.feeTier())+tiers.TakerFee(spec, taker.feeTier()) == 0
 }
 
 func (d *Draft) addVolume(owner unit.Address, value unit.Micros) {

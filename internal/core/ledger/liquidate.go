@@ -61,7 +61,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		if !p.health().Due() {
 			continue // it has been the maker to a worse pool
 		}
-		for _, position := range p.closable() {
+		for _, position := range p.liquidable() {
 			if l := newLiquidation(p.trader, &position, end); l.Wants() {
 				sweep(l)
 			}
@@ -97,7 +97,7 @@ func (d *Draft) ListDue() (offers []Offer) {
 	}
 	for i := 0; i < len(due) && len(offers) < maxLiquidationFills/2; i++ { // Most take several fills.
 		prefetchTraders(due[i:], pool.owner)
-		for _, position := range due[i].closable() {
+		for _, position := range due[i].liquidable() {
 			offers = append(offers, Offer{position.Market, position.ClosingSide(), position.Lots()})
 		}
 	}
@@ -177,7 +177,7 @@ func (h *head) rateDue(accounts []addressedAccount) (due []duePool, anyBankrupt 
 	for _, a := range accounts {
 		for id, health := range h.poolsOf(a.address, a.Account) {
 			anyBankrupt = anyBankrupt || health.Equity.Negative()
-			if health.Due() && h.hasClosable(id, a.Account) {
+			if health.Due() && h.hasLiquidable(id, a.Account) {
 				due = grow.Append(due, duePool{rate(id, health), a.Account})
 			}
 		}

@@ -32,6 +32,8 @@ type market struct {
 	mark     margin.Mark
 	maxPrice unit.Ticks
 	band     unit.Ticks // how far from the index a trade may be
+	// isRiskless says that a decree has fixed the price. The positions that wait to be closed need no margin, and are not liquidated.
+	isRiskless bool
 }
 
 // setIndex also brings the derived fields up to date, except for the volatility margins.
@@ -39,6 +41,9 @@ func (m *market) setIndex(index unit.Ticks) {
 	m.maxPrice = m.spec.MaxPrice()
 	m.index = min(index, m.maxPrice)
 	m.mark = margin.NewMark(m.spec, m.index, m.funding.total)
+	if m.isRiskless {
+		m.mark.Waive()
+	}
 	m.band = m.shareOfIndex(m.spec.Band)
 }
 

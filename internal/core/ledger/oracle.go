@@ -83,7 +83,9 @@ func (d *Draft) updateIndexes() {
 			m.opened = true
 			m.setIndex(index)
 		}
-		m.notePeaks(d.time)
+		if d.FiresTriggers(unit.Market(i)) {
+			m.notePeaks(d.time)
+		}
 	}
 }
 

@@ -56,10 +56,10 @@ func (h *head) mayClose(id poolID, p *margin.Position) bool {
 	return p.Size != 0 && !h.markets[p.Market].stale && poolHolding(id.address, p) == id
 }
 
-// hasClosable reports whether closable would list anything.
-func (h *head) hasClosable(id poolID, a *Account) bool {
+// hasLiquidable reports whether liquidable would list anything.
+func (h *head) hasLiquidable(id poolID, a *Account) bool {
 	for i := range a.positions {
-		if h.mayClose(id, &a.positions[i]) {
+		if p := &a.positions[i]; h.mayClose(id, p) && !h.markets[p.Market].isRiskless {
 			return true
 		}
 	}
@@ -86,7 +86,8 @@ type ratedPool struct {
 }
 
 func rate(id poolID, h margin.Health) ratedPool {
-	return ratedPool{id, wide.Floor(h.Equity, margin.Million, h.Maintenance)}
+	needed := wide.Max(h.Maintenance, wide.Of(unit.Micros(1))) // A pool that a settlement has bankrupted may need none.
+	return ratedPool{id, wide.Floor(h.Equity, margin.Million, needed)}
 }
 
 // worstFirst is the order in which pools are closed.
@@ -111,6 +112,8 @@ func (p pool) health() margin.Health {
 	return p.trader.cross
 }
 
-func (p pool) closable() []margin.Position {
-	return p.trader.draft.closable(p.poolID, p.trader.account)
+// liquidable is those of the closable positions whose closing would free some margin.
+func (p pool) liquidable() []margin.Position {
+	d := p.trader.draft
+	return slices.DeleteFunc(d.closable(p.poolID, p.trader.account), func(held margin.Position) bool { return d.markets[held.Market].isRiskless })
 }

@@ -127,7 +127,7 @@ func (h *head) horizon() unit.ID { return unit.ID(max(h.time-h.genesis.Rules.Non
 func (d *Draft) review() {
 	left := min(minReviewed+d.parent.filled.count/reviewLap, block.MaxSpans)
 	if d.protocol >= genesis.Protocol2 { // The book's digests share the room of the spans' bits.
-		left = min(left, block.MaxSpans-8*block.DigestsBytes)
+		left = min(left, block.MaxSpans-8*block.DigestsBytes-d.firstSpanBit())
 	}
 	horizon, from := d.horizon(), d.reviewed
 	var (
@@ -168,7 +168,9 @@ func (d *Draft) Spans() []Span { return d.spans }
 
 // Fold takes the book's answers, as the last block left it: which of the Spans
 // hold no open order. It may be called once, before any Trade.
-func (d *Draft) Fold(closed block.Bits) {
+func (d *Draft) Fold(closed block.Bits) { d.fold(closed.Has) }
+
+func (d *Draft) fold(isClosed func(span int) bool) {
 	var joined Span // those that have followed each other without a break
 	var edits []recordEdit
 	store := func() {
@@ -178,10 +180,10 @@ func (d *Draft) Fold(closed block.Bits) {
 		}
 	}
 	for i, s := range d.spans {
-		if !closed.Has(i) {
+		if !isClosed(i) {
 			continue
 		}
-		d.body.Closed.Set(i)
+		d.body.Closed.Set(d.firstSpanBit() + i)
 		edits = append(edits, recordEdit{key: orderKey{s.Account, s.middle}, delete: true})
 		if s.Account == joined.Account && s.middle == joined.Last {
 			joined.Last, joined.expiry = s.Last, laterExpiry(joined.expiry, s.expiry)

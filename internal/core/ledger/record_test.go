@@ -118,7 +118,7 @@ func TestABlockReviewsMoreOfALargerTable(t *testing.T) {
 }
 
 func TestVotersRefuseAnswersThatNobodyAskedFor(t *testing.T) {
-	for _, closed := range []block.Bits{{0}, {1}} {
+	for _, closed := range []block.Bits{{0}, {2}} {
 		c, r := busyBlock(t)
 		r.Body.Closed = closed
 		if _, err := c.vote(r.Header, r.Body); err == nil || !strings.Contains(err.Error(), "the body is not") {

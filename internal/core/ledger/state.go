@@ -70,6 +70,10 @@ type head struct {
 	withdrawals uint64
 	notesHash   unit.Hash // of the last block's Notes, so that a peer can prove them
 
+	// See reset.go. The records have these from protocol 3 on.
+	farTarget unit.ID   // no cancel has named a higher ID, but for those within NonceAhead
+	resetAt   unit.Time // the time of the last reset, which is that of the cut before it
+
 	// unsettled is set while some fills of a settlement are yet to be planned or made.
 	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.
 	unsettled bool
@@ -82,8 +86,9 @@ type head struct {
 
 	// lastPlaces has each party's last place in a complete plan. It follows from the waiting handovers, and never changes.
 	// Neither of these is part of the root. See settling.go.
-	lastPlaces  map[unit.Address]uint64
-	testedShare int
+	lastPlaces     map[unit.Address]uint64
+	testedShare    int
+	testedClosings int // see WithClosingShare
 
 	// listOverdue counts the blocks in a row that have found more due pools than they could list, as an account's overdue does.
 	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.

@@ -220,6 +220,9 @@ func (h *head) append(b []byte) []byte {
 	if h.protocol >= genesis.Protocol2 {
 		b = h.roll.append(b)
 	}
+	if h.protocol >= genesis.Protocol3 {
+		b = wire.AppendInt(wire.AppendUint(b, h.farTarget), h.resetAt)
+	}
 	b = h.mode.Append(h.budget.Append(b))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -251,6 +254,9 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	h.shutOut = r.Bool()
 	if h.protocol >= genesis.Protocol2 {
 		h.roll = readRoll(r)
+	}
+	if h.protocol >= genesis.Protocol3 {
+		h.farTarget, h.resetAt = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
 	}
 	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r)

@@ -51,6 +51,9 @@ func (h *head) Spec(m unit.Market) *genesis.Market {
 // A charter never goes back, so a trial that has no height stays under the state's own.
 func (h *head) enterCharter(height unit.Height) {
 	n := max(h.charter, h.charters.At(height))
+	if h.protocol == genesis.Protocol2 && h.charters.Protocol(n) > h.protocol { // No block so far could say that it had one.
+		h.noteFarTarget()
+	}
 	h.protocol = h.charters.Protocol(n)
 	if n != h.charter {
 		h.charter = n
@@ -70,6 +73,7 @@ func (h *head) deriveTerms() {
 	for i := range h.markets {
 		m := &h.markets[i]
 		m.spec = &h.genesis.Markets[i]
+		m.isRiskless = m.spec.IsSettled() && h.charters.Protocol(h.ofMarkets) >= genesis.Protocol3
 		m.insuranceUsed = min(m.insuranceUsed, m.spec.InsurancePerDay)
 		m.setIndex(m.index)
 		m.setVolatilityMargins()

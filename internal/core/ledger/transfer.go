@@ -81,7 +81,7 @@ func (s *State) DepositCredited(n uint64) bool {
 func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
 	amount, fee := a.Amount, d.genesis.WithdrawalFee
 	if amount == envelope.AllWithdrawable {
-		amount = t.cross.Withdrawable().Micros() - fee
+		amount = d.allWithdrawable(t, fee)
 	}
 	if amount < 1 {
 		return refusal.BadAmount
@@ -105,6 +105,17 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 		Number: d.withdrawals, Account: t.address, ID: id, Amount: amount, Destination: a.Destination,
 	})
 	return refusal.None
+}
+
+// allWithdrawable is the amount that a withdrawal of everything stands for.
+// If nothing may leave it is all that the margin allows, whose refusal says why.
+func (d *Draft) allWithdrawable(t *Trader, fee unit.Micros) unit.Micros {
+	if d.protocol >= genesis.Protocol3 {
+		if most := d.largestPayment(t.account, d.standing(t.account), fee, d.withdrawalRoom()); most > 0 {
+			return most
+		}
+	}
+	return t.cross.Withdrawable().Micros() - fee
 }
 
 // allStale reports whether markets are open and none of them has a price. A settled market's says nothing of the validators' sources.
@@ -173,21 +184,29 @@ func (d *Draft) debit(t *Trader, amount unit.Micros) {
 }
 
 func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
-	if d.isInsurance(address) {
+	if d.isFund(address) {
 		return amount > 0
 	}
 	return amount >= d.rules.MinDeposit || amount > 0 && d.Trader(address) != nil && d.Trader(address).equity() != wide.Zero
 }
 
-// isInsurance reports whether money that is sent to an address goes to the insurance fund.
-func (h *head) isInsurance(address unit.Address) bool {
-	return address == genesis.InsuranceAddress && h.protocol >= genesis.Protocol2
+// fundAt is the fund that takes the money which is sent to an address, or nil if an account does.
+func (h *head) fundAt(address unit.Address) *wide.Int {
+	switch {
+	case address == genesis.InsuranceAddress && h.protocol >= genesis.Protocol2:
+		return &h.insurance
+	case address == genesis.TreasuryAddress && h.protocol >= genesis.Protocol3:
+		return &h.treasury
+	}
+	return nil
 }
 
-// pay credits an account and returns it, or else credits the insurance fund.
+func (h *head) isFund(address unit.Address) bool { return h.fundAt(address) != nil }
+
+// pay credits an account and returns it, or else credits a fund.
 func (d *Draft) pay(to unit.Address, amount unit.Micros) *Trader {
-	if d.isInsurance(to) {
-		d.insurance = d.insurance.Add(wide.Of(amount))
+	if fund := d.fundAt(to); fund != nil {
+		*fund = fund.Add(wide.Of(amount))
 		return nil
 	}
 	t := d.receiver(to)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -45,6 +46,11 @@ func (ps peaks) with(now unit.Time, price unit.Ticks) peaks {
 
 func (ps peaks) reached(price unit.Ticks, since unit.Time) bool {
 	return slices.ContainsFunc(ps, func(p peak) bool { return p.time >= since && p.price >= price })
+}
+
+// FiresTriggers reports whether a market's index can make a stop or take-profit due. The price with which it was listed is only a guess.
+func (d *Draft) FiresTriggers(m unit.Market) bool {
+	return d.markets[m].opened || d.protocol < genesis.Protocol3
 }
 
 // notePeaks records that the index stands where it does at that time.

@@ -116,8 +116,8 @@ func (s *State) collateral(a *Account, standing standing) wide.Int {
 }
 
 // largestPayment is the most, up to limit, that checkPayer would let leave an account besides a fee.
-func (s *State) largestPayment(a *Account, standing standing, fee, limit unit.Micros) unit.Micros {
-	if s.unsettled || s.crossIsStale(a) {
+func (h *head) largestPayment(a *Account, standing standing, fee, limit unit.Micros) unit.Micros {
+	if h.unsettled || h.crossIsStale(a) {
 		return 0
 	}
 	amount := max(min(standing.cross.Withdrawable().Micros()-fee, limit), 0)
@@ -125,7 +125,7 @@ func (s *State) largestPayment(a *Account, standing standing, fee, limit unit.Mi
 	if emptiesAccount := amount+fee == equity && a.flat(); emptiesAccount {
 		return amount
 	}
-	return max(min(amount, equity-fee-s.genesis.Rules.MinDeposit), 0)
+	return max(min(amount, equity-fee-h.genesis.Rules.MinDeposit), 0)
 }
 
 // Limits is what an account's equity earns it. It costs far less than View.
@@ -176,7 +176,9 @@ func (m *market) view(p *margin.Position, cross margin.Health) PositionView {
 		rest = cross.Sub(own)
 	}
 	v.EntryPrice = unit.Ticks(wide.Floor(p.Cost.Abs(), wide.Of[int64](1), wide.Product(p.Lots(), m.spec.StepValue())).Int64())
-	v.LiquidationPrice = m.liquidationPrice(p, rest)
+	if !m.isRiskless {
+		v.LiquidationPrice = m.liquidationPrice(p, rest)
+	}
 	return v
 }
 

@@ -42,6 +42,9 @@ func (d *Draft) trackRange(m, before *market) {
 // setVolatilityMargins derives them from the index and the ranges.
 func (m *market) setVolatilityMargins() {
 	recent := m.lastRange.join(m.thisRange)
+	if m.isRiskless {
+		recent = rangeAt(m.index)
+	}
 	m.mark.LongVolatility = margin.LotValue(m.spec, m.index-recent.low)
 	m.mark.ShortVolatility = margin.LotValue(m.spec, recent.high-m.index)
 }

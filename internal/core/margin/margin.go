@@ -40,6 +40,7 @@ type Mark struct {
 	// first tier. Nearly all are, and their margins take one multiplication.
 	plainFrom, plainTo unit.Lots
 	market             *genesis.Market
+	isWaived           bool
 }
 
 // NewMark values a lot at an index between 1 and m.MaxPrice().
@@ -53,6 +54,9 @@ func NewMark(m *genesis.Market, index unit.Ticks, funding wide.Int) Mark {
 	}
 	return mark
 }
+
+// Waive makes InitialOf and MaintenanceOf give 0, for a price that can never move again.
+func (m *Mark) Waive() { m.isWaived, m.plainTo = true, 0 }
 
 func (m *Mark) perLot(rate unit.Decimal) unit.Micros { return Share(wide.Of(m.Value), rate).Micros() }
 

@@ -45,6 +45,9 @@ func (m *Mark) MaintenanceOf(lots unit.Lots) wide.Int {
 	if m.plain(lots) || lots == 0 {
 		return wide.Product(lots, m.Maintenance)
 	}
+	if m.isWaived {
+		return wide.Zero
+	}
 	return wide.Max(m.tieredMaintenance(lots), wide.Of(m.market.MinMargin))
 }
 
@@ -64,6 +67,9 @@ func (m *Mark) InitialOf(lots unit.Lots, leverage uint16) wide.Int {
 	}
 	if m.plain(lots) || lots == 0 {
 		return wide.Product(lots, chosen)
+	}
+	if m.isWaived {
+		return wide.Zero
 	}
 	var sum wide.Int
 	for p := range m.portionsOf(lots) {

@@ -27,7 +27,7 @@ func (r *canceller) shrink(t *trader, target unit.ID, size unit.Lots, c claim) r
 	case tagged(o.Tag).isGuard():
 		return refusal.BadRequest
 	case size >= r.heldSize(t, target, o.Size):
-	case left <= 0 || r.isBelowMinimum(&o, left):
+	case left <= 0 || r.isBelowMinimum(o.Market, o.Price, left):
 		r.end(t, h, block.Cancelled, refusal.None)
 	default:
 		r.holdSize(t, target, size)
@@ -37,8 +37,11 @@ func (r *canceller) shrink(t *trader, target unit.ID, size unit.Lots, c claim) r
 }
 
 // isBelowMinimum reports whether so many lots of an order would be too few to place.
-func (r *frame) isBelowMinimum(o *book.Order, lots unit.Lots) bool {
-	value, fits := r.genesis.Markets[o.Market].Notional(o.Price, lots)
+func (r *frame) isBelowMinimum(market unit.Market, price unit.Ticks, lots unit.Lots) bool {
+	if int(market) >= len(r.genesis.Markets) {
+		return false
+	}
+	value, fits := r.genesis.Markets[market].Notional(price, lots)
 	return fits && value < r.genesis.Rules.MinOrderValue
 }
 
@@ -49,11 +52,27 @@ func (r *canceller) shrinkAhead(t *trader, target unit.ID, size unit.Lots, c cla
 	switch {
 	case !isListed && r.ids.pastClaim(t, target) != granted:
 		return refusal.OrderClosed
+	case r.hasProtocol3() && r.arrivesWithFixedSize(t, target):
+		return refusal.BadRequest
 	case c != granted && r.book.Memo(t.Account, book.Shrunk, target) == 0:
 		return r.cancelOrder(t, target, refusal.None)
 	}
 	r.holdSize(t, target, r.heldSize(t, target, size))
 	return refusal.None
+}
+
+// hasFixedSize reports whether no shrink may lower an order's size. A voter holds a fill-or-kill to its signed size.
+func hasFixedSize(o *envelope.Order) bool {
+	return TermsOf(o).isGuard() || o.TimeInForce == envelope.FOK
+}
+
+// arrivesWithFixedSize reports whether this block is about to place such an order under that ID.
+func (r *canceller) arrivesWithFixedSize(t *trader, id unit.ID) bool {
+	if i, isListed := t.desk.replacing[subject{t, id}]; isListed {
+		return hasFixedSize(&t.desk.placements[i].order)
+	}
+	o := r.arrivalsAt(t.desk).byID[subject{t, id}]
+	return o != nil && id <= r.newest && hasFixedSize(o)
 }
 
 func (r *canceller) holdSize(t *trader, id unit.ID, size unit.Lots) {
@@ -69,10 +88,19 @@ func (r *frame) heldSize(t *trader, id unit.ID, size unit.Lots) unit.Lots {
 	return size
 }
 
-// shrinkOnArrival applies the shrinks that have overtaken an order. A voter holds a fill-or-kill to its signed size.
+// shrinkOnArrival applies the shrinks that have overtaken an order. They were called done,
+// so an order that cannot have the size that they ask for is cancelled.
 func (r *frame) shrinkOnArrival(p *placement) {
-	if p.id <= p.trader.marked && !TermsOf(&p.order).isGuard() && p.order.TimeInForce != envelope.FOK {
-		r.lowerSize(p, r.heldSize(p.trader, p.id, p.order.Size))
+	if p.id > p.trader.marked {
+		return
+	}
+	o := &p.order
+	switch size := r.heldSize(p.trader, p.id, o.Size); {
+	case size == o.Size:
+	case r.hasProtocol3() && (hasFixedSize(o) || r.isBelowMinimum(o.Market, o.Price, size)):
+		r.conclude(p, block.Cancelled, refusal.None)
+	case !hasFixedSize(o):
+		r.lowerSize(p, size)
 	}
 }
 
@@ -109,6 +137,9 @@ func (r *canceller) replaceWithWhatIsLeft(p placement, c claim) {
 	code := r.cancelOrder(p.trader, p.order.Replaces, refusal.Replaced)
 	if isKnown {
 		r.lowerSize(&p, left)
+		if r.hasProtocol3() {
+			p.surplus = max(p.order.Size-left, 0)
+		}
 		r.listReplacement(p, c, code)
 	} else if c.fresh() {
 		r.conclude(&p, block.Dropped, refusal.OrderClosed)
@@ -125,7 +156,8 @@ func (r *canceller) leftOf(t *trader, id unit.ID) (left unit.Lots, isKnown bool)
 		return r.heldSize(t, id, o.Size) - o.Filled(), true
 	}
 	if i, isListed := t.desk.replacing[subject{t, id}]; isListed {
-		return r.heldSize(t, id, t.desk.placements[i].order.Size), true
+		listed := &t.desk.placements[i]
+		return r.heldSize(t, id, listed.order.Size-listed.surplus), true
 	}
 	if o := r.arrivalsAt(t.desk).byID[subject{t, id}]; o != nil && o.Replaces == 0 && r.ids.pastClaim(t, id) == granted {
 		return r.heldSize(t, id, o.Size), true

@@ -24,8 +24,9 @@ import (
 // A reviewer restores those rules at the end of a block.
 type reviewer struct {
 	*frame
-	sweeper  *sweeper
-	switches *switchKeeper
+	sweeper   *sweeper
+	switches  *switchKeeper
+	protector *protector
 }
 
 // A cut takes lots off a reduce-only order, which keeps its place.
@@ -372,9 +373,7 @@ func (r *reviewer) disarmIfEmptied(t *trader) {
 		if r.book.Deadline(t.Account, book.QuoteSwitch) != 0 { // A book of protocol 1 has none, and its digest must not change.
 			r.book.SetDeadline(t.Account, book.QuoteSwitch, 0)
 		}
-		for key := range protectionKeys {
-			r.book.ForgetMemo(t.Account, book.Protection, key)
-		}
+		r.protector.forget(t)
 	}
 }
 

@@ -37,23 +37,25 @@ func (r *canceller) listBracket(t *trader, e posting, first int) int {
 }
 
 // inherit puts a replacement in the bracket of the order with that ID, if it can play
-// the same part there. Call it before that order is cancelled.
+// the same part there. It also passes on that order's hold. Call it before that order is cancelled.
 func (r *canceller) inherit(p *placement, target unit.ID) {
 	if h := p.trader.Find(target); h != 0 {
 		r.inheritFrom(p, h)
 	} else if i, listed := p.trader.desk.replacing[subject{p.trader, target}]; listed {
 		old := &p.trader.desk.placements[i]
 		p.succeed(TermsOf(&old.order), old.bracket, old.dormant)
+		r.inheritHold(p, old.order.Market, old.order.Side, old.dueSince)
 	}
 }
 
 func (r *canceller) inheritFrom(p *placement, h book.Handle) {
+	o, _ := r.book.Order(h)
+	old := tagged(o.Tag)
+	old.Market = o.Market
 	if bracket := r.book.Bracket(h); bracket != 0 {
-		o, _ := r.book.Order(h)
-		old := tagged(o.Tag)
-		old.Market = o.Market
 		p.succeed(old, bracket, o.Ladder == book.Dormant)
 	}
+	r.inheritHold(p, old.Market, old.Side, r.book.DueTimes()[r.book.Arrival(h)])
 }
 
 // succeed gives p the place of an order with those terms, if it fits there.

@@ -4,7 +4,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -130,7 +132,26 @@ func (r *canceller) targetIsEarly(target unit.ID) bool {
 	if r.isProtocol1() {
 		return target > r.newest
 	}
-	return target > r.newest+unit.ID(2*r.genesis.Rules.NonceAhead)
+	return target > unit.ID(r.time+r.genesis.Rules.TargetAhead())
+}
+
+// hasFarTarget reports whether any action of e names an ID that no block could have taken yet.
+func (r *canceller) hasFarTarget(e *envelope.Envelope) bool {
+	for i := range e.Actions {
+		if a := &e.Actions[i]; max(a.Target, a.Order.Replaces) > r.newest {
+			return true
+		}
+	}
+	return false
+}
+
+// recordFarTargets tells the ledger if the block has any, so that a reset voids their IDs too.
+func (r *canceller) recordFarTargets() {
+	for i := range r.desks {
+		if r.desks[i].hasFarTarget {
+			r.draft.NoteFarTarget()
+		}
+	}
 }
 
 // cancelOrder ends one order, whether it rests, waits for this block's placements or has yet to arrive.
@@ -354,11 +375,24 @@ func (r *canceller) markUnderUsedID(t *trader, name unit.ClientID, id unit.ID) {
 }
 
 func (r *canceller) cancelMarket(t *trader, market unit.Market, scopeOf func(unit.Market) book.Scope, id unit.ID) refusal.Code {
-	if int(market) >= len(r.genesis.Markets) {
+	if int(market) >= r.cancellableMarkets() {
 		return refusal.UnknownMarket
 	}
 	r.cancelWide(t, scopeOf(market), id)
 	return refusal.None
+}
+
+// cancellableMarkets is how many markets a cancel may name. One that is refused must never act, and a replay
+// of it would if its market were listed while an order with a lower ID could still be placed. So those count too.
+func (r *canceller) cancellableMarkets() int {
+	rules := &r.genesis.Rules
+	switch notice := unit.Time(charter.NoticeOf(rules)) * rules.BlockInterval; {
+	case !r.hasProtocol3():
+		return len(r.genesis.Markets)
+	case notice <= rules.NonceAhead+rules.NonceBehind: // so a decree that has yet to commit may be in time
+		return genesis.MaxMarkets
+	}
+	return len(r.draft.Charters().Newest().Markets)
 }
 
 // cancelWide cancels the orders in a scope that have lower IDs, whether they are open or on their way.

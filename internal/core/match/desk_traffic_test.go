@@ -24,16 +24,54 @@ func TestDeskActionsAgreeWithModel(t *testing.T) {
 				c.traffic.signed = c.seen["actions"] < actions/5
 				c.block()
 			}
-			for _, what := range []string{
-				"shrunk in place", "shrunk on its way", "held to what is left", "stopped at its own order",
-				"quote overtaken", "quote switch", "cancelled protection",
-			} {
-				if c.seen[what] == 0 {
-					t.Errorf("the traffic never caused %q", what)
-				}
-			}
+			c.requireSeen("shrunk in place", "shrunk on its way", "held to what is left", "stopped at its own order",
+				"quote overtaken", "quote switch", "cancelled protection")
 		})
 	}
+}
+
+// TestEdgesAgreeWithModel is the same for traffic with edges, whose book is reset now and then.
+func TestEdgesAgreeWithModel(t *testing.T) {
+	for seed := uint64(200); seed < 202; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newComparison(t, seed, false)
+			c.traffic.desks, c.traffic.edges = true, true
+			for blocks := 1; blocks <= 160; blocks++ {
+				c.traffic.signed = blocks <= 2*unpricedBlocks
+				if c.block(); blocks%50 == 0 {
+					c.reset()
+				}
+			}
+			c.requireSeen("a move of a move that is out of bounds", "a shrink refused in its order's block",
+				"cancelled by a shrink on its way", "a pause shortened", "a due trigger replaced")
+		})
+	}
+}
+
+func (c *comparison) requireSeen(cases ...string) {
+	for _, what := range cases {
+		if c.seen[what] == 0 {
+			c.Errorf("the traffic never caused %q", what)
+		}
+	}
+}
+
+// reset loses the book. The comparison still knows which IDs have ended, and lets none of them come back.
+func (c *comparison) reset() {
+	c.traffic.height++
+	c.state, c.next = c.state.Reset(c.traffic.height).State, nil
+	for _, m := range []**Matcher{&c.matcher, &c.steady} {
+		lost := *m
+		*m = New(c.traffic.genesis)
+		(*m).limits, (*m).crew = lost.limits, lost.crew
+	}
+	for a, p := range c.model.people {
+		c.model.people[a] = &person{deadline: p.deadline}
+	}
+	c.model.orders, c.model.measured = nil, [randomMarkets][2]unit.Ticks{}
+	c.base, c.baseArrivals = nil, 0
+	clear(c.mirror)
 }
 
 func (t *traffic) withDeskActions(account int, actions []envelope.Action) (more []envelope.Action) {

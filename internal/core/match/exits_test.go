@@ -163,6 +163,10 @@ func (m *model) inherit(o *modelOrder) {
 		if !isTarget {
 			continue
 		}
+		if o.Market == old.Market && o.Side == old.Side && old.dueSince != 0 {
+			o.dueSince = old.dueSince
+			m.seen["a due trigger replaced"]++
+		}
 		bothEntries := old.Link == envelope.Entry && !o.ReduceOnly
 		bothExits := old.Link != envelope.Entry && o.ReduceOnly && o.Trigger != envelope.NoTrigger
 		if o.Link == envelope.Unlinked && o.Market == old.Market && o.Side == old.Side && (bothEntries || bothExits) {

@@ -28,6 +28,8 @@ type frame struct {
 	deadlinesPassed    unit.Time // see firing.go
 	hasLapsedDeadlines bool
 
+	inheritedDueTimes book.DueTimes // of the triggers that have replaced due ones in this block
+
 	crew     shard.Crew
 	crewFor  func(envelopes int) shard.Crew
 	excerpts *excerptReader
@@ -72,6 +74,7 @@ type desk struct {
 	turns             []turn
 	turnsQueued       int
 	prechecked        bool
+	hasFarTarget      bool                  // see recordFarTargets
 	clearance         clearance             // the last that isClear has worked out
 	passedOver        marketSets            // where the present pass has left an order of each trader
 	rested            []uint32              // the approved placements that have come to rest, by index, in the order in which they did
@@ -185,6 +188,9 @@ func (r *frame) enlargeCrew(orders int) {
 
 // isProtocol1 reports whether the block is one of the first release's, which is being replayed by its own rules.
 func (r *frame) isProtocol1() bool { return r.draft.Protocol() < genesis.Protocol2 }
+
+// hasProtocol3 reports whether the block has the corrections of that protocol.
+func (r *frame) hasProtocol3() bool { return r.draft.Protocol() >= genesis.Protocol3 }
 
 func (r *frame) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
 

@@ -22,7 +22,7 @@ func (r *triggerer) isHeld(d dueTrigger) bool {
 	return hasJustFallenDue || r.draft.Reopening()
 }
 
-// noteDueTimes notes since when some triggers have been due. That is now, unless the last block listed them too.
+// noteDueTimes notes since when some triggers have been due. That is now, unless the last block listed them too, or those that they replace.
 func (r *triggerer) noteDueTimes(due []dueTrigger) {
 	if r.isProtocol1() {
 		return
@@ -32,8 +32,27 @@ func (r *triggerer) noteDueTimes(due []dueTrigger) {
 	}
 	before := r.book.DueTimes()
 	for _, d := range due {
-		r.dueTimes[d.arrival] = cmp.Or(before[d.arrival], r.time)
+		r.dueTimes[d.arrival] = cmp.Or(before[d.arrival], r.inheritedDueTimes[d.arrival], r.time)
 	}
+}
+
+// inheritHold lets a replacement go on with the hold of a trigger on that side of that market, which has been due since then or is 0.
+// Otherwise a stop that its owner replaces every few seconds would be held for ever.
+func (r *frame) inheritHold(p *placement, market unit.Market, side unit.Side, since unit.Time) {
+	if r.hasProtocol3() && p.order.Market == market && p.order.Side == side {
+		p.dueSince = since
+	}
+}
+
+// noteInheritedHold is for an order that has just joined a ladder. It counts only if the order is due in this block.
+func (r *frame) noteInheritedHold(p *placement, h book.Handle) {
+	if p.dueSince == 0 {
+		return
+	}
+	if r.inheritedDueTimes == nil {
+		r.inheritedDueTimes = book.DueTimes{}
+	}
+	r.inheritedDueTimes[r.book.Arrival(h)] = p.dueSince
 }
 
 // heldLimit is the limit of a trigger or a slice that is held, or 0 if its own is near enough to the index.

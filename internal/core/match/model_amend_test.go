@@ -1,6 +1,7 @@
 package match
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -38,12 +39,37 @@ func (m *model) hasGoodSize(o *modelOrder) bool {
 	return code != refusal.BadSize && code != refusal.BadPrice && code != refusal.UnknownMarket
 }
 
+func (o *modelOrder) cannotShrink() bool { return o.isProtected() || o.TimeInForce == envelope.FOK }
+
+func (m *model) isTooSmall(o *modelOrder, lots unit.Lots) bool {
+	return o.Market < randomMarkets &&
+		float64(o.Price)*float64(lots)*float64(m.genesis.Markets[o.Market].StepValue()) < float64(m.genesis.Rules.MinOrderValue)
+}
+
+// incomingOrder finds the last of the block's orders with that ID, or gives nil.
+func (m *model) incomingOrder(a unit.Address, id unit.ID) *modelOrder {
+	for _, o := range slices.Backward(m.incoming) {
+		if o.x.Account == a && o.x.ID() == id && o.x.Action.Kind == envelope.Place && m.authorised(&o.x) {
+			return o
+		}
+	}
+	return nil
+}
+
+func (m *model) isComingAndCannotShrink(a unit.Address, id unit.ID) bool {
+	o := cmp.Or(claimedAmong(m.queue, a, id), m.incomingOrder(a, id))
+	return o != nil && id.Time() <= m.Time+m.genesis.Rules.NonceAhead && o.cannotShrink()
+}
+
 func (m *model) shrink(x *signed, c claim) refusal.Code {
 	p, target, size := m.person(x.Account), x.Action.Target, x.Action.Order.Size
 	held, isHeld := p.shrunk[target]
 	switch o := claimedAmong(m.orders, x.Account, target); {
 	case o == nil && claimedAmong(m.queue, x.Account, target) == nil && !m.isUnused(x.Account, target):
 		return refusal.OrderClosed
+	case o == nil && m.isComingAndCannotShrink(x.Account, target):
+		m.seen["a shrink refused in its order's block"]++
+		return refusal.BadRequest
 	case o == nil && c != granted && !isHeld:
 		return m.cancelOrder(x.Account, target, refusal.None)
 	case o == nil:
@@ -51,7 +77,7 @@ func (m *model) shrink(x *signed, c claim) refusal.Code {
 		return refusal.BadRequest
 	case size >= m.heldSize(o):
 		return refusal.None
-	case unit.Micros(o.Price)*unit.Micros(size-o.filled)*m.genesis.Markets[o.Market].StepValue() < m.genesis.Rules.MinOrderValue:
+	case m.isTooSmall(o, size-o.filled):
 		m.seen["shrunk to nothing"]++
 		m.settle(o, block.Cancelled, refusal.None)
 		return refusal.None
@@ -79,12 +105,14 @@ func (m *model) leftOf(a unit.Address, id unit.ID) (left unit.Lots, isKnown bool
 		return o.Size - o.filled, true
 	}
 	if o := claimedAmong(slices.Concat(m.orders, m.queue), a, id); o != nil {
+		if o.mostLeft != 0 && o.mostLeft < m.heldSize(o) {
+			m.seen["a move of a move that is out of bounds"]++
+			return o.mostLeft, true
+		}
 		return m.heldSize(o) - o.filled, true
 	}
-	for _, o := range slices.Backward(m.incoming) {
-		if o.x.Account == a && o.x.ID() == id && o.x.Action.Kind == envelope.Place && m.authorised(&o.x) {
-			return m.heldSize(o), o.Replaces == 0 && m.isUnused(a, id)
-		}
+	if o := m.incomingOrder(a, id); o != nil {
+		return m.heldSize(o), o.Replaces == 0 && m.isUnused(a, id)
 	}
 	return 0, false
 }

@@ -61,8 +61,21 @@ func (m *model) setForQuotes(x *signed) refusal.Code {
 		p.quoteRenewal, p.quoteDeadline = x.ID(), a.Deadline
 	default:
 		p.protected, p.protection = x.ID(), a.Protection()
+		m.shortenPause(p)
 	}
 	return refusal.None
+}
+
+// pauseEnd is the first ID after a pause that begins now.
+func (m *model) pauseEnd(p *person) unit.ID {
+	return unit.ID(m.Time+max(p.protection.Pause, m.genesis.Rules.NonceAhead)) + 1
+}
+
+func (m *model) shortenPause(p *person) {
+	if m.pauseEnd(p) < p.pulled {
+		p.pulled = m.pauseEnd(p)
+		m.seen["a pause shortened"]++
+	}
 }
 
 func (m *model) fireQuoteSwitch(a unit.Address) {
@@ -91,7 +104,7 @@ func (m *model) protect() {
 			continue
 		}
 		p.windowEnd = 0
-		p.pulled = max(p.pulled, unit.ID(m.Time+max(p.protection.Pause, m.genesis.Rules.NonceAhead))+1)
+		p.pulled = max(p.pulled, m.pauseEnd(p))
 		for _, o := range m.ordersOf(a) {
 			if o.isQuote() {
 				m.settle(o, block.Cancelled, refusal.Protection)

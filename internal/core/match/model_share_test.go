@@ -173,7 +173,9 @@ func (m *model) dueTriggers() []*modelOrder {
 		}
 		return 2 * int(o.Market)
 	}
-	due := m.where(func(o *modelOrder) bool { return o.armed && !o.waiting && !o.IsTWAP() && overshoot(o) >= 0 })
+	due := m.where(func(o *modelOrder) bool {
+		return o.armed && !o.waiting && !o.IsTWAP() && m.priced[o.Market] && overshoot(o) >= 0
+	})
 	slices.SortStableFunc(due, func(x, y *modelOrder) int { return cmp.Compare(overshoot(y), overshoot(x)) })
 	place, count := map[*modelOrder]int{}, map[int]int{}
 	for _, o := range due {
@@ -193,7 +195,7 @@ func (m *model) fireInPasses(due []*modelOrder) {
 		if !o.TriggersOnRise() {
 			beyond = -beyond
 		}
-		return beyond < 0 || !slices.Contains(m.orders, o)
+		return beyond < 0 || !m.priced[o.Market] || !slices.Contains(m.orders, o)
 	}
 	for due = slices.DeleteFunc(due, isNotDue); len(due) > 0; due = slices.DeleteFunc(m.woken, isNotDue) {
 		m.woken = nil

@@ -25,6 +25,8 @@ type model struct {
 
 	reopened unit.Time // the time of the last ordinary block that followed a cancel-only one, or a gap of over 1.5 s
 
+	priced [randomMarkets]bool // by the validators, in some block
+
 	measured [randomMarkets][2]unit.Ticks // the last block's impact prices, by side
 
 	// For one block.
@@ -70,6 +72,8 @@ type modelOrder struct {
 	armed    bool
 	claimed  bool
 	options  envelope.Options
+
+	mostLeft unit.Lots // or 0: what was left of the order that it moves
 
 	dueSince unit.Time   // or 0, if the last block did not list its trigger as due
 	listedAt unit.Height // the last block that did
@@ -158,6 +162,9 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	m.incoming = actions
 
 	m.draft.Open(in.Reports, m.impacts())
+	for market := range unit.Market(randomMarkets) {
+		m.priced[market] = m.priced[market] || !m.draft.Stale(market)
+	}
 	m.draft.Fold(m.closedSpans())
 	m.settleExits()
 	m.actOnAccounts(actions)
@@ -414,6 +421,9 @@ func (m *model) isLastBlock(o *modelOrder) bool {
 func (m *model) cancel(o *modelOrder) {
 	x := &o.x
 	a := &x.Action
+	if m.authorised(x) && max(a.Target, a.Order.Replaces).Time() > m.Time+m.genesis.Rules.NonceAhead {
+		m.draft.NoteFarTarget()
+	}
 	if a.Kind.IsAccount() || !m.authorised(x) || m.lapse(x, o) {
 		return
 	}
@@ -441,7 +451,7 @@ func (m *model) cancel(o *modelOrder) {
 		left, isKnown := m.leftOf(x.Account, o.Replaces)
 		code := m.cancelReplaced(x, c)
 		if o.options.Has(envelope.OnlyWhatIsLeft) {
-			if !isKnown {
+			if o.mostLeft = left; !isKnown {
 				code = refusal.OrderClosed
 			} else if left < o.Size && m.hasGoodSize(o) {
 				o.Size = left
@@ -646,7 +656,11 @@ func (m *model) precheck() {
 		if !goesOn {
 			continue
 		}
-		if held := m.heldSize(o); held < o.Size && !o.isProtected() && o.TimeInForce != envelope.FOK && m.hasGoodSize(o) {
+		if held := m.heldSize(o); held < o.Size && (o.cannotShrink() || m.isTooSmall(o, held)) {
+			m.seen["cancelled by a shrink on its way"]++
+			m.settle(o, block.Cancelled, refusal.None)
+			continue
+		} else if held < o.Size && m.hasGoodSize(o) {
 			o.Size = held
 			m.seen["shrunk on its way"]++
 		}
@@ -1084,6 +1098,7 @@ func (m *model) closeBlock() {
 		if m.draft.Trader(a).Equity() == 0 {
 			p := m.person(a)
 			p.deadline, p.quoteDeadline, p.protection, p.windowEnd = 0, 0, envelope.Protection{}, 0
+			m.shortenPause(p)
 		}
 		open := m.ordersOf(a)
 		armed := slices.DeleteFunc(slices.Clone(open), func(o *modelOrder) bool { return !o.armed })

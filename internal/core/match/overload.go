@@ -113,9 +113,10 @@ type ending struct {
 	orders   int
 }
 
-// noting runs the cancels of an envelope, and notes how many open orders they ended.
+// noting runs the cancels of an envelope, and notes how many open orders they ended and how far ahead they reach.
 func (r *canceller) noting(t *trader, e posting, cancel func(*trader, posting)) {
 	before := t.OpenCount()
+	t.desk.hasFarTarget = t.desk.hasFarTarget || r.hasFarTarget(e.Envelope)
 	cancel(t, e)
 	if ended := before - t.OpenCount(); ended > 0 {
 		t.desk.ended = grow.Append(t.desk.ended, ending{position: e.position, orders: ended})

@@ -31,6 +31,8 @@ type placement struct {
 	bracket      unit.ID          // or 0, if it is in none
 	source       unit.Fingerprint // of the envelope; zero for an order that was armed
 	fetched      ledger.Order     // zero unless it is likely to trade
+	surplus      unit.Lots        // what a move has beyond what was left, if lowerSize could not take that off
+	dueSince     unit.Time        // or 0: since when the trigger that it replaces had been due
 	claimed      bool             // a replacement uses its ID among the cancels
 	concluded    bool
 	dormant      bool // it is an exit whose entry has yet to fill
@@ -182,6 +184,7 @@ func (r *placer) rest(p *placement, ladder book.Ladder, price unit.Ticks, left u
 func (r *placer) add(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) block.Status {
 	staged := r.stage(p, ladder, price, left, &r.scratch)
 	r.book.Arrive(&staged)
+	r.noteInheritedHold(p, staged.Handle)
 	return statusOn(ladder)
 }
 

@@ -71,10 +71,12 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 		t.placing = 0
 	}
 	r.useID(p)
+	if !p.concluded {
+		r.shrinkOnArrival(p)
+	}
 	if p.concluded || p.replacesExit {
 		return
 	}
-	r.shrinkOnArrival(p)
 	next := turn{position: uint32(p.position), placement: index, trader: t.number, market: p.order.Market, firstPass: firstPassFor(&p.order)}
 	if r.mayApprove(p) {
 		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)

@@ -46,7 +46,29 @@ func (r *protector) protect(t *trader, id unit.ID, p envelope.Protection) refusa
 	r.book.SetMemo(t.Account, book.Protection, limitKey, int64(p.Limit), until)
 	r.book.SetMemo(t.Account, book.Protection, windowKey, int64(p.Window), until)
 	r.book.SetMemo(t.Account, book.Protection, pauseKey, int64(p.Pause), until)
+	r.shortenPause(t, p.Pause)
 	return refusal.None
+}
+
+// forget ends a trader's protection, with its tally and its pause.
+func (r *protector) forget(t *trader) {
+	for key := range protectionKeys {
+		r.book.ForgetMemo(t.Account, book.Protection, key)
+	}
+	r.shortenPause(t, 0)
+}
+
+// pauseLimit is the first ID beyond a pause that begins now. It is above every ID that a block could have taken so far.
+func (r *protector) pauseLimit(pause unit.Time) unit.ID {
+	return max(r.newest, unit.ID(r.time+pause)) + 1
+}
+
+// shortenPause lets a running pause last no longer than one that begins now. So to repeat a setting changes nothing,
+// and an owner can still undo the hour that a stolen key has set.
+func (r *protector) shortenPause(t *trader, pause unit.Time) {
+	if r.hasProtocol3() {
+		r.book.LowerMark(t.Account, book.Pulled, r.pauseLimit(pause))
+	}
 }
 
 // noteFill counts a fill of a resting order. A window begins with the first fill after the last window's end.
@@ -85,8 +107,11 @@ func (r *protector) pullTripped() {
 // pull reaches every ID that a block could have taken so far. If the block has no more room, the quotes are dead until they are swept.
 func (r *protector) pull(t *trader) {
 	r.hasPulled = true
-	limit := max(r.newest, unit.ID(r.time)+unit.ID(r.memo(t, pauseKey))) + 1
+	limit := r.pauseLimit(unit.Time(r.memo(t, pauseKey)))
 	r.ids.mark(t, book.Pulled, limit)
+	if r.hasProtocol3() {
+		limit = r.pauseLimit(0) // A sweep that waits must not outlast a pause that is shortened.
+	}
 	if r.room.tied <= 0 {
 		t.kill(book.Pulled, limit)
 		r.sweeper.mayHoldDeadOrders = true

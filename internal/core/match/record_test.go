@@ -42,7 +42,7 @@ func TestRecord(t *testing.T) {
 		t.Skip("chains are recorded once, when their protocol is released")
 	}
 	seen := map[string]int{}
-	for seed, name := range []string{"ordinary", "halts", "capped", "crashes", "decrees"} {
+	for seed, name := range []string{"ordinary", "halts", "capped", "crashes", "decrees", "edges"} {
 		var file bytes.Buffer
 		z, _ := gzip.NewWriterLevel(&file, gzip.BestCompression)
 		if err := gob.NewEncoder(z).Encode(recordChain(t, uint64(seed), name, seen)); err != nil {
@@ -67,6 +67,8 @@ func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (c
 	switch name {
 	case "ordinary":
 		g.Rules.MaxLifetime = 4000
+	case "edges":
+		tr.edges = true
 	case "halts":
 		g.Rules.HaltGap, tr.exitsRest = 2*unit.Second, true
 	case "capped":

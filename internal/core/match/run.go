@@ -69,7 +69,7 @@ func newRun(f *frame) *run {
 	r.placer = &placer{frame: f, capacity: r.capacity, forecaster: r.forecaster, exits: r.exits, walker: r.walker, protector: r.protector}
 	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
 	r.liquidator = &liquidator{frame: f, forecaster: r.forecaster, exits: r.exits, walker: r.walker}
-	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches}
+	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches, protector: r.protector}
 	return r
 }
 
@@ -146,6 +146,7 @@ func (r *run) closeBlock() {
 		r.sweeper.deferSweeps(d)
 		r.switches.listLapsedOrders(d)
 	})
+	r.liquidator.listSettled()
 	r.sweeper.markDead()
 	r.exits.hideSecondExits()
 }
@@ -183,6 +184,7 @@ func (r *run) prepare(in Input) {
 	})
 	r.switches.noteLapsedDeadlines(r.time)
 	r.switches.recordSwitches()
+	r.cancels.recordFarTargets()
 	if in.Shadowed {
 		r.draft.BeginShadow(in.Known)
 	}

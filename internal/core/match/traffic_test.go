@@ -31,11 +31,14 @@ type traffic struct {
 	placed  [randomAccounts + walletAccounts][]unit.ID   // recently
 	linked  [randomAccounts + walletAccounts][]OpenOrder // recently, in brackets
 
+	stops, ahead [randomAccounts]unit.ID // see edge
+
 	exitsRest bool                 // its exits are likely to fire at once, and then to rest
 	sent      []*envelope.Envelope // recently, or held back
 	deposits  uint64
 	wallets   bool // some of it is EIP-712 requests
 	desks     bool // it has the actions of protocol 2
+	edges     bool // it aims at the rules that protocol 3 corrects
 	signed    bool // or else the signatures are only the right size, which is much faster
 }
 
@@ -74,6 +77,9 @@ func (t *traffic) advance() {
 // block draws one of the blocks that could come now.
 func (t *traffic) block(cut block.Cut) Input {
 	in := Input{Height: t.height, Time: t.time, Cut: cut, Reports: testkit.Reports(t.genesis, t.time, t.prices...)}
+	if t.edges && t.height < unpricedBlocks {
+		in.Reports = testkit.Reports(t.genesis, t.time, t.prices[0], 0)
+	}
 	for range t.IntN(160) {
 		if t.oneIn(8) && len(t.sent) > 0 {
 			in.Envelopes = append(in.Envelopes, t.sent[t.IntN(len(t.sent))])
@@ -119,6 +125,9 @@ func (t *traffic) envelope() *envelope.Envelope {
 	}
 	if t.desks {
 		actions = t.withDeskActions(account, actions)
+	}
+	if t.edges && t.oneIn(6) {
+		nonce, actions = t.edge(account, nonce)
 	}
 	for t.oneIn(8) {
 		actions = append(actions, t.bracket(account)...)

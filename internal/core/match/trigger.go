@@ -149,10 +149,12 @@ func (r *triggerer) dueOn(market unit.Market, ladder book.Ladder) iter.Seq[book.
 
 // reached reports whether the index, or the clock, has reached a price on a ladder of triggers.
 func (r *triggerer) reached(market unit.Market, ladder book.Ladder, price unit.Ticks) bool {
-	switch ladder {
-	case book.Scheduled:
+	switch {
+	case ladder == book.Scheduled:
 		return r.time >= unit.Time(price)
-	case book.Rising:
+	case !r.draft.FiresTriggers(market):
+		return false
+	case ladder == book.Rising:
 		return r.draft.Price(market) >= price
 	}
 	return r.draft.Price(market) <= price

@@ -40,7 +40,7 @@ type recordedBlock struct {
 func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
 	t.Run("protocol1", func(t *testing.T) { replayChains(t, genesis.Protocol1, "ordinary", "halts", "capped", "crashes") })
 	t.Run("protocol2", func(t *testing.T) {
-		replayChains(t, genesis.Protocol2, "ordinary", "halts", "capped", "crashes", "decrees")
+		replayChains(t, genesis.Protocol2, "ordinary", "halts", "capped", "crashes", "decrees", "edges")
 	})
 }
 

@@ -106,8 +106,7 @@ func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
 // StartsEmpty reports whether no cut has been committed since genesis or since
 // the last reset, so that the book needs no recovering.
 func StartsEmpty(state *ledger.State) bool {
-	g := state.Genesis()
-	return state.Time() == unit.TimeOf(g.Time) || state.Floor().Time() == state.Time()+g.Rules.NonceAhead
+	return state.Time() == unit.TimeOf(state.Genesis().Time) || state.FollowsReset()
 }
 
 // ErrMoved says that the book is not at the parent of the block to match.

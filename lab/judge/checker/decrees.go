@@ -110,9 +110,12 @@ func (l *accounts) payOut(h unit.Height) {
 }
 
 func (l *accounts) payTo(address unit.Address, amount unit.Micros) {
-	if address == genesis.InsuranceAddress {
+	switch address {
+	case genesis.InsuranceAddress:
 		l.insurance += amount
-	} else {
+	case genesis.TreasuryAddress:
+		l.treasury += amount
+	default:
 		l.pay(l.account(address), amount)
 	}
 }

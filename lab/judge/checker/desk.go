@@ -107,6 +107,7 @@ func (s *orders) readDesk(t *trader, statement *block.Statement) {
 			t.desk.deadline = a.Deadline
 		case envelope.Protect:
 			t.desk.protection = a.Protection()
+			t.desk.pulledBelow = min(t.desk.pulledBelow, s.pauseEnd(t.desk))
 		}
 	}
 }
@@ -116,7 +117,7 @@ func (s *orders) shrink(o *order, size unit.Lots) {
 		return
 	}
 	o.holdTo(size)
-	if left := s.valueOf(o.market, o.price, max(size-o.filled, 0)); left < s.Genesis.Rules.MinOrderValue && o.wasOpen() {
+	if left := s.valueOf(o.market, o.price, max(size-o.filled, 0)); left < s.Genesis.Rules.MinOrderValue {
 		o.terms.isShrunkAway = true
 	}
 }
@@ -164,12 +165,16 @@ func (s *orders) fillDesk(sequence int, f *block.Fill, d *desk, o *order) {
 	d.isTripped = d.tally >= d.protection.Limit
 }
 
+// pauseEnd is the first ID after a pause that begins in this block.
+func (s *orders) pauseEnd(d *desk) unit.ID {
+	return unit.ID(s.time+max(d.protection.Pause, s.Genesis.Rules.NonceAhead)) + 1
+}
+
 // pullTripped follows the last fill of each taker.
 func (s *orders) pullTripped() {
 	for _, t := range s.desks {
 		if d := t.desk; d.isTripped {
-			pauseEnd := s.time + max(d.protection.Pause, s.Genesis.Rules.NonceAhead)
-			d.isTripped, d.windowEnd, d.pulledBelow = false, 0, max(d.pulledBelow, unit.ID(pauseEnd)+1)
+			d.isTripped, d.windowEnd, d.pulledBelow = false, 0, max(d.pulledBelow, s.pauseEnd(d))
 		}
 	}
 }

@@ -3,6 +3,8 @@ package checker
 // This file is docs/trading/fees.md. The lab opens no subaccounts, so each account is its own owner.
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -26,11 +28,8 @@ func (l *accounts) countVolume(fills []block.Fill) {
 	if len(l.feeTiers) == 0 {
 		return
 	}
-	for i := range fills {
-		f := &fills[i]
-		if f.Kind != block.Trade || int(f.Market) >= l.listed || l.markets[f.Market].MakerFee == -l.markets[f.Market].TakerFee {
-			continue
-		}
+	// The rates go by the volumes from before the block, so all fills are judged before any is added.
+	for _, f := range slices.DeleteFunc(slices.Clone(fills), l.earnsNoVolume) {
 		for _, a := range []*account{l.account(f.Maker.Account), l.account(f.Taker.Account)} {
 			if a.volume == nil {
 				a.volume = map[unit.Time]unit.Micros{}
@@ -38,6 +37,14 @@ func (l *accounts) countVolume(fills []block.Fill) {
 			a.volume[l.today()] += unit.Micros(f.Size) * l.markets[f.Market].value(f.Price)
 		}
 	}
+}
+
+func (l *accounts) earnsNoVolume(f block.Fill) bool {
+	if f.Kind != block.Trade || int(f.Market) >= l.listed {
+		return true
+	}
+	m := &l.markets[f.Market]
+	return l.makerRate(m, f.Maker.Account) == -l.takerRate(m, l.volumeOf(f.Taker.Account))
 }
 
 func (l *accounts) volumeOf(address unit.Address) (sum unit.Micros) {

@@ -24,6 +24,9 @@ type hold struct {
 
 // followHolds brings the hold of every open trigger up to a block.
 func (r *replay) followHolds(b *contents, reopening bool) {
+	for _, o := range r.orders.reported {
+		o.inheritHold()
+	}
 	for _, reports := range [][]report{r.watched, r.orders.reported} {
 		for _, o := range reports {
 			if o.hasTrigger() && int(o.market) < len(r.money.markets) {
@@ -33,9 +36,19 @@ func (r *replay) followHolds(b *contents, reopening bool) {
 	}
 }
 
+// inheritHold gives a replacement that has just arrived the hold of the old order, if both are on one side of one market.
+func (o *order) inheritHold() {
+	if o.terms == nil || o.terms.answered {
+		return
+	}
+	if old := o.terms.replaced; old != nil && old.terms != nil && old.market == o.market && old.side == o.side {
+		o.terms.hold = old.terms.hold
+	}
+}
+
 func (r *replay) followHold(b *contents, o *order, reopening bool) {
 	h, now := &o.terms.hold, b.Header.Time
-	isDue := !o.isTWAP() && !o.isWaiting() && o.isReached(r.money.markets[o.market].index)
+	isDue := !o.isTWAP() && !o.isWaiting() && o.isReached(&r.money.markets[o.market])
 	if !isDue || b.Header.CancelOnly || r.Genesis.IsProtocol1(b.height) {
 		*h = hold{surely: reopening, maybe: reopening}
 		return
@@ -98,7 +111,7 @@ func (m *market) waitingTriggerMayHaveMet(resting report, floor unit.ID, hasStal
 		staysArmed := o.mayWaitForQuotes() && o.terms.armed != 0 && o.ended == 0 && o.id > floor
 		crosses := o.market == resting.market && o.side != resting.side && o.side.Accepts(o.price, resting.price)
 		mayWait := hasStalePosition || staysArmed && o.terms.hold.maybe
-		return staysArmed && mayWait && crosses && o.isReached(m.index)
+		return staysArmed && mayWait && crosses && o.isReached(m)
 	})
 }
 

@@ -146,7 +146,7 @@ func (l *accounts) liable(a *account) bool {
 		return false
 	}
 	for _, p := range a.positions {
-		if p.size != 0 && !l.markets[p.market].stale {
+		if p.size != 0 && l.markets[p.market].mayLiquidate() {
 			return true
 		}
 	}
@@ -202,7 +202,7 @@ func (c *closing) offersOf(a *account) []positionOffer {
 	var offers []positionOffer
 	for _, p := range a.positions {
 		m := &c.markets[p.market]
-		if p.size == 0 || m.stale {
+		if p.size == 0 || !m.mayLiquidate() {
 			continue
 		}
 		side := unit.Sell
@@ -276,11 +276,11 @@ func (c *closing) grounds(f *block.Fill, a *account, s standing) bool {
 	owing := c.listed[a] && (s.due() || c.closed[a] && 2*s.equity < 3*s.maintenance)
 	switch f.Kind {
 	case block.Liquidation:
-		return owing && !m.stale && f.TakerSide.Accepts(c.limit(a, m, f.TakerSide), f.Price)
+		return owing && m.mayLiquidate() && f.TakerSide.Accepts(c.limit(a, m, f.TakerSide), f.Price)
 	case block.Deleverage:
 		// Each position's size is fixed before its first fill.
 		ripe := c.turn == a || owing && c.pastGrace(a, s)
-		return ripe && !m.stale && f.Price == m.index
+		return ripe && m.mayLiquidate() && f.Price == m.index
 	}
 	return false
 }

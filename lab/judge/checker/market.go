@@ -67,8 +67,14 @@ func (m *market) tieredMargins(lots unit.Lots, leverage uint16) (maintenance, in
 	return maintenance, initial
 }
 
+// mayLiquidate reports whether its positions may be liquidated or deleveraged for want of margin.
+func (m *market) mayLiquidate() bool { return !m.stale && !m.IsSettled() }
+
 // margins is those of a position of at least one lot.
 func (m *market) margins(lots unit.Lots, leverage uint16) (maintenance, initial unit.Micros) {
+	if m.IsSettled() {
+		return 0, 0
+	}
 	maintenance, initial = m.tieredMargins(lots, leverage)
 	return max(maintenance, m.MinMargin), max(initial, 2*m.MinMargin)
 }
@@ -95,7 +101,7 @@ func (m *market) volatility(size unit.Lots) unit.Micros {
 	if size > 0 {
 		from = m.recent.low
 	}
-	if from == 0 {
+	if from == 0 || m.IsSettled() {
 		return 0
 	}
 	return unit.Micros(size) * (m.lot - m.value(from))

@@ -22,12 +22,12 @@ const (
 // blocks. It is a variable so that a test can use it up.
 var tiedRoom = 131_072
 
-// isReached reports whether an index is at or past o's trigger.
-func (o *order) isReached(index unit.Ticks) bool {
+// isReached reports whether a market has had an index, and that is at or past o's trigger.
+func (o *order) isReached(m *market) bool {
 	if waitsForRise := (o.terms.trigger == envelope.Stop) == (o.side == unit.Buy); waitsForRise {
-		return index >= o.terms.triggerPrice
+		return m.opened && m.index >= o.terms.triggerPrice
 	}
-	return index <= o.terms.triggerPrice
+	return m.opened && m.index <= o.terms.triggerPrice
 }
 
 // checkTrigger checks that o has met the book only if the index has reached its trigger since it was
@@ -37,7 +37,7 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
 		return
 	}
 	t, m := o.terms, &r.money.markets[o.market]
-	isDue := !o.isWaiting() && o.isReached(m.index)
+	isDue := !o.isWaiting() && o.isReached(m)
 	if isDue && t.reached == 0 {
 		t.reached = h
 	}

@@ -135,7 +135,7 @@ func (t *turn) addFill(maker, taker envelope.Excerpt, size unit.Lots) (b *block.
 	header, body := &t.block.Header, &t.block.Body
 	d := t.state.Begin(t.height, header.Time, body.Cut)
 	d.Open(body.Reports, body.Impacts)
-	d.Fold(body.Closed)
+	d.ReplayClosed(body.Closed)
 	for i := range body.Actions {
 		d.Act(&body.Actions[i])
 	}

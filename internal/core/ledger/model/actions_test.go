@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -116,20 +117,29 @@ func (x *exchange) deposit(args *envelope.AccountAction) verdict {
 	x.credited[args.Number], x.custody = true, x.custody.add(amount)
 	x.outflow = x.outflow.sub(amount)
 	x.receive(args.Address, amount)
-	if a := x.accounts[args.Address]; args.Amount >= x.g.Rules.MinDeposit {
+	if a := x.accounts[args.Address]; a != nil && args.Amount >= x.g.Rules.MinDeposit {
 		a.allowance = min(a.allowance, x.time-16*10*unit.Second)
 	}
 	return allowed
 }
 
 func (x *exchange) mayReceive(to unit.Address, amount num) bool {
-	if a := x.accounts[to]; a == nil || x.equity(a).sign() == 0 {
+	if a := x.accounts[to]; x.fundAt(to) == nil && (a == nil || x.equity(a).sign() == 0) {
 		return !amount.less(of(x.g.Rules.MinDeposit))
 	}
 	return amount.sign() > 0
 }
 
+func (x *exchange) fundAt(address unit.Address) *num {
+	return map[unit.Address]*num{genesis.InsuranceAddress: &x.fund, genesis.TreasuryAddress: &x.treasury}[address]
+}
+
 func (x *exchange) receive(to unit.Address, amount num) {
+	if fund := x.fundAt(to); fund != nil {
+		x.seen.count(to == genesis.TreasuryAddress, "decree: a payment to the treasury")
+		*fund = fund.add(amount)
+		return
+	}
 	if x.accounts[to] == nil {
 		x.open(to).oldestOrder = x.time - x.g.Rules.NonceBehind
 	}
@@ -172,7 +182,12 @@ func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.W
 	amount, fee := of(e.Action.Account.Amount), of(x.g.WithdrawalFee)
 	var anyOpen, anyLive bool
 	if x.seen.count(e.Action.Account.Amount == math.MaxInt64, "action: a withdrawal of everything") {
-		amount = x.standing(a.cross()).withdrawable().sub(fee)
+		byMargin := x.standing(a.cross()).withdrawable().sub(fee)
+		amount = byMargin.min(x.hourlyLimit().sub(x.outflow))
+		if x.maySpend(a, amount.add(fee)) == "leaves dust" {
+			amount = x.equity(a).sub(fee).sub(of(x.g.Rules.MinDeposit))
+		}
+		x.seen.count(amount.sign() > 0 && amount.less(byMargin), "decree: all that may leave is less than the margin allows")
 	}
 	for _, m := range x.markets {
 		anyOpen = anyOpen || !m.IsSettled()

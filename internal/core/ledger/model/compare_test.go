@@ -75,7 +75,8 @@ func (w *world) comparePosition(a *account, id unit.Market, real ledger.Position
 	same(w, a.address,
 		figures{real.Size, real.Cost, real.Unrealised, real.FundingOwed, real.Margin, real.Leverage, real.Isolated},
 		figures{p.size.lots(), p.cost.micros(), p.unrealised(m).micros(), p.fundingOwed(m).micros(), p.balance.micros(), p.leverage, p.isolated})
-	if real.Size == 0 {
+	if real.Size == 0 || m.IsSettled() {
+		same(w, "the liquidation price of a position that cannot be liquidated", real.LiquidationPrice, 0)
 		return
 	}
 	dueAt := func(price unit.Ticks) bool {

@@ -16,7 +16,15 @@ import (
 
 // This file is docs/trading/changes.md. The model takes from a block only that its decree was enacted.
 
-func TestLedgerAgreesWithModelThroughDecrees(t *testing.T) {
+func TestLedgerAgreesWithModelThroughDecrees(t *testing.T) { playDecrees(t, false) }
+
+// In these worlds a block closes only one pair of a settled market's positions, and traders pay the funds' addresses.
+func TestLedgerAgreesWithModelAtTheEdgesOfDecrees(t *testing.T) {
+	playDecrees(t, true, "a settled position waits", "a payment to the treasury", "all that may leave is less than the margin allows",
+		"two tiers' fees cancel out")
+}
+
+func playDecrees(t *testing.T, hasEdges bool, needed ...string) {
 	total := tally{}
 	for i := range uint64(max(1, *blocks/blocksPerWorld/2)) {
 		seed := *firstSeed + i
@@ -26,13 +34,16 @@ func TestLedgerAgreesWithModelThroughDecrees(t *testing.T) {
 			g.Rules.DecreeNotice, g.Rules.MarginNotice = 16, 200*unit.Second
 			w := newWorldAt(t, seed, d, g)
 			w.x.seen, w.hasOperators = total, true
+			if w.traffic.hasEdges = hasEdges; hasEdges {
+				w.x.closings, w.state = 1, w.state.WithClosingShare(1)
+			}
 			for range blocksPerWorld {
 				w.step()
 			}
 		})
 	}
-	for _, what := range []string{"listing", "fees", "rules", "margins", "payout", "a settlement's fill", "a position in a listed market",
-		"a taker's discount", "a tier's rebate", "a withdrawal's fee"} {
+	for _, what := range append(needed, "listing", "fees", "rules", "margins", "payout", "a settlement's fill", "a position in a listed market",
+		"a taker's discount", "a tier's rebate", "a withdrawal's fee") {
 		t.Logf("%d %s", total["decree: "+what], what)
 		if *blocks > blocksPerWorld && total["decree: "+what] == 0 {
 			t.Errorf("never happened: %s", what)
@@ -48,7 +59,14 @@ func (t *traffic) decree(charters charter.History) *envelope.Envelope {
 	if t.oneIn(3) {
 		a.Listings = charter.Listings{charter.Listing(like)}
 	}
-	switch t.IntN(3) {
+	kind := t.IntN(3)
+	if t.hasEdges {
+		kind %= 2
+		if crowded := t.x.crowdedMarket(); crowded != nil {
+			m, kind = crowded, 2
+		}
+	}
+	switch kind {
 	case 0:
 		a.Markets = charter.MarketChanges{{
 			Name: m.Name, MakerFee: &like.MakerFee, TakerFee: &like.TakerFee, Band: &like.Band,
@@ -73,6 +91,17 @@ func (t *traffic) decree(charters charter.History) *envelope.Envelope {
 	}
 	clerk := named("clerk")
 	return t.sign(clerk, clerk.address, testkit.Enact(testkit.Amend(charters, a)))
+}
+
+// crowdedMarket finds one that is not settled and has at least four holders, or gives nil.
+func (x *exchange) crowdedMarket() *market {
+	for id, m := range x.markets {
+		holders := slices.DeleteFunc(x.byAddress(), func(a *account) bool { return a.positions[id].size.sign() == 0 })
+		if len(holders) >= 4 && !m.IsSettled() {
+			return m
+		}
+	}
+	return nil
 }
 
 // A decreed is a charter that has not begun.
@@ -150,6 +179,7 @@ func (x *exchange) beginCharter(a *charter.Amendment) {
 
 // closeSettled closes longs against shorts, each by address.
 func (x *exchange) closeSettled(made func(block.Fill)) {
+	room := x.closings
 	for i, m := range x.markets {
 		id := unit.Market(i)
 		first := func(sign int) *account {
@@ -158,6 +188,9 @@ func (x *exchange) closeSettled(made func(block.Fill)) {
 		}
 		x.seen.count(i >= markets && x.openInterest(id).sign() > 0, "decree: a position in a listed market")
 		for m.IsSettled() && x.seen.count(x.openInterest(id).sign() > 0, "decree: a settlement's fill") {
+			if room--; x.seen.count(room < 0, "decree: a settled position waits") {
+				break
+			}
 			long, short := first(1), first(-1)
 			lots := long.positions[id].size.min(short.positions[id].size.abs())
 			x.move(long, id, lots.neg(), m.Settlement)
@@ -170,17 +203,14 @@ func (x *exchange) closeSettled(made func(block.Fill)) {
 			})
 		}
 	}
+	x.closingsWait = room < 0
 }
 
 func (x *exchange) payOut() {
 	for _, p := range x.payouts {
 		x.seen.count(true, "decree: payout")
 		x.treasury = x.treasury.sub(of(p.Amount))
-		if p.To == genesis.InsuranceAddress {
-			x.fund = x.fund.add(of(p.Amount))
-		} else {
-			x.receive(p.To, of(p.Amount))
-		}
+		x.receive(p.To, of(p.Amount))
 	}
 	x.payouts = nil
 }

@@ -23,11 +23,14 @@ func (t *traffic) feeChanges() charter.FeeChanges {
 }
 
 // countTrade may be given copies of the two accounts, which are about to replace them.
-func (x *exchange) countTrade(m *market, a, b *account, value num) {
-	if len(x.g.FeeTiers) == 0 || a.owner == b.owner || m.MakerFee == -m.TakerFee {
+func (x *exchange) countTrade(m *market, maker, taker *account, value num) {
+	if len(x.g.FeeTiers) == 0 || maker.owner == taker.owner || m.MakerFee == -m.TakerFee {
 		return
 	}
-	for _, party := range []*account{a, b} {
+	if x.seen.count(x.makerRate(m, maker.address) == -x.takerRate(m, x.volume(taker.address)), "decree: two tiers' fees cancel out") {
+		return
+	}
+	for _, party := range []*account{maker, taker} {
 		if party.owner != party.address {
 			party = x.accounts[party.owner]
 		}

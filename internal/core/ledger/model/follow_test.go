@@ -89,7 +89,7 @@ func (w *world) followFills(f *fills) {
 	}
 	for _, p := range list {
 		if w.x.standing(p).due() {
-			for _, id := range w.x.closable(p) {
+			for _, id := range w.x.liquidable(p) {
 				f.liquidate(p, id)
 			}
 		}

@@ -42,6 +42,11 @@ func (x *exchange) closable(p pool) []unit.Market {
 	return ids
 }
 
+// liquidable leaves out those that are settled.
+func (x *exchange) liquidable(p pool) []unit.Market {
+	return slices.DeleteFunc(x.closable(p), func(id unit.Market) bool { return x.markets[id].IsSettled() })
+}
+
 func (p position) closingSide() unit.Side {
 	if p.size.sign() > 0 {
 		return unit.Sell
@@ -205,7 +210,7 @@ func (d *deleveraging) plan(p pool, id unit.Market, lots num) (plan []handover) 
 
 // restore deleverages a solvent pool.
 func (d *deleveraging) restore(p pool) {
-	for _, id := range d.closable(p) {
+	for _, id := range d.liquidable(p) {
 		m, shortfall := d.markets[id], d.standing(p).shortfall()
 		if shortfall.sign() <= 0 {
 			return
@@ -245,7 +250,7 @@ func (x *exchange) closeBankrupt(made func(block.Fill)) {
 		for _, p := range a.pools() {
 			if s := x.standing(p); s.equity.sign() < 0 {
 				list = append(list, p)
-				health[p] = million.mul(s.equity).div(s.maintenance).floor()
+				health[p] = million.mul(s.equity).div(s.maintenance.max(one)).floor()
 			}
 		}
 	}

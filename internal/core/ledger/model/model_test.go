@@ -161,7 +161,7 @@ func newWorldAt(t *testing.T, seed uint64, d dice, g *genesis.Genesis) *world {
 		t.Fatal(err)
 	}
 	x := newExchange(g, tally{})
-	x.share = ledger.MaxSettlementFills
+	x.share, x.closings = ledger.MaxSettlementFills, ledger.MaxClosingFills
 	traffic := newTraffic(d, x)
 	if seed%13 > 10 {
 		traffic.bot = walletKey
@@ -212,7 +212,7 @@ func (w *world) step() {
 	w.compareMarkets()
 	w.compareAccounts()
 	w.compareFunds()
-	if !w.x.isSettling { // A probe's draft would go on with the plan, or move the prices.
+	if !w.x.isSettling && !w.x.closingsWait { // A probe's draft would go on with those, or move the prices.
 		w.probeTrade()
 		w.probeWithdrawal()
 	}

@@ -37,6 +37,9 @@ type exchange struct {
 	acted    map[name]bool
 	credited map[uint64]bool
 
+	closings     int  // how many fills of a block may close settled markets
+	closingsWait bool // this block had too few
+
 	decreed *decreed
 	payouts charter.Payouts // of the charter that begins in this block
 
@@ -165,7 +168,12 @@ func (m *market) tieredMaintenance(lots num) num {
 	return m.tiered(lots, func(t genesis.Tier) num { return m.v.mul(rate(t.MaintenanceMargin)).ceil() })
 }
 
-func (m *market) maintenance(lots num) num { return m.tieredMaintenance(lots).max(of(m.MinMargin)) }
+func (m *market) maintenance(lots num) num {
+	if m.IsSettled() {
+		return zero
+	}
+	return m.tieredMaintenance(lots).max(of(m.MinMargin))
+}
 
 func (m *market) initial(lots num, leverage uint16) num {
 	var chosen num
@@ -262,9 +270,12 @@ func (x *exchange) standing(p pool) (s standing) {
 		lots := held.size.abs()
 		s.unrealised = s.unrealised.add(held.unrealised(m))
 		s.equity = s.equity.add(held.unrealised(m)).sub(held.fundingOwed(m))
+		s.notional = s.notional.add(lots.mul(m.v))
+		if m.IsSettled() {
+			continue
+		}
 		s.maintenance = s.maintenance.add(m.maintenance(lots))
 		s.initial = s.initial.add(m.initial(lots, held.leverage).max(m.volatility(held.size)))
-		s.notional = s.notional.add(lots.mul(m.v))
 		s.stale, s.live = s.stale || m.stale, s.live || !m.stale
 	}
 	return s

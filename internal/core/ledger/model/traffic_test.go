@@ -147,6 +147,7 @@ type traffic struct {
 	drought  int          // blocks for which nobody will place an order
 	calm     int          // the mean number of blocks between gaps in a price
 	deposits uint64
+	hasEdges bool               // it pays the funds, and settles only markets that several hold
 	bot      person             // the trading key
 	last     *envelope.Envelope // account action
 }
@@ -275,6 +276,13 @@ func (t *traffic) address(owner int) unit.Address {
 	return owners[owner].address
 }
 
+func (t *traffic) payee() unit.Address {
+	if t.hasEdges && t.oneIn(12) {
+		return pick(t.dice, genesis.InsuranceAddress, genesis.TreasuryAddress)
+	}
+	return t.address(t.IntN(len(owners)))
+}
+
 func (t *traffic) sender() (signer person, address unit.Address) {
 	owner := t.IntN(len(owners))
 	if t.oneIn(12) || t.bot.key == nil && t.oneIn(3) {
@@ -358,7 +366,7 @@ func (t *traffic) accountAction() *envelope.Envelope {
 			args.Amount = envelope.AllWithdrawable
 		}
 	case envelope.Transfer:
-		args.Amount, args.Address = t.amount(address, cross), t.address(t.IntN(len(owners)))
+		args.Amount, args.Address = t.amount(address, cross), t.payee()
 	case envelope.OpenSubaccount:
 		args.Amount, args.Number = t.amount(address, cross), 1
 	case envelope.GrantKey:
@@ -383,7 +391,7 @@ func (t *traffic) deposit() envelope.Action {
 	if t.oneIn(10) {
 		amount = pick(t.dice, 1, t.x.g.Rules.MinDeposit-1, t.x.g.Rules.MinDeposit, room+1, math.MaxInt64, min(max(1, room), 10*amount))
 	}
-	return testkit.Deposit(t.deposits, t.address(t.IntN(len(owners))), amount)
+	return testkit.Deposit(t.deposits, t.payee(), amount)
 }
 
 // amount is one to take from a pool, often just what it could spare after the last block.

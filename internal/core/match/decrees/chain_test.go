@@ -110,10 +110,16 @@ func (c *chain) restoreBook() {
 }
 
 // do commits one action, and returns its last outcome.
-func (c *chain) do(name string, a envelope.Action) (last block.Outcome) {
+func (c *chain) do(name string, a envelope.Action) block.Outcome {
 	c.Helper()
 	e := c.sign(name, a)
-	for _, s := range c.commit(e).Statements {
+	return c.lastOutcome(c.commit(e), e)
+}
+
+// lastOutcome is that of an envelope's first action in a block.
+func (c *chain) lastOutcome(made *match.Result, e *envelope.Envelope) (last block.Outcome) {
+	c.Helper()
+	for _, s := range made.Statements {
 		for _, o := range s.Outcomes {
 			if s.Account == e.Account && o.ID == e.Nonce {
 				last = o
