@@ -233,8 +233,8 @@ func (s ownStatus) shortfall(r *health.Report) error {
 		return fmt.Errorf("%w: the network cannot spare this validator", errNotReady)
 	case s.wait != "spare" && r.WhyNotReady() != "":
 		return fmt.Errorf("%w: %s", errNotReady, r.WhyNotReady())
-	case s.wait == "ready" && r.WhyNotWhole() != "":
-		return fmt.Errorf("%w: %s", errNotReady, r.WhyNotWhole())
+	case s.wait == "ready" && r.WhyStillFetching() != "":
+		return fmt.Errorf("%w: %s", errNotReady, r.WhyStillFetching())
 	}
 	return nil
 }

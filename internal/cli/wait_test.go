@@ -22,3 +22,16 @@ func TestTheWaitForReadyLastsUntilTheBackfillHasEnded(t *testing.T) {
 		t.Errorf("the status does not say what is missing:\n%s", r)
 	}
 }
+
+func TestTheWaitEndsWhenNothingMoreCanBeHadThoughThePastIsNotWhole(t *testing.T) {
+	for _, lacks := range []health.Report{
+		{Backfill: health.Backfill{Gone: []health.Lack{{Part: "blocks", Number: 70}}}},
+		{Backfill: health.Backfill{Unvouched: 70}},
+		{Storage: health.Storage{HasStore: true, LostFiles: 1}},
+	} {
+		lacks.Started, lacks.Ledger, lacks.Book = true, health.Ledger{Voting: true}, health.Book{Held: true}
+		if err := (ownStatus{wait: "ready"}).shortfall(&lacks); err != nil || !strings.Contains(lacks.String(), "Whole past: no") {
+			t.Errorf("the wait ends with %v, and it says:\n%s", err, &lacks)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func (n *node) openHistory() (err error) {
 	options := n.historyOptions()
 	options.OpenOrders = n.replica.UnfinishedOrders
 	options.AwaitLedger = n.awaitLedger
-	options.IsFetching = func() bool { return n.backfill.Status().IsUnfinished(0) }
+	options.IsFetching = func() bool { return n.backfill.Status().IsGaining(0) }
 	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
 		n.opened = append(n.opened, n.history.Close)
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
@@ -38,6 +37,7 @@ func (n *node) readiness() health.Report {
 	r.Ledger.AwaitsSeat = seats[n.self].Power == 0 && !r.Ledger.Retired
 	r.Ledger.Root = n.newestBlock().Root
 	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
+	r.Ledger.AwaitsPast = progress.AwaitsPast
 	r.Ledger.SignerRefuses = progress.SignerRefuses
 	for _, peer := range progress.Unheard {
 		r.Ledger.Unheard = append(r.Ledger.Unheard, n.sitting()[peer].Name)
@@ -49,20 +49,6 @@ func (n *node) readiness() health.Report {
 	r.Traffic.SentBytes = status.SentBytes
 	r.Backfill = n.describeBackfill()
 	return r
-}
-
-func (n *node) describeBackfill() health.Backfill {
-	describe := func(lacks []backfill.Lack) (all []health.Lack) {
-		for _, lack := range lacks {
-			all = append(all, health.Lack{Part: lack.Part.String(), Number: lack.Number})
-		}
-		return all
-	}
-	status := n.backfill.Status()
-	isUnfinished := status.IsUnfinished(n.replica.AdoptedAt())
-	return health.Backfill{
-		Unfinished: isUnfinished, Fetching: describe(status.Fetching), Gone: describe(status.Gone), Unvouched: uint64(status.Unvouched),
-	}
 }
 
 // report is all that the operator is told.
@@ -135,7 +121,7 @@ func (n *node) tally(network *health.Network, view census.View) {
 			network.BooksDiffer++
 		}
 		// A closed connection shows a validator that has just stopped before its silence does.
-		if n.observer == nil && m.State == census.Up && v != int(n.self) && n.control.Connected(v) {
+		if n.observer == nil && m.State == census.Up && !m.IsFetchingPast && v != int(n.self) && n.control.Connected(v) {
 			network.OthersPower += validators[v].Power
 		}
 	}

@@ -214,5 +214,6 @@ func (s served) bulletin() census.Bulletin {
 		Height: status.Height, BookHeight: status.BookHeight, Book: status.Book,
 		HasBook: status.HasBook, Voting: status.Voting, Witnessing: status.Witnessing,
 		Version: s.Version, API: s.Settings.API.PublicURL, NewestProtocol: genesis.Newest,
+		IsFetchingPast: s.describeBackfill().Unfinished,
 	}
 }

@@ -66,6 +66,7 @@ func (n *node) describeStorage() health.Storage {
 	all := blocks.Plus(index)
 	s := health.Storage{
 		HasStore: n.coldStore != nil, LocalBytes: all.Local, StoredBytes: all.Stored, ArchiveWritten: blocks.Written, HistoryWritten: index.Written,
+		LostFiles: all.Lost,
 	}
 	if self, err := procfs.Self(); err == nil {
 		counts, _ := self.IO() // They are zero where the kernel keeps none.

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -26,6 +27,8 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// askAgainAfter is when peers are asked again for a block or a receipt that none of them had.
 	askAgainAfter = 30 * time.Second
+	// storeRest is how long work is put off that needs a cold store which is down. Each try may take seconds from the rest.
+	storeRest = 5 * time.Second
 	// slowPage is the time from which a peer must rest after a page.
 	slowPage = time.Second
 	// noteEvery is how many items lie between two notes on the disk of how far a part has been sought.
@@ -65,37 +68,19 @@ type Backfill struct {
 	headersTurn unit.Validator // who was last asked for headers
 	receiptPass receiptPass
 	rescue      rescue
+	checkOldAt  time.Time // when to try checkOldBlocks again; zero once it has succeeded
 
 	askAgainAfter time.Duration // the constant, except in tests
-}
-
-// Status says what a node still lacks. Each entry is the newest such item of its part.
-type Status struct {
-	Begun    bool        // The archive has been looked through once.
-	LookedTo unit.Height // Every part has been sought up to this.
-	Fetching []Lack      // Some peer may have these.
-	Gone     []Lack      // Every peer has said that it lacks these.
-	Rescuing bool        // Observers and copies may have some of what the peers lack.
-	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
-	// no peer has them, or too few vouch for them. It is 0 if there has been none since the start, or all have been rescued.
-	Unvouched unit.Height
-}
-
-// IsUnfinished reports whether a node may still have something to fetch, if its book began at that height.
-func (s Status) IsUnfinished(bookBegan unit.Height) bool {
-	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0 || s.Rescuing
-}
-
-// A Lack is one item that is not in the archive.
-type Lack struct {
-	Part   archive.Part
-	Number uint64
 }
 
 // A search finds the missing items of one part. It goes in passes, each down through the numbers that are new.
 type search struct {
 	part archive.Part
 	turn unit.Validator // who was asked last
+	// leader is the search of the part on which this one builds, if both come from the book. This one follows close behind it,
+	// so that the newest heights become whole first. Those are the ones that no copy, store or stopped node has.
+	leader     *search
+	restsUntil time.Time // Its next item could not be looked at, since the cold store was down.
 
 	soughtTo uint64 // The passes that have ended came up to this.
 	top      uint64 // of the pass in hand
@@ -111,6 +96,7 @@ type search struct {
 	lackers   map[uint64]map[unit.Validator]bool
 	goneSince time.Time               // zero unless no peer has the next item, and it is one that is never given up
 	asked     map[unit.Validator]bool // about the next item, whether or not they have answered
+	wasPutOff bool                    // Some peer has answered that it cannot give that item now.
 	sweep     *sweep                  // nil unless every peer has been asked about that item in vain
 }
 
@@ -133,6 +119,9 @@ func New(node peering.Node, a *archive.Archive, txs archive.TxsSource, peers int
 		}
 		if !b.isObserver() {
 			s.vouched = s.answers
+		}
+		if isCheckedByHash(part) {
+			s.leader = b.searches[len(b.searches)-1]
 		}
 		b.searches = append(b.searches, s)
 	}
@@ -185,7 +174,7 @@ func (b *Backfill) Status() Status { return b.status.Load() }
 // Fill works until ctx ends or the disk fails.
 func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	b.verify = verify
-	if err := b.archive.MakeGapOfLacking(ctx, b.lacksTxs); err != nil {
+	if err := b.checkOldBlocks(ctx); err != nil {
 		return err
 	}
 	for _, s := range b.searches {
@@ -194,6 +183,10 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 			return err
 		}
 		s.top, s.next, s.toNote = s.soughtTo, s.soughtTo, s.soughtTo
+		if s.givenUp, err = b.archive.LastForgone(s.part, uint64(b.lastToSeek())); err != nil {
+			return err
+		}
+		b.rescue.isOwed = b.rescue.isOwed || s.givenUp != 0
 	}
 	defer b.endRound()
 	if err := b.takeFromCopies(ctx); err != nil {
@@ -202,6 +195,11 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 	b.serving.Store(true)
 	defer b.serving.Store(false)
 	for ctx.Err() == nil {
+		if !b.checkOldAt.IsZero() && time.Now().After(b.checkOldAt) {
+			if err := b.checkOldBlocks(ctx); err != nil {
+				return err
+			}
+		}
 		due, err := b.look(b.loaded.State.Withdrawals(), b.lastToSeek()) // Later blocks bring their own receipts.
 		if err != nil {
 			return err
@@ -213,7 +211,7 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 			}
 		}
 		for _, s := range due {
-			if err := b.ask(ctx, s); err != nil {
+			if err := b.ask(ctx, s); err != nil && !errors.Is(err, coldstore.ErrUnavailable) { // The next look meets that too.
 				return err
 			}
 		}
@@ -226,6 +224,16 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 		}
 	}
 	return ctx.Err()
+}
+
+// checkOldBlocks finds those that lack their transactions. Nothing else waits for it if the cold store is down.
+func (b *Backfill) checkOldBlocks(ctx context.Context) error {
+	err := b.archive.MakeGapOfLacking(ctx, b.lacksTxs)
+	if b.checkOldAt = (time.Time{}); coldstore.IsDown(err) {
+		b.checkOldAt = time.Now().Add(storeRest)
+		return nil
+	}
+	return err
 }
 
 // lastToSeek is the newest height of which anything is sought. The book may yet follow later ones.
@@ -242,7 +250,7 @@ func (b *Backfill) lacksTxs(h unit.Height) bool {
 
 // look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
 func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
-	status := Status{Begun: true}
+	status := Status{Begun: true, LookedTo: lastHeight, AwaitsStore: !b.checkOldAt.IsZero()}
 	last := uint64(lastHeight)
 	awaitsBlocks := false
 	var goneUpTo uint64
@@ -259,7 +267,8 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 			ready, err = b.lookForRecords(s, goneUpTo)
 		default:
 			ready, err = b.lookThroughHeights(s, last, awaitsBlocks)
-			last = s.soughtTo // The next part follows behind this one, which it builds on.
+			last = s.top
+			status.LookedTo = min(status.LookedTo, unit.Height(s.soughtTo)) // A pass may have begun well below lastHeight.
 		}
 		if err != nil {
 			return nil, err
@@ -267,18 +276,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 		s.answers.forgetAbove(s.next)
 		s.vouched.forgetAbove(s.next)
 		maps.DeleteFunc(s.lackers, func(number uint64, _ map[unit.Validator]bool) bool { return number > s.next })
-		switch {
-		case s.part == archive.Records && !s.goneSince.IsZero(): // Their blocks are listed as gone.
-		case s.isSweeping():
-			status.Fetching = append(status.Fetching, Lack{s.part, s.sweep.highest()})
-		case !s.goneSince.IsZero():
-			status.Gone = append(status.Gone, Lack{s.part, s.next})
-		case s.next > s.soughtTo:
-			status.Fetching = append(status.Fetching, Lack{s.part, s.next})
-		}
-		if s.part == archive.Endings && unit.Height(s.givenUp) >= b.archive.KeptFrom() {
-			status.Unvouched = unit.Height(s.givenUp)
-		}
+		status.add(s, b.archive.KeptFrom())
 		if ready {
 			due = append(due, s)
 		}
@@ -286,8 +284,8 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 	if p := &b.receiptPass; p.isAwaited {
 		status.Fetching = append(status.Fetching, Lack{archive.Headers, uint64(p.from)})
 	}
-	status.LookedTo = unit.Height(last) // A pass that has just ended may have begun well below lastHeight.
 	status.Rescuing = b.rescue.review(b.Status(), status)
+	status.IsStuck = b.rescue.wasInVain && len(status.Fetching) > 0
 	b.status.Store(status)
 	return due, nil
 }
@@ -348,7 +346,7 @@ func (b *Backfill) insistOn(s *search, number uint64) bool {
 // forgetFailures is called once a search has got the item on which it insisted.
 func (s *search) forgetFailures() {
 	s.goneSince = time.Time{}
-	s.sweep = nil
+	s.sweep, s.wasPutOff = nil, false
 	clear(s.asked)
 }
 
@@ -359,14 +357,14 @@ func (b *Backfill) mayAskForNext(s *search) bool {
 	return s.goneSince.IsZero() || time.Since(s.goneSince) > b.askAgainAfter
 }
 
-// hasAskedInVain reports whether some peer lacks a search's next item, and no other has given it in its turn.
+// hasAskedInVain reports whether some peer lacks a search's next item or cannot give it now, and no other has given it in its turn.
 func (b *Backfill) hasAskedInVain(s *search) bool {
 	for _, peer := range b.sources() {
 		if !s.asked[peer] {
 			return false
 		}
 	}
-	return len(s.answers[s.next]) > 0
+	return s.wasPutOff || len(s.answers[s.next]) > 0
 }
 
 // lookThroughHeights passes over the items that are here, are not needed or cannot be had.
@@ -389,11 +387,13 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 // passOver moves a search's pass down, at most to its end. It returns the heights of the items that cannot be had.
 func (b *Backfill) passOver(s *search, awaitsBlocks bool) (ready bool, forgone []uint64, err error) {
 	for looked := 0; s.next > s.soughtTo; looked++ {
-		if looked == maxLooked {
+		if looked == maxLooked || s.awaitsLeader() || time.Now().Before(s.restsUntil) {
 			return false, forgone, nil
 		}
 		need, err := b.needOf(s.part, unit.Height(s.next))
 		switch {
+		case coldstore.IsDown(err):
+			s.restsUntil = time.Now().Add(storeRest)
 		case err != nil:
 			return false, forgone, err
 		case need == lacksRecord && awaitsBlocks:
@@ -416,6 +416,8 @@ func (b *Backfill) passOver(s *search, awaitsBlocks bool) (ready bool, forgone [
 	}
 	return false, forgone, nil
 }
+
+func (s *search) awaitsLeader() bool { return s.leader != nil && !s.leader.hasPassed(s.next) }
 
 // belowGap is the next height to look at below a block that has no record, or 0 if that block has been pruned.
 // It is just below the block's gap, unless the gap has records lower down.
@@ -443,13 +445,15 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 		return tooOld, nil
 	}
 	held, err := b.archive.Holds(part, h)
-	if held || err != nil {
+	if held || err != nil && !errors.Is(err, coldstore.ErrLost) {
 		return nothingToFetch, err
 	}
 	record, err := b.archive.Block(h)
 	if _, notKept := errors.AsType[*archive.NotKeptError](err); notKept {
 		return lacksRecord, nil
 	} else if errors.Is(err, archive.ErrNotYet) { // The disk has outcomes of blocks that are still to be applied again.
+		return nothingToFetch, nil
+	} else if errors.Is(err, coldstore.ErrLost) { // Nothing could be checked without the record.
 		return nothingToFetch, nil
 	} else if err != nil {
 		return nothingToFetch, err
@@ -513,6 +517,7 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	}
 	items = items[:min(uint64(len(items)), g.To-g.From+1)]
 	if len(items) == 0 {
+		s.wasPutOff = true
 		return nil // The peer cannot tell yet, and is asked again in its turn.
 	}
 	for i, item := range items {

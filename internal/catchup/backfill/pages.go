@@ -118,11 +118,10 @@ func pieceOf(g *getPage, items page) []byte {
 
 func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) {
 	if g.Locate {
-		held, _ := a.LastHeld(g.Part, g.To) // What cannot be read is not here.
-		return page{wire.AppendUint(nil, held)}
+		return page{wire.AppendUint(nil, locate(a, txs, g))}
 	}
 	if g.Part == archive.Headers {
-		items, _ = a.Ancestry(unit.Height(g.To), unit.Height(g.From)) // likewise
+		items, _ = a.Ancestry(unit.Height(g.To), unit.Height(g.From)) // What cannot be read is not here.
 		return items
 	}
 	const framingBytes = 8 * pageItems
@@ -143,7 +142,7 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 			continue
 		}
 		item, err := a.Export(g.Part, number, txs) // Otherwise what cannot be read is not here. The archive reports its own damage.
-		if errors.Is(err, coldstore.ErrUnavailable) {
+		if coldstore.IsDown(err) {
 			break // It is not lacking, and the asker must not give it up.
 		}
 		if hash := vouchedHash(a, g, height); hash != nil && item == nil {
@@ -169,6 +168,21 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		last = item
 	}
 	return items
+}
+
+// locate finds the highest item that is held. It passes over those that the cold store has lost, for as long as the asker waits.
+func locate(a *archive.Archive, txs archive.TxsSource, g *getPage) uint64 {
+	hasLostSome := a.HasStore() && a.Usage().Lost > 0
+	for top, began := g.To, time.Now(); ; {
+		held, _ := a.LastHeld(g.Part, top) // What cannot be read is not here.
+		if held == 0 || !hasLostSome || time.Since(began) > pieceWait/2 {
+			return held
+		}
+		if _, err := a.Export(g.Part, held, txs); !errors.Is(err, coldstore.ErrLost) {
+			return held
+		}
+		top = held - 1
+	}
 }
 
 // vouchedHash is the hash that the archive has noted of a block's endings, if that is what is asked for.

@@ -36,6 +36,7 @@ type rescue struct {
 	pause     time.Duration
 	notBefore time.Time // for a round that is not owed, or for the next step of the one in hand
 	movedAt   time.Time // when a search last got anywhere
+	wasInVain bool      // A whole round since then has gained nothing.
 }
 
 // A round sweeps every lender for one part after another.
@@ -61,7 +62,7 @@ func (r *round) part() archive.Part { return r.parts[0] }
 // review is told each new status, and reports whether the rescue keeps the node from being whole.
 func (r *rescue) review(last, next Status) (isAwaited bool) {
 	if !slices.Equal(last.Fetching, next.Fetching) {
-		r.movedAt = time.Now()
+		r.movedAt, r.wasInVain = time.Now(), false
 	}
 	r.isOwed = r.isOwed || len(next.Gone) > 0 && !slices.Equal(last.Gone, next.Gone)
 	return r.isOwed || r.round != nil && r.round.isAwaited
@@ -98,19 +99,24 @@ func (b *Backfill) rescueSome(ctx context.Context) (stepped bool, err error) {
 	}
 	r.notBefore = began
 	err = b.stepRound(ctx)
-	if errors.Is(err, coldstore.ErrUnavailable) { // The searches need not stop for it.
-		b.endRound()
-		return false, nil
-	}
 	if took := time.Since(began); took > slowPage && r.round != nil && len(b.Status().Fetching) > 0 {
 		r.notBefore = time.Now().Add(took) // Strangers that stall leave the searches half of the time.
 	}
 	return r.round != nil, err
 }
 
-// stepRound gives one lender its turn, or ends the round.
+// stepRound gives one lender its turn, or ends the round. A part that needs the node's own cold store waits for the next.
 func (b *Backfill) stepRound(ctx context.Context) error {
 	r := b.rescue.round
+	err := b.stepPart(ctx, r)
+	if errors.Is(err, coldstore.ErrUnavailable) {
+		r.parts, r.isSweeping = r.parts[1:], false
+		return nil
+	}
+	return err
+}
+
+func (b *Backfill) stepPart(ctx context.Context, r *round) error {
 	for len(r.parts) > 0 {
 		if !r.isSweeping {
 			if err := b.beginPart(r); err != nil {
@@ -232,7 +238,7 @@ func (b *Backfill) borrow(ctx context.Context, r *round, l *lender) (err error) 
 	switch {
 	case lacking < step.left:
 		l.left, l.inVain = lacking, 0
-		r.hasGained, b.rescue.isOwed = true, true
+		r.hasGained, b.rescue.isOwed, b.rescue.wasInVain = true, true, false
 	case errors.Is(step.lie, errLacksAncestry), l.isOutOfTime():
 		l.left, l.untied = 0, step.left
 	case !step.isRefused() && !comesFromTheBook(part): // Its item is still being traced.
@@ -253,6 +259,8 @@ func (b *Backfill) endRound() {
 	for _, c := range r.round.copies {
 		c.Close()
 	}
+	wasCutOff := r.round.ranking != nil && !slices.ContainsFunc(r.round.lenders, func(l *lender) bool { return l.kind == aPeer && !l.isSilent })
+	r.wasInVain = !r.isOwed && !wasCutOff && r.round.began.After(r.movedAt)
 	if r.round.isAwaited || r.round.lenders == nil {
 		r.pause = 0
 	}

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type loss struct {
 
 // inLoss runs a test on a loss whose newcomer has yet to be started.
 func inLoss(t *testing.T, options archive.Options, test func(*testing.T, *loss)) {
+	emptyPools := func() { runtime.GC(); runtime.GC() } // Pebble pools channels, which must not cross a bubble's edge.
+	emptyPools()
+	defer emptyPools()
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(testkit.Start.Add(time.Hour))) // A bubble begins long before the genesis.
 		l := &loss{past: newChain(t, 0), options: options}

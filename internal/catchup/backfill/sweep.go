@@ -18,13 +18,14 @@ import (
 // A sweep is the part of a search that goes on below its next item.
 type sweep struct {
 	left     []uint64       // by peer: the highest number about which it has yet to be asked, or 0
+	reached  uint64         // where the last page that it stored began. Unlike left, no mere claim moves it.
 	turn     unit.Validator // who was asked last
 	wentLast bool           // The search's last question was the sweep's.
 }
 
 // beginSweep has every peer asked what it holds, from the number top downwards.
 func (b *Backfill) beginSweep(s *search, top uint64) {
-	s.sweep = &sweep{left: make([]uint64, b.peers), turn: s.turn}
+	s.sweep = &sweep{left: make([]uint64, b.peers), reached: top, turn: s.turn}
 	for _, peer := range b.sources() {
 		s.sweep.left[peer] = top
 	}
@@ -54,6 +55,8 @@ func (b *Backfill) sweep(ctx context.Context, s *search) error {
 	s.sweep.left[peer] = step.left
 	if step.isRefused() {
 		s.sweep.left[peer] = 0
+	} else if step.gotPage {
+		s.sweep.reached = step.left
 	}
 	return err
 }

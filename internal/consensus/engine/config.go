@@ -110,6 +110,9 @@ type Config struct {
 	// then never signs at the first height, so that no number of such validators
 	// can begin the chain anew.
 	LostChain bool
+	// LacksPast, if set, reports that the validator is still fetching the past that it is to keep. It then votes only
+	// if the chain has stalled without it. It must not block.
+	LacksPast func() bool
 
 	// ProveLast, if set, returns the Commit of the app's last block and the number of its txs, having checked that the
 	// block gives the app's root. It is called only if the engine's stores lack that block; see restore.go.

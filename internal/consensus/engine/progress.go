@@ -13,6 +13,8 @@ type Progress struct {
 	Unheard []int
 	// SignedAt is the height of its last signature, if it lacks blocks below that. It is otherwise 0.
 	SignedAt uint64
+	// AwaitsPast says that it does not vote yet because of Config.LacksPast.
+	AwaitsPast bool
 
 	HasKey        bool // false while its remote signer is away
 	SignerRefuses bool // its remote signer has refused the last vote that it was asked for

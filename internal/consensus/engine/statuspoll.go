@@ -43,6 +43,7 @@ type statusPoll struct {
 	powers    signguard.PeerPowers
 	began     time.Time
 	wake      chan struct{}
+	lacksPast func() bool
 
 	onRecord signrecord.Record // what was last given to learn; only review uses it
 
@@ -96,6 +97,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		Powers:    powers,
 		Record:    record,
 		LostChain: cfg.LostChain,
+		LacksPast: cfg.LacksPast != nil,
 	}
 	p := &statusPoll{
 		pollNeeds: needs,
@@ -106,6 +108,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		hasVote:   cfg.Validators[self].Power > 0,
 		powers:    powers,
 		began:     now,
+		lacksPast: func() bool { return cfg.LacksPast != nil && cfg.LacksPast() },
 		wake:      make(chan struct{}, 1),
 		guard:     signguard.New(guarded, applied+1, now),
 		status:    signguard.NewSyncStatus(powers, applied).AtPace(cfg.Pace),
@@ -359,6 +362,7 @@ func (p *statusPoll) run(ctx context.Context) {
 
 // review draws conclusions from the answers so far, and casts the votes that have become due.
 func (p *statusPoll) review() {
+	lacksPast := p.lacksPast()
 	p.mu.Lock()
 	now := time.Now()
 	p.status.Review(now)
@@ -372,6 +376,7 @@ func (p *statusPoll) review() {
 	justCleared := false
 	if !p.awaitsFirstAnswers(now) {
 		justCleared = p.guard.Review(now)
+		p.guard.ReviewHold(lacksPast, now)
 	}
 	if justCleared {
 		handedBack = p.guard.HandedBack()
@@ -415,14 +420,14 @@ func (p *statusPoll) hasQuestions() bool {
 	defer p.mu.Unlock()
 	open := p.guard.Open()
 	behind := p.status.Proven() > open || p.seen.overtaken(open+1)
-	return behind || !p.hasVote || p.guard.InDoubt(open) || p.status.NeedsEvidence(time.Now())
+	return behind || !p.hasVote || p.guard.InDoubt(open) || p.guard.AwaitsPast() || p.status.NeedsEvidence(time.Now())
 }
 
 // admitVote reports whether to sign a vote now. A vote of a height in doubt is kept, and may be signed later.
 func (p *statusPoll) admitVote(vote *cmtproto.Vote) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.guard.InDoubt(vote.Height) {
+	if p.guard.InDoubt(vote.Height) || p.guard.HoldsBack() {
 		p.guard.Postpone(*vote)
 		p.poke()
 	}
@@ -468,7 +473,7 @@ func (p *statusPoll) sitsOut(validator int, height int64) bool {
 	switch {
 	case !saysSo(validator):
 		return false
-	case p.guard.InDoubt(height):
+	case p.guard.InDoubt(height), p.guard.AwaitsPast():
 		return !p.guard.Needed()
 	}
 	return p.powers.Quorum(func(v int) bool { return p.reachable(v) && !saysSo(v) })
@@ -523,6 +528,7 @@ func (p *statusPoll) progress() Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	progress := Progress{Current: p.status.Current(time.Now()), Proven: uint64(p.status.Proven())}
+	progress.AwaitsPast = p.guard.HoldsBack()
 	voting := progress.Current && !p.guard.SittingOut()
 	if voting || !p.guard.InDoubt(p.guard.Open()) {
 		return progress

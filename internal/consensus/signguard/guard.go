@@ -35,6 +35,8 @@ type Config struct {
 	// LostChain says that the validator is known to have held blocks and lost them. It then never signs at
 	// height 1, so that it cannot help to begin a second chain.
 	LostChain bool
+	// LacksPast holds until the first ReviewHold.
+	LacksPast bool
 }
 
 // An Answer is what one peer replied to the status poll. Nothing in it needs to have been verified.
@@ -58,6 +60,7 @@ type Guard struct {
 
 	answered      []bool  // by validator: it has answered since this start
 	peerSignsFrom []int64 // by validator: the SignsFrom of its last answer
+	peerOpen      []int64 // by validator: the Open of its last answer
 	peerDisks     []Disk  // by validator: the Disk of its last answer
 
 	decidedHeight   int64  // the highest block that is known to be decided
@@ -78,6 +81,7 @@ type Guard struct {
 	exposed    bool // since this start, a peer has handed back a vote that the record should have shown
 
 	open openHeight
+	hold holdBack
 
 	lastHeight int64 // of these validators; see rule 7
 }
@@ -99,6 +103,8 @@ type openHeight struct {
 func New(cfg Config, height int64, now time.Time) *Guard {
 	g := &Guard{
 		cfg:           cfg,
+		hold:          holdBack{lacksPast: cfg.LacksPast},
+		peerOpen:      make([]int64, cfg.Powers.Validators()),
 		rebooted:      cfg.Record.Rebooted,
 		answered:      make([]bool, cfg.Powers.Validators()),
 		peerSignsFrom: make([]int64, cfg.Powers.Validators()),
@@ -137,6 +143,7 @@ func (g *Guard) Hear(peer int, answer Answer) {
 	g.answered[peer] = true
 	g.peerSignsFrom[peer] = answer.SignsFrom
 	g.peerDisks[peer] = answer.Disk
+	g.peerOpen[peer] = answer.Open
 	if !g.InDoubt(g.open.height) {
 		return
 	}
@@ -260,19 +267,19 @@ func (g *Guard) behind() bool {
 
 // signsInDoubt reports whether the validator signs at the open height although it is in doubt.
 func (g *Guard) signsInDoubt() bool {
-	return g.open.cleared && !g.behind()
+	return g.open.cleared && !g.behind() && !g.HoldsBack()
 }
 
 // MayVote reports whether a vote at that height may be signed at once. If the height is in doubt, the answer is
 // always no, and the vote must go through Postpone and Release.
 func (g *Guard) MayVote(height int64) bool {
-	return !g.InDoubt(height) && height >= g.SignsFrom()
+	return !g.InDoubt(height) && height >= g.decidedHeight && !g.HoldsBack()
 }
 
 // MayPropose reports whether a proposal may be signed.
 func (g *Guard) MayPropose(height int64, round int32) bool {
 	if !g.InDoubt(height) {
-		return height >= g.SignsFrom()
+		return g.MayVote(height)
 	}
 	return height == g.open.height && g.signsInDoubt() && round > g.open.signed.lastRound()
 }
@@ -292,7 +299,7 @@ func (g *Guard) Postpone(vote cmtproto.Vote) {
 // Release returns the postponed votes that may now be signed. It drops those whose step is signed already, and
 // changes the block that a vote names where a lock or a proven decision requires that.
 func (g *Guard) Release(polka Polka) (votes []cmtproto.Vote) {
-	if !g.signsInDoubt() {
+	if !g.mayRelease() {
 		return nil
 	}
 	signed := g.open.signed
@@ -368,13 +375,13 @@ func (g *Guard) LastInDoubt() (height int64, settled bool) {
 
 // SittingOut reports whether the open height is in doubt, and the validator does not sign at it.
 func (g *Guard) SittingOut() bool {
-	return g.InDoubt(g.open.height) && !g.signsInDoubt()
+	return g.HoldsBack() || g.InDoubt(g.open.height) && !g.signsInDoubt()
 }
 
 // SignsFrom returns the first height at which the validator signs without the chain's needing it to.
 func (g *Guard) SignsFrom() int64 {
 	last, _ := g.LastInDoubt()
-	if last == unknown {
+	if last == unknown || g.AwaitsPast() {
 		return unknown
 	}
 	return max(last+1, g.decidedHeight)

@@ -86,8 +86,11 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
 	return query(ctx, x, func() (*pb.GetWithdrawalResponse, error) {
 		height := x.archive.Height()
+		mayLackIt := x.archive.MayLackReceipt(request.Msg.Number)
 		record, index, err := x.findWithdrawal(request.Msg)
-		if errors.Is(err, archive.ErrNoWithdrawal) {
+		if errors.Is(err, archive.ErrNoWithdrawal) && mayLackIt {
+			return nil, refusal.Errorf(refusal.CatchingUp, "this node has missed some receipts, and has not got them since; ask another")
+		} else if errors.Is(err, archive.ErrNoWithdrawal) {
 			return nil, &refusalAt{refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", height), height}
 		} else if err != nil {
 			return nil, err

@@ -22,6 +22,7 @@ type Bulletin struct {
 	Version                     string           // of its binary
 	API                         string           // its public URL, or empty
 	NewestProtocol              genesis.Protocol // the latest that its binary has
+	IsFetchingPast              bool             // Another node may have some of the past that it is to keep and lacks.
 }
 
 // Append encodes b.
@@ -30,7 +31,7 @@ func (b *Bulletin) Append(out []byte) []byte {
 	out = wire.AppendUint(wire.AppendUint(out, b.Book.Orders), b.Book.Digest)
 	out = wire.AppendBool(wire.AppendBool(wire.AppendBool(out, b.HasBook), b.Voting), b.Witnessing)
 	out = wire.AppendBytes(wire.AppendBytes(out, b.Version), b.API)
-	return wire.AppendUint(out, b.NewestProtocol)
+	return wire.AppendBool(wire.AppendUint(out, b.NewestProtocol), b.IsFetchingPast)
 }
 
 // Read decodes b. Its strings go on to terminals and browsers, so one that is
@@ -46,6 +47,7 @@ func (b *Bulletin) Read(r *wire.Reader) {
 		b.API = api
 	}
 	b.NewestProtocol = wire.Uint[genesis.Protocol](r)
+	b.IsFetchingPast = len(r.Rest()) > 0 && r.Bool()
 }
 
 var printable = regexp.MustCompile(`^[!-~]*$`)

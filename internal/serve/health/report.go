@@ -60,6 +60,8 @@ type Ledger struct {
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
 	SignedAt      unit.Height `json:"signed_at,omitempty"`
 	SignerRefuses bool        `json:"signer_refuses"`
+	// AwaitsPast says that it does not vote before it has fetched the past, since the chain goes on without it.
+	AwaitsPast bool `json:"awaits_past,omitempty"`
 	// AwaitsSeat says that a decree has added it, and its charter has not begun. Retired says that one has ended its seat.
 	AwaitsSeat bool `json:"awaits_seat,omitempty"`
 	Retired    bool `json:"retired,omitempty"`
@@ -71,32 +73,6 @@ type Book struct {
 	Height  unit.Height `json:"height"`
 	Orders  uint64      `json:"orders"`
 	Fetched Progress    `json:"fetched"` // of a checkpoint
-}
-
-// Backfill is what the node has missed of the past. It votes and answers meanwhile, and names what it lacks.
-type Backfill struct {
-	Unfinished bool   `json:"unfinished"`
-	Fetching   []Lack `json:"fetching"`
-	Gone       []Lack `json:"gone"`      // every peer has said that it lacks these too
-	Unvouched  uint64 `json:"unvouched"` // the newest block whose finished orders too few peers have, or 0
-}
-
-// A Lack is the newest item of one part of the past that the node does not have.
-type Lack struct {
-	Part   string `json:"part"`
-	Number uint64 `json:"number"` // of a withdrawal for receipts, and otherwise a height
-}
-
-// WhyNotWhole is empty if the node has all of the past that it keeps and that its peers can give.
-func (r *Report) WhyNotWhole() string {
-	if !r.Backfill.Unfinished {
-		return ""
-	}
-	why := "it is fetching what it missed"
-	for _, lack := range r.Backfill.Fetching {
-		why += fmt.Sprintf("; %s from %d down", lack.Part, lack.Number)
-	}
-	return why
 }
 
 // Progress is how far a download has come, in chunks. It is zero if there is none.
@@ -119,7 +95,7 @@ type Network struct {
 	EmptyBlocks int   `json:"recent_empty_blocks"`
 	QuorumPower int64 `json:"quorum_power"`
 	VotingPower int64 `json:"voting_power"`
-	// OthersPower is that of the others that vote and have a current book.
+	// OthersPower is that of the others that vote, have a current book, and have all of the past that can be had.
 	OthersPower int64 `json:"others_power"`
 }
 
@@ -210,6 +186,8 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
 	case l.SitsOutTo > l.Height:
 		return fmt.Sprintf("it sits out to block %d, lest it contradict a vote from before it started: %d to go", l.SitsOutTo, l.SitsOutTo-l.Height)
+	case l.AwaitsPast:
+		return "it first fetches the past that it missed, unless the chain stalls without it"
 	}
 	return "it is about to"
 }
@@ -264,7 +242,7 @@ func (r *Report) String() string {
 		verdict = "yes"
 	}
 	if r.Observer == nil {
-		line("May stop:", "%s: the others that are up have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
+		line("May stop:", "%s: the others that are up and whole have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
 	}
 	if r.Downstreams > 0 {
 		line("Observers:", "%d follow this node", r.Downstreams)

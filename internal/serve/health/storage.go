@@ -23,6 +23,8 @@ type Storage struct {
 	SavedBytes uint64 `json:"saved_bytes"`
 	ReadBytes  uint64 `json:"read_bytes"`
 	Failures   uint64 `json:"failures"`
+	// LostFiles is how many the store was found not to give, in whole or in part, while it gave others.
+	LostFiles int `json:"lost_files,omitempty"`
 	// These are empty if the last such call to the store succeeded.
 	SaveError string `json:"save_error,omitempty"`
 	ReadError string `json:"read_error,omitempty"`
@@ -46,6 +48,7 @@ func (r *Report) describeStorage() string {
 func (s Storage) warn(warn func(applies bool, format string, args ...any)) {
 	warn(s.SaveError != "", "old blocks stay on this disk, since the cold store fails to %s", s.SaveError)
 	warn(s.ReadError != "", "questions about old blocks are refused, since the cold store failed to %s", s.ReadError)
+	warn(s.LostFiles > 0, "files that the cold store has lost or damaged: %d", s.LostFiles)
 	warn(s.isCutOff(), "old blocks have moved to a cold store, and store.location no longer names it")
 }
 

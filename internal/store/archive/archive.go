@@ -110,12 +110,15 @@ type Archive struct {
 	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.
 	uncheckedTo unit.Height
 
+	fills     atomic.Uint64 // see Fills
 	sweeping  sync.Mutex
 	gathered  atomic.Uint64 // see Gathered
 	sealedAt  unit.Height   // when Offload last sealed volumes
 	heldUntil atomic.Uint64 // see HoldBlocks
 	// withdrewAt is the newest saved height that may have a withdrawal. It belongs to whoever saves.
 	withdrewAt unit.Height
+	// loadedWithdrawals is how many the ledger had at the start. All later ones have come with their blocks.
+	loadedWithdrawals atomic.Uint64
 
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save

@@ -31,6 +31,11 @@ func (a *Archive) Jump(state *ledger.State, to unit.Height) error {
 	if gap.To < gap.From {
 		return fmt.Errorf("archive: cannot jump back from height %d to %d", a.Height(), to)
 	}
+	if a.uncheckedTo >= gap.From {
+		if err := a.dropOutcomesFrom(gap.From); err != nil {
+			return err
+		}
+	}
 	return a.ledgerStore.write(func(b *batch) {
 		for _, record := range a.unsaved {
 			record.put(b)
@@ -39,6 +44,14 @@ func (a *Archive) Jump(state *ledger.State, to unit.Height) error {
 		b.put(jumpKey, binary.AppendUvarint(nil, uint64(to)))
 		gap.put(b)
 	})
+}
+
+// LeaptTo is the greatest height that the archive came to without applying the blocks before it: by a Jump, or as a restored copy.
+func (a *Archive) LeaptTo() (unit.Height, error) {
+	value, jumpErr := a.ledgerStore.get(jumpKey)
+	jumped, _ := binary.Uvarint(value)
+	restored, err := a.RestoredTo()
+	return max(unit.Height(jumped), restored), errors.Join(jumpErr, err)
 }
 
 // put deletes a gap that has closed.
@@ -117,7 +130,7 @@ func (a *Archive) Fill(gap Gap, records []*Record) error {
 	}
 	above := Gap{records[0].Height + 1, gap.To}
 	below := Gap{gap.From, records[len(records)-1].Height - 1}
-	return a.ledgerStore.write(func(b *batch) {
+	return a.fill(a.ledgerStore, func(b *batch) {
 		for _, record := range records {
 			record.put(b)
 		}
@@ -127,6 +140,15 @@ func (a *Archive) Fill(gap Gap, records []*Record) error {
 		below.put(b)
 	})
 }
+
+// fill writes something of the past that the archive had missed.
+func (a *Archive) fill(s *store, items func(*batch)) error {
+	defer a.fills.Add(1)
+	return s.write(items)
+}
+
+// Fills counts the times since the start that the archive has got blocks, terms or endings which it had missed.
+func (a *Archive) Fills() uint64 { return a.fills.Load() }
 
 // Encoded is a record in the form that DecodeRecord reads, or nil.
 func (a *Archive) Encoded(h unit.Height) ([]byte, error) {

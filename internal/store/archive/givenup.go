@@ -3,6 +3,8 @@ package archive
 // The books' store may be ahead of the ledger's at a start, after a crash or a restore. Its outcomes are nearly always
 // those of the blocks that come next. But if the network has given those blocks up, other blocks have their heights.
 
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
 // dropOutcomesOfAnother is called before a block is shown. If the outcomes that were stored for its height before
 // the start are not its own, it drops those and all later ones.
 func (a *Archive) dropOutcomesOfAnother(r *Record) error {
@@ -13,16 +15,26 @@ func (a *Archive) dropOutcomesOfAnother(r *Record) error {
 	if agree {
 		return nil
 	}
-	a.uncheckedTo = 0
-	a.books.lower(r.Height - 1)
-	a.fetched.lower(r.Height - 1)
 	if err != nil {
+		a.hideOutcomesFrom(r.Height)
 		return err
 	}
-	a.logger.Warn("dropping the outcomes of blocks that were given up", "from", r.Height)
+	return a.dropOutcomesFrom(r.Height)
+}
+
+func (a *Archive) hideOutcomesFrom(h unit.Height) {
+	a.uncheckedTo = 0
+	a.books.lower(h - 1)
+	a.fetched.lower(h - 1)
+}
+
+// dropOutcomesFrom is also for a Jump, after which no block would come to check them. The true ones are then fetched.
+func (a *Archive) dropOutcomesFrom(h unit.Height) error {
+	a.hideOutcomesFrom(h)
+	a.logger.Warn("dropping the outcomes of blocks that were given up, or may have been", "from", h)
 	return a.bookStore.write(func(b *batch) {
 		for _, space := range []byte{bookSpace, fetchedSpace, endingsSpace, vouchSpace} {
-			b.deleteRange(numbered(space, r.Height), []byte{space + 1})
+			b.deleteRange(numbered(space, h), []byte{space + 1})
 		}
 	})
 }

@@ -45,3 +45,16 @@ func TestOutcomesThatAreAheadAreKeptIfTheSameBlocksCome(t *testing.T) {
 	c.trade(3, false)
 	c.checkBook(3)
 }
+
+func TestAJumpKeepsNoOutcomesThatNoBlockHasConfirmed(t *testing.T) {
+	c, options := withOutcomesAhead(t)
+	if err := c.Jump(c.state, 5); err != nil {
+		t.Fatal(err)
+	}
+	c.reopen(options)
+	for _, part := range []Part{Statements, Terms, Endings} {
+		if held, err := c.Holds(part, 3); held || err != nil {
+			t.Errorf("it still has the %v of a block that may have been given up: %v", part, err)
+		}
+	}
+}

@@ -49,6 +49,7 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 		return nil, 0, err
 	}
 	a.terms.Store(state.Charters().Newest())
+	a.loadedWithdrawals.Store(state.Withdrawals())
 	return state, a.Height(), a.reviewRetention()
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -167,4 +168,12 @@ func (a *Archive) moveVolumes(ctx context.Context, upTo, stride unit.Height) err
 		}
 	}
 	return storeErr
+}
+
+// StoredUpTo is a height above which no block has anything in the cold store.
+func (a *Archive) StoredUpTo() (height unit.Height) {
+	for _, c := range slices.Concat(a.ledgerStore.classes, a.bookStore.classes) {
+		height = max(height, unit.Height(c.volumes.StoredUpTo()))
+	}
+	return height
 }

@@ -156,7 +156,7 @@ func (a *Archive) FillReceipts(records []*Record) error {
 // FillRecords stores the records of blocks in a gap. The caller must have verified them.
 // The gap stays, so the whole blocks are still sought, and are not offered to peers.
 func (a *Archive) FillRecords(records []*Record) error {
-	return a.ledgerStore.write(func(b *batch) {
+	return a.fill(a.ledgerStore, func(b *batch) {
 		for _, record := range records {
 			record.put(b)
 		}
@@ -178,12 +178,12 @@ func (a *Archive) FillTerms(r *Record, item []byte) error {
 
 // fillBook stores the Book of a block that the book has skipped. It is kept as if it had been written at the block's time.
 func (a *Archive) fillBook(r *Record, book *Book) error {
-	return a.bookStore.write(func(b *batch) { a.putBook(b, book, r.Time, nil) })
+	return a.fill(a.bookStore, func(b *batch) { a.putBook(b, book, r.Time, nil) })
 }
 
 // FillEndings stores the endings of blocks, by height. The caller must know the items to be true.
 func (a *Archive) FillEndings(items map[unit.Height][]byte) error {
-	return a.bookStore.write(func(b *batch) {
+	return a.fill(a.bookStore, func(b *batch) {
 		for h, item := range items {
 			putEndings(b, h, item)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -162,6 +163,8 @@ func (a *Archive) lackingRun(ctx context.Context, from unit.Height, lacksTxs fun
 		switch {
 		case notKept, errors.Is(err, ErrNotYet):
 			return lacking, h, nil
+		case errors.Is(err, coldstore.ErrLost):
+			lacking.To = h
 		case err != nil:
 			return lacking, h, err
 		case record.Empty():

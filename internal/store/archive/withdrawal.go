@@ -139,3 +139,15 @@ func (a *Archive) lookUp(key []byte) (uint64, error) {
 func withdrawalIDKey(account unit.Address, id unit.ID) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{withdrawalIDSpace}, account[:]...), uint64(id))
 }
+
+// MayLackReceipt reports whether ErrNoWithdrawal may be for want of a receipt that the node has missed.
+// The number is 0 if it is not known.
+func (a *Archive) MayLackReceipt(number uint64) bool {
+	last := a.loadedWithdrawals.Load()
+	if number != 0 {
+		return number <= last
+	}
+	sought, soughtErr := a.SoughtTo(Receipts)
+	lacking, err := a.LackingReceipt(sought+1, last)
+	return lacking != 0 || errors.Join(soughtErr, err) != nil
+}

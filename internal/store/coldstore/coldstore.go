@@ -42,6 +42,12 @@ const (
 // node's own disk. Clients are shown it, so it leaves the cause to Status and the log.
 var ErrUnavailable = refusal.Errorf(refusal.CatchingUp, "that is in this node's cold store, which cannot give it now; ask another")
 
+// ErrLost is the ErrUnavailable of a store that gives other things. So waiting will not help.
+var ErrLost = fmt.Errorf("%w", ErrUnavailable)
+
+// IsDown reports whether err says that the store may give it later.
+func IsDown(err error) bool { return errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrLost) }
+
 // A Backend holds files by name. Its methods are called concurrently.
 type Backend interface {
 	// Put stores a whole file, or leaves none.

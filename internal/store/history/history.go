@@ -71,7 +71,8 @@ type Index struct {
 	genesis  *genesis.Genesis
 	archive  *archive.Archive
 	options  Options
-	readOnly bool // It is an unfit index that is being salvaged.
+	openedAt unit.Height // the archive's
+	readOnly bool        // It is an unfit index that is being salvaged.
 
 	// Each stream has a source of its own, and so its own height and gaps.
 	fills, money, orders *stream
@@ -130,7 +131,7 @@ func (x *Index) resume() error {
 func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Options) *Index {
 	options.Keep, options.KeepUnfilled = cmp.Or(options.Keep, DefaultKeep), cmp.Or(options.KeepUnfilled, DefaultKeepUnfilled)
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
-	x := &Index{dir: dir, genesis: g, archive: a, options: options, damage: watch.New[error](nil)}
+	x := &Index{dir: dir, genesis: g, archive: a, openedAt: a.Height(), options: options, damage: watch.New[error](nil)}
 	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles)
 	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
 	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders, filledNames, unfilledNames)
@@ -174,6 +175,9 @@ func (x *Index) open() (err error) {
 	}
 	if err := errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load()); err != nil {
 		return err
+	}
+	if x.readOnly {
+		return nil
 	}
 	confirmed, _ := x.isConfirmedAt(x.archive.Height()) // Run looks again, and deals with any error.
 	x.unconfirmed.Store(!confirmed)
@@ -310,7 +314,9 @@ func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Arc
 // reindex takes each stream back as far as the archive allows, and then on to the archive's end.
 func (x *Index) reindex(ctx context.Context) error {
 	for _, s := range x.streams() {
-		if err := s.rewind(0); err != nil {
+		if err := s.rewind(0); errors.Is(err, coldstore.ErrUnavailable) {
+			return fmt.Errorf("the cold store does not give every block, so nothing of those has been deleted: %w", err)
+		} else if err != nil {
 			return err
 		}
 	}

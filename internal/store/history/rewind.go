@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,6 +25,11 @@ func (s *stream) rewind(since unit.Time) error {
 	p, cut, err := s.turningPoint(max(since, s.index.floors.Load().lasting))
 	if err != nil || p.height >= s.height {
 		return err
+	}
+	for h := min(s.height, s.index.archive.StoredUpTo()); h > p.height; h-- { // A reference does not show that the store gives it.
+		if _, _, err := s.fetch(h); errors.Is(err, coldstore.ErrUnavailable) {
+			return err
+		}
 	}
 	b := s.index.db.NewBatch()
 	defer b.Close()
@@ -73,10 +79,10 @@ func (s *stream) settleOwed() error {
 	return nil
 }
 
-// needsOldBlocks reports whether the archive has the only copy of something that the index should hold.
+// needsOldBlocks reports whether the archive has the only copy of something that the index should hold, or is to be judged by.
 func (x *Index) needsOldBlocks() bool {
 	owes := func(s *stream) bool { return s.owed.Load() != 0 }
-	return x.replacing.Load() || slices.ContainsFunc(x.streams(), owes)
+	return x.replacing.Load() || x.unconfirmed.Load() || slices.ContainsFunc(x.streams(), owes)
 }
 
 // readableFrom is the height from which the archive can give again all that the stream has read.

@@ -96,6 +96,9 @@ func (x *Index) salvage(ctx context.Context) (lostSince map[string]unit.Time, er
 	if err := draft.open(); err != nil {
 		return nil, err
 	}
+	if err := draft.db.Delete(judgedKey, pebble.NoSync); err != nil { // It was judged while it was empty.
+		return nil, err
+	}
 	if err := copyKeys(ctx, old.db, draft.db, []byte{metaSpace}, []byte{metaSpace + 1}); err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +24,6 @@ const (
 	// long as it works, in turns of restAfter, so as to leave the cores to consensus.
 	nearBlocks = 8
 	restAfter  = 20 * time.Millisecond
-	// mendBlocks is how many missed blocks are indexed after each new one.
-	mendBlocks = 64
 )
 
 // tableBytes is the size from which a segment is stored as tables of its own, and not through the log.
@@ -46,7 +43,7 @@ type stream struct {
 	ready   func(context.Context, unit.Height) error // waits for the source
 	source  source
 	kinds   []kind // of its entries
-	mending int    // counts the attempts that mended nothing, so that each hole has its turn
+	mending mending
 	reached *watch.Value[unit.Height]
 	owed    atomic.Uint64 // the height up to which it has yet to make good a rewind or a replacement, or 0
 
@@ -65,6 +62,7 @@ func (s *stream) load() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.progress, s.tail = progress{}, newSegment()
+	s.mending.reopen()
 	value, err := s.index.get(metaKey(s.name))
 	if value != nil {
 		r := wire.NewReader(value)
@@ -96,18 +94,34 @@ func (s *stream) await(ctx context.Context, h unit.Height) error {
 // follow returns only an error.
 func (s *stream) follow(ctx context.Context) error {
 	for worked := time.Duration(0); ; {
-		if err := s.ready(ctx, s.height+1); err != nil && !notKept(err) {
+		hasCome, err := awaitWithin(ctx, s.untilMending(), func(ctx context.Context) error { return s.ready(ctx, s.height+1) })
+		if err != nil && !notKept(err) && unlessUnavailable(err) != nil {
 			return err
 		}
-		began := time.Now()
-		if err := s.advance(); err != nil {
+		step, began := s.mend, time.Now()
+		if hasCome {
+			step = s.advanceOrPassOver
+		}
+		if err := step(); err != nil {
 			return err
 		}
-		if s.height+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
+		if hasCome && s.height+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
 			worked = 0
 		} else if worked += time.Since(began); worked > restAfter {
 			_, worked = watch.Sleep(ctx, worked), 0 // if ctx ends, ready says so
 		}
+	}
+}
+
+// advanceOrPassOver leaves what the cold store does not give as a hole, so that newer blocks need not wait for it.
+func (s *stream) advanceOrPassOver() error {
+	switch err := s.advance(); {
+	case coldstore.IsDown(err):
+		return s.skipTo(max(s.height+1, s.index.archive.StoredUpTo()))
+	case errors.Is(err, coldstore.ErrLost):
+		return s.skipTo(s.height + 1)
+	default:
+		return err
 	}
 }
 
@@ -138,8 +152,8 @@ func (s *stream) advance() error {
 	if err != nil {
 		return err
 	}
-	s.reached.Store(s.height)
-	if err := unlessUnavailable(s.mend()); err != nil || s != s.index.fills {
+	s.reached.Store(max(s.height, s.reached.Load()))
+	if err := s.mend(); err != nil || s != s.index.fills {
 		return err
 	}
 	if s.inHole() {
@@ -157,17 +171,6 @@ func (s *stream) fetch(h unit.Height) (record *archive.Record, add func(*segment
 	return record, add, err
 }
 
-// fetchMissed is fetch for a block in a hole. Outcomes are fetched from peers only for as long as
-// the archive keeps them. So the stream of orders does not wait for older ones, and takes the block's endings alone.
-func (s *stream) fetchMissed(h unit.Height) (record *archive.Record, add func(*segment), err error) {
-	record, add, err = s.fetch(h)
-	lacksOutcomes := s == s.index.orders && record != nil && notKept(err)
-	if lacksOutcomes && (s.time-record.Time).Duration() > s.index.archive.KeepOutcomes() {
-		add, err = s.index.readEndings(record)
-	}
-	return record, add, err
-}
-
 func (s *stream) skipTo(h unit.Height) error {
 	if s.tail.start != 0 { // no segment spans a hole, so that one can be put in it
 		if err := s.seal(); err != nil {
@@ -177,6 +180,7 @@ func (s *stream) skipTo(h unit.Height) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.skip(h)
+	s.mending.reopen()
 	return nil
 }
 
@@ -242,118 +246,4 @@ func (s *stream) store(p progress, g *segment) error {
 	}
 	s.index.noteStored(g.start)
 	return db.Sync()
-}
-
-// mend indexes the top of one hole, if the archive has since fetched those blocks, which it does from the top down.
-func (s *stream) mend() error {
-	var open []int // newest first
-	for i, h := range slices.Backward(s.holes) {
-		if h.high != 0 {
-			open = append(open, i)
-		}
-	}
-	if len(open) == 0 || s.inHole() {
-		return nil
-	}
-	i := open[s.mending%len(open)]
-	p, h := s.progress, s.holes[i]
-	g, resets, err := s.refetch(&h)
-	if err != nil {
-		return err
-	}
-	if h == s.holes[i] {
-		s.mending++
-		return s.splitHole(i)
-	}
-	p.holes = slices.Clone(s.holes[:i])
-	if h.high >= h.low {
-		p.holes = append(p.holes, h)
-	}
-	for _, later := range slices.Concat(resets, s.holes[i+1:]) {
-		p.note(later)
-	}
-	if g.lacksUnfilled {
-		p.noteUnfilledGap(Gap{g.start, s.holes[i].To, Missed}, s.index.floors.Load().fleeting)
-	}
-	p.first = min(p.first, cmp.Or(g.start, p.first))
-	if err := s.seal(); err != nil {
-		return err
-	}
-	return s.store(p, g)
-}
-
-// splitHole is for a hole whose top cannot be read. A block or its outcomes may be lost for good, and that must not hide
-// what came before it. So if the archive has any of that, its part becomes a hole of its own.
-func (s *stream) splitHole(i int) error {
-	if len(s.holes) == maxHoles {
-		return nil
-	}
-	whole := s.holes[i]
-	height, err := s.lastReadable(whole.low, whole.high-1)
-	if err != nil || height == 0 {
-		return err
-	}
-	r, _, err := s.fetchMissed(height)
-	if notKept(err) || errors.Is(err, archive.ErrNotYet) {
-		return nil
-	} else if err != nil || r.Time >= whole.To {
-		return err
-	}
-	older := hole{Gap{whole.From, r.Time, Missed}, whole.low, height}
-	newer := hole{Gap{r.Time + 1, whole.To, Missed}, height + 1, whole.high}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.holes = slices.Concat(s.holes[:i], []hole{older, newer}, s.holes[i+1:])
-	return nil
-}
-
-// lastReadable is the greatest height, from low to high, of a block that is not empty and of which the archive has
-// something for the stream. It is 0 if there is none.
-func (s *stream) lastReadable(low, high unit.Height) (unit.Height, error) {
-	a := s.index.archive
-	if s == s.index.orders {
-		return a.LastEndings(low, high)
-	}
-	for {
-		held, err := a.LastHeld(archive.Records, uint64(high))
-		height := unit.Height(held)
-		if err != nil || height < max(low, 1) {
-			return 0, err
-		}
-		r, err := a.Block(height)
-		if notKept(err) || errors.Is(err, archive.ErrNotYet) {
-			return 0, nil
-		} else if err != nil || !r.Empty() {
-			return height, err
-		}
-		high = height - 1
-	}
-}
-
-// refetch makes a segment of the top of a hole, and shrinks the hole by it. It also returns
-// the gaps that resets of the book have left there, oldest first.
-func (s *stream) refetch(h *hole) (g *segment, resets []hole, err error) {
-	g = newSegment()
-	var adds []func(*segment)
-	for n := 0; n < mendBlocks && h.high >= h.low; n++ {
-		r, add, err := s.fetchMissed(h.high)
-		if notKept(err) || errors.Is(err, archive.ErrNotYet) { // the latter if the archive has started again
-			break
-		} else if err != nil {
-			return nil, nil, err
-		}
-		if !r.Empty() && !r.Header.Reset {
-			if !g.takes(r.Time) {
-				break
-			}
-			g.start, h.To, adds = r.Time, timeBefore(&r.Header), append(adds, add)
-		} else if r.Header.Reset && s == s.index.orders {
-			resets = slices.Insert(resets, 0, hole{Gap: Gap{r.Time, r.Time, BookReset}})
-		}
-		h.high--
-	}
-	for _, add := range slices.Backward(adds) {
-		add(g)
-	}
-	return g, resets, nil
 }

@@ -115,17 +115,26 @@ func (s *sampler) follow(ctx context.Context) error {
 		return err
 	}
 	for wanted := max(s.height, 1); ; wanted = s.height + 1 {
-		state, height, err := s.index.options.AwaitLedger(ctx, wanted)
-		if err != nil {
-			return err
+		limit := never
+		if s.counting {
+			limit = lookEvery
 		}
-		if err := s.advance(ctx, state, height); err != nil {
+		var state *ledger.State
+		var height unit.Height
+		hasCome, err := awaitWithin(ctx, limit, func(ctx context.Context) (err error) {
+			state, height, err = s.index.options.AwaitLedger(ctx, wanted)
+			return err
+		})
+		if hasCome && err == nil {
+			err = s.advance(ctx, state, height)
+		}
+		if err != nil {
 			return err
 		}
 		if err := unlessUnavailable(s.countMissed(ctx)); err != nil {
 			return err
 		}
-		s.reached.Store(height)
+		s.reached.Store(max(height, s.reached.Load()))
 	}
 }
 

@@ -29,14 +29,9 @@ type Sealed struct {
 
 // Sealed lists them, oldest first, whether they are here or in the store.
 func (s *Set) Sealed() (all []Sealed) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, v := range s.volumes {
-		if !v.isPinned {
-			all = append(all, Sealed{v.span, v.id})
-		}
+	for _, v := range s.sorted(func(v *volume) bool { return !v.isPinned }) {
+		all = append(all, Sealed{v.span, v.id})
 	}
-	slices.SortFunc(all, func(a, b Sealed) int { return bytes.Compare(a.id[:], b.id[:]) })
 	return all
 }
 
@@ -81,11 +76,16 @@ func (s *Set) MoveBelow(ctx context.Context, position uint64) error {
 	return nil
 }
 
-func (s *Set) movable(below uint64) (all []volume) {
+func (s *Set) movable(below uint64) []volume {
+	return s.sorted(func(v *volume) bool { return !v.isPinned && !v.isStored && v.span.High < below })
+}
+
+// sorted has copies of the volumes that are wanted, oldest first.
+func (s *Set) sorted(isWanted func(*volume) bool) (all []volume) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range s.volumes {
-		if !v.isPinned && !v.isStored && v.span.High < below {
+		if isWanted(v) {
 			all = append(all, *v)
 		}
 	}
@@ -146,4 +146,12 @@ func checkedHash(file io.ReaderAt, size int64) ([]byte, error) {
 	}
 	_, err = io.Copy(io.Discard, content)
 	return hash.Sum(nil), err
+}
+
+// StoredUpTo is the highest position of any value that has moved, or 0.
+func (s *Set) StoredUpTo() (position uint64) {
+	for _, v := range s.sorted(func(v *volume) bool { return v.isStored }) {
+		position = max(position, v.span.High)
+	}
+	return position
 }

@@ -20,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
@@ -53,6 +54,7 @@ type Set struct {
 	close   context.CancelFunc
 	decoder func() *zstd.Decoder
 	written atomic.Uint64
+	downAt  atomic.Pointer[time.Time] // when the store was last found to be down: see lost.go
 
 	writer
 
@@ -68,6 +70,7 @@ type volume struct {
 	isPinned bool   // It must stay as it is: it is open, or was found damaged.
 	isStored bool   // and no longer here
 	hash     uint64 // the start of its SHA-256, if it is stored
+	loss     loss
 }
 
 // Open changes nothing on disk. The folder is made for the first value.
@@ -191,8 +194,7 @@ func (s *Set) readCompressed(v volume, r ref) ([]byte, error) {
 	if s.Store == nil {
 		return nil, coldstore.ErrUnavailable
 	}
-	isTrue := func(compressed []byte) bool { return digestOf(compressed) == r.digest }
-	return s.Store.Read(s.closed, s.nameInStore(v), r.offset, int64(r.length), isTrue)
+	return s.readStored(v, r)
 }
 
 func (s *Set) readHere(r ref) ([]byte, error) {
@@ -218,11 +220,12 @@ func (s *Set) readHere(r ref) ([]byte, error) {
 type Usage struct {
 	Local, Stored uint64
 	Written       uint64 // since they were opened
+	Lost          int    // how many the store has been found to have lost, in whole or in part
 }
 
 // Plus adds two usages.
 func (u Usage) Plus(v Usage) Usage {
-	return Usage{u.Local + v.Local, u.Stored + v.Stored, u.Written + v.Written}
+	return Usage{u.Local + v.Local, u.Stored + v.Stored, u.Written + v.Written, u.Lost + v.Lost}
 }
 
 // Usage never waits for the disk.
@@ -231,6 +234,9 @@ func (s *Set) Usage() Usage {
 	defer s.mu.Unlock()
 	u := Usage{Written: s.written.Load()}
 	for _, v := range s.volumes {
+		if !v.loss.foundAt.IsZero() {
+			u.Lost++
+		}
 		if v.isStored {
 			u.Stored += uint64(v.size)
 		} else {

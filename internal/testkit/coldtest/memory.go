@@ -87,3 +87,14 @@ func (m *Memory) Get(ctx context.Context, name string, offset, length int64) (io
 	}
 	return io.NopCloser(bytes.NewReader(part)), nil
 }
+
+// Names lists the files, in no order.
+func (m *Memory) Names() (names []string) {
+	for name := range m.files.Range {
+		names = append(names, name.(string))
+	}
+	return names
+}
+
+// Lose deletes a file.
+func (m *Memory) Lose(name string) { m.files.Delete(name) }

@@ -1,0 +1,33 @@
+package signguard
+
+// This file keeps a validator from voting before it has the past that it is set to keep, unless the chain has stalled
+// without it. That is no rule of safety: it only delays what the other rules allow.
+
+import "time"
+
+// A holdBack is what a Guard knows of that.
+type holdBack struct {
+	lacksPast bool
+	isNeeded  bool // At the last review, too few peers said that they sign.
+	isOver    bool // for the rest of the guard's life
+}
+
+// ReviewHold is told whether the validator is still fetching its past. Call it after Review.
+//
+// Peers may say that they sign and not do so. One stall therefore ends the hold for good, or each height would
+// take StallWait. So does the end of the fetching, since a book that skips some blocks later on costs no vote.
+func (g *Guard) ReviewHold(lacksPast bool, now time.Time) {
+	isUndecided := g.decidedHeight < g.open.height
+	peersAreHere := g.cfg.Powers.Third(func(peer int) bool { return g.peerOpen[peer] == g.open.height })
+	hasStalled := isUndecided && peersAreHere && now.Sub(g.open.since) >= StallWait
+	g.hold = holdBack{lacksPast: lacksPast, isNeeded: g.Needed(), isOver: g.hold.isOver || hasStalled || !lacksPast}
+}
+
+// AwaitsPast reports whether the validator signs only where the chain needs it to.
+func (g *Guard) AwaitsPast() bool { return g.hold.lacksPast && !g.hold.isOver }
+
+// HoldsBack reports whether it signs nothing for that reason. Its votes must then go through Postpone and Release.
+func (g *Guard) HoldsBack() bool { return g.AwaitsPast() && !g.hold.isNeeded }
+
+// mayRelease reports whether the postponed votes may be signed.
+func (g *Guard) mayRelease() bool { return g.signsInDoubt() || g.MayVote(g.open.height) }

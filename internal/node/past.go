@@ -1,0 +1,30 @@
+package node
+
+// This file says whether the node has the past that it is set to keep.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+)
+
+// isGainingPast is the engine's LacksPast. It leaves out the history index, which can be computed from the archive.
+func (n *node) isGainingPast() bool { return n.backfill.Status().IsGaining(n.replica.AdoptedAt()) }
+
+func (n *node) describeBackfill() health.Backfill {
+	describe := func(lacks []backfill.Lack) (all []health.Lack) {
+		for _, lack := range lacks {
+			all = append(all, health.Lack{Part: lack.Part.String(), Number: lack.Number})
+		}
+		return all
+	}
+	status := n.backfill.Status()
+	b := health.Backfill{
+		Fetching: describe(status.Fetching), Gone: describe(slices.Concat(status.Gone, status.Forgone)), Unvouched: uint64(status.Unvouched),
+		Stuck: status.IsStuck, AwaitsStore: status.AwaitsStore,
+		Indexing: n.history.IsMending(), // It is asked last, since it takes in what the backfill has fetched.
+	}
+	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing
+	return b
+}

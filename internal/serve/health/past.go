@@ -1,0 +1,57 @@
+package health
+
+import "fmt"
+
+// Backfill is what the node has missed of the past. Its answers meanwhile name what they lack.
+type Backfill struct {
+	Unfinished bool   `json:"unfinished"`
+	Fetching   []Lack `json:"fetching"`
+	Gone       []Lack `json:"gone"`      // every peer has said that it lacks these too
+	Unvouched  uint64 `json:"unvouched"` // the newest block whose finished orders too few peers have, or 0
+
+	// These say more of why it is Unfinished.
+	Stuck       bool `json:"stuck,omitempty"` // All who answer have been asked in vain.
+	AwaitsStore bool `json:"awaits_store,omitempty"`
+	Indexing    bool `json:"indexing,omitempty"`
+}
+
+// A Lack is the newest item of one part of the past that the node does not have.
+type Lack struct {
+	Part   string `json:"part"`
+	Number uint64 `json:"number"` // of a withdrawal for receipts, and otherwise a height
+}
+
+// WhyStillFetching is empty once nothing more of the past can be had.
+func (r *Report) WhyStillFetching() string {
+	b := r.Backfill
+	if !b.Unfinished {
+		return ""
+	}
+	why := "it is fetching what it missed"
+	for _, lack := range b.Fetching {
+		why += fmt.Sprintf("; %s from %d down", lack.Part, lack.Number)
+	}
+	if b.Stuck {
+		why += "; no peer gives those now, but one that is silent, or whose cold store is down, may have them"
+	}
+	if b.AwaitsStore {
+		why += "; it waits for its cold store"
+	}
+	if b.Indexing {
+		why += "; its history has yet to take that in"
+	}
+	return why
+}
+
+// WhyNotWhole is empty if the node has all of the past that it is set to keep.
+func (r *Report) WhyNotWhole() string {
+	switch b := r.Backfill; {
+	case b.Unfinished:
+		return r.WhyStillFetching()
+	case len(b.Gone) > 0 || b.Unvouched > 0:
+		return "it has all that can be had, and the warnings say what is missing"
+	case r.Storage.LostFiles > 0 || r.Storage.isCutOff():
+		return "its cold store does not give all that has moved there"
+	}
+	return ""
+}

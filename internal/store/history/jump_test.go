@@ -1,0 +1,81 @@
+package history
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+)
+
+// jumpWhileFetching has v jump to the end of its chain. It says that it is fetching until the result is set.
+func (v *validator) jumpWhileFetching() (hasEnded *atomic.Bool) {
+	hasEnded = new(atomic.Bool)
+	options := forever
+	options.IsFetching = func() bool { return !hasEnded.Load() }
+	v.stopRun()
+	for v.chain.blocks[v.chain.height()].book == nil {
+		v.chain.grow(1)
+	}
+	v.check(v.archive.Jump(v.chain.state, v.chain.height()))
+	v.boot(options)
+	last := v.chain.blocks[v.chain.height()]
+	v.archive.PublishBook(last.Height, last.book.Statements, last.book.Terms, nil)
+	v.run()
+	return hasEnded
+}
+
+func (v *validator) awaitMended() {
+	eventually(v.chain.t, "the index is mended", func() bool { return !v.IsMending() })
+}
+
+func TestAnIndexIsWholeOnceItSaysSoThoughNoBlockComes(t *testing.T) {
+	c := newChain(t, 9, minute)
+	donor, v := c.validator(forever).run(), c.validator(forever)
+	c.grow(60)
+	hasEnded := v.jumpWhileFetching()
+	v.awaitMended()
+	v.backfill(donor.follow(), archive.Terms)
+	hasEnded.Store(true)
+	v.awaitMended()
+	v.whole(Page{})
+}
+
+func TestAJumpConfirmsNoIndex(t *testing.T) {
+	for name, isFetched := range map[string]bool{"the blocks are fetched": true, "no peer has them": false} {
+		t.Run(name, func(t *testing.T) {
+			kept, givenUp := newChain(t, 15, minute), newChain(t, 15, minute)
+			kept.grow(20)
+			givenUp.grow(40)
+			v := restoredAhead(kept, givenUp)
+			kept.notBefore = givenUp.state.Time() + minute
+			kept.grow(30)
+			hasEnded := v.jumpWhileFetching()
+			require.True(t, v.refusesQueries(), "it lists trades that are in no block")
+			if isFetched {
+				v.backfill(kept.validator(forever).run().follow(), archive.Terms)
+			}
+			hasEnded.Store(true)
+			v.awaitMended()
+			require.True(t, v.exists("history"+AsideSuffix+"1"))
+			if isFetched {
+				v.whole(Page{})
+			}
+		})
+	}
+}
+
+func TestAnIndexThatIsAheadOutlastsAJumpOverTheSameBlocks(t *testing.T) {
+	behind, ahead := newChain(t, 15, minute), newChain(t, 15, minute)
+	behind.grow(20)
+	ahead.grow(40)
+	v := restoredAhead(behind, ahead)
+	behind.grow(30)
+	hasEnded := v.jumpWhileFetching()
+	v.backfill(behind.validator(forever).run().follow(), archive.Terms)
+	hasEnded.Store(true)
+	v.awaitMended()
+	v.whole(Page{})
+	require.False(t, v.exists("history"+AsideSuffix+"1"))
+}
