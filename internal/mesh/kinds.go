@@ -71,6 +71,10 @@ const (
 	KindGetHashes // control: a request for the hashes of some blocks' terms or endings
 	KindHashes    // orders: the answer to that, which is signed
 
+	// Package vouch gets what no block proves, on the word of a third of the power.
+	KindAskVouch // control: a request for an answer, or for its hash
+	KindVouch    // orders: the reply
+
 	kindsEnd
 )
 
@@ -112,6 +116,8 @@ var kindNames = [kindsEnd]string{
 	KindAskPrecommitted: "ask_precommitted",
 	KindPrecommitted:    "precommitted",
 	KindGetHashes:       "get-hashes",
+	KindAskVouch:        "ask-vouch",
+	KindVouch:           "vouch",
 	KindHashes:          "hashes",
 }
 

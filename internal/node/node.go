@@ -31,6 +31,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
 	"github.com/halyard-exchange/halyard/internal/catchup/outcomes"
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
+	"github.com/halyard-exchange/halyard/internal/catchup/vouch"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
@@ -117,6 +118,7 @@ type node struct {
 	ledgers  *statesync.Service
 	backfill *backfill.Backfill
 	outcomes *outcomes.Service
+	candles  *vouch.Service      // nil in an observer
 	jump     *statesync.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 

@@ -9,8 +9,14 @@ import (
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
-// isGainingPast is the engine's LacksPast. It leaves out the history index, which can be computed from the archive.
-func (n *node) isGainingPast() bool { return n.backfill.Status().IsGaining(n.replica.AdoptedAt()) }
+// isGainingPast is the engine's LacksPast. It leaves out what the history can compute from the archive.
+func (n *node) isGainingPast() bool {
+	if n.backfill.Status().IsGaining(n.replica.AdoptedAt()) {
+		return true
+	}
+	lacking, areGone := n.history.LackingCandles()
+	return lacking != 0 && !areGone
+}
 
 func (n *node) describeBackfill() health.Backfill {
 	describe := func(lacks []backfill.Lack) (all []health.Lack) {
@@ -26,5 +32,12 @@ func (n *node) describeBackfill() health.Backfill {
 		Indexing: n.history.IsMending(), // It is asked last, since it takes in what the backfill has fetched.
 	}
 	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing
+	if lacking, areGone := n.history.LackingCandles(); lacking != 0 {
+		if lack := (health.Lack{Part: "candles", Number: uint64(lacking)}); areGone {
+			b.Gone = append(b.Gone, lack)
+		} else {
+			b.Fetching, b.Unfinished = append(b.Fetching, lack), true
+		}
+	}
 	return b
 }

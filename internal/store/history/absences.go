@@ -174,7 +174,7 @@ func (s *sampler) countMissed(ctx context.Context) error {
 		return nil
 	}
 	// This is asked first, since the last block may come, and the fetching end, at any moment.
-	expectsMore := s.index.options.IsFetching != nil && s.index.options.IsFetching()
+	expectsMore := s.index.isFetching()
 	for i, a := range slices.Backward(s.absences) {
 		if !s.mayBeCounted(a) {
 			continue

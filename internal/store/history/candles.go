@@ -213,20 +213,21 @@ func candleOf(at unit.Time, d *Deal, m *genesis.Market) Candle {
 // putCandle merges a segment's candle into the stored one of each grain.
 func (x *Index) putCandle(b *kv.Batch, market unit.Market, part *Candle) error {
 	for _, g := range grains {
-		c := Candle{Start: truncate(part.Start, g.span)}
-		key := inMarket(g.kind, market).appendKey(nil, c.Start)
-		stored, err := x.get(key)
-		if stored != nil {
-			err = c.decode(stored)
-		}
-		if c.merge(part); err != nil {
-			return err
-		}
-		if err := b.Set(key, c.encode(), nil); err != nil {
+		if err := x.addToStored(b, inMarket(g.kind, market), truncate(part.Start, g.span), part); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addToStored does not see what the batch already has for that candle.
+func (x *Index) addToStored(b *kv.Batch, of series, start unit.Time, part *Candle) error {
+	c, key := Candle{Start: start}, of.appendKey(nil, start)
+	if err := x.mergeStored(&c, key); err != nil {
+		return err
+	}
+	c.merge(part)
+	return b.Set(key, c.encode(), nil)
 }
 
 func (c *Candle) encode() []byte {
@@ -237,9 +238,13 @@ func (c *Candle) encode() []byte {
 
 func (c *Candle) decode(value []byte) error {
 	r := wire.NewReader(value)
+	c.read(r)
+	return r.Close()
+}
+
+func (c *Candle) read(r *wire.Reader) {
 	c.Start = wire.Int[unit.Time](r)
 	c.opened, c.closed = c.Start+wire.Int[unit.Time](r), c.Start+wire.Int[unit.Time](r)
 	c.Open, c.High, c.Low, c.Close = wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r)
 	c.Volume, c.Value, c.Trades = wire.Int[unit.Lots](r), wire.Int[unit.Micros](r), wire.Uint[uint64](r)
-	return r.Close()
 }

@@ -58,7 +58,7 @@ func (x *Index) confirm(ctx context.Context) error {
 // isConfirmedAt reports whether the archive, up to a height, has all that the index has read. It returns errOtherChain
 // as soon as the two differ, or once it is sure that they can never be compared.
 func (x *Index) isConfirmedAt(head unit.Height) (bool, error) {
-	isFetching := x.options.IsFetching != nil && x.options.IsFetching() // first, since the block may come at any moment
+	isFetching := x.isFetching() // first, since the block may come at any moment
 	marks := []bookmark{{height: x.values.sampled, time: x.values.time}}
 	for _, s := range x.streams() {
 		marks = append(marks, s.bookmark())

@@ -82,7 +82,9 @@ func (x *Index) readFills(r *archive.Record) (func(*segment), error) {
 			g.addTrade(&t)
 			g.addFill(&maker)
 			g.addFill(&taker)
-			g.addToCandle(&t, &x.markets()[t.Market])
+			if !x.fills.borrowed.cover(t.Time) {
+				g.addToCandle(&t, &x.markets()[t.Market])
+			}
 		}
 	}, err
 }

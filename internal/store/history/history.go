@@ -58,6 +58,8 @@ type Options struct {
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
 	// IsFetching reports whether the archive may yet get blocks that it lacks. It may be nil.
 	IsFetching func() bool
+	// AskPeers, if set, returns what LendCandles gives at an honest peer, or else nil. It reports whether any peer replied.
+	AskPeers func(ctx context.Context, question []byte) (answer []byte, wasHeard bool)
 	// Store, if it is set, gets the entries that are older than Local, or up to twice that.
 	Store  *coldstore.Store
 	Local  time.Duration
@@ -81,8 +83,9 @@ type Index struct {
 	pruningClock         pruningClock                 // only the stream of fills uses it
 	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
-	replacing            atomic.Bool // No block is indexed meanwhile.
-	unconfirmed          atomic.Bool // It has read blocks that the archive has yet to get: see confirm.go.
+	replacing            atomic.Bool  // No block is indexed meanwhile.
+	unconfirmed          atomic.Bool  // It has read blocks that the archive has yet to get: see confirm.go.
+	borrowsInVain        atomic.Int64 // rounds in a row: see borrow.go
 
 	volumes  *volume.Set  // see bundle.go
 	lateFrom atomic.Int64 // the start of the oldest segment that has been stored since the last bundling
@@ -132,7 +135,7 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 	options.Keep, options.KeepUnfilled = cmp.Or(options.Keep, DefaultKeep), cmp.Or(options.KeepUnfilled, DefaultKeepUnfilled)
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
 	x := &Index{dir: dir, genesis: g, archive: a, openedAt: a.Height(), options: options, damage: watch.New[error](nil)}
-	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles)
+	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles, borrowedEdges)
 	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
 	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders, filledNames, unfilledNames)
 	x.values = &sampler{index: x, reached: watch.New[unit.Height](0)}
@@ -141,6 +144,8 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 
 // markets are all that have been listed, for their ticks and lots.
 func (x *Index) markets() []genesis.Market { return cmp.Or(x.archive.Terms(), x.genesis).Markets }
+
+func (x *Index) isFetching() bool { return x.options.IsFetching != nil && x.options.IsFetching() }
 
 func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
 
@@ -258,6 +263,9 @@ func (x *Index) follow(ctx context.Context) error {
 	}
 	if x.options.Store != nil {
 		start(x.offload)
+	}
+	if x.options.AskPeers != nil {
+		start(x.borrow)
 	}
 	if x.options.AwaitLedger != nil {
 		start(x.values.follow)

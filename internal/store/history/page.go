@@ -193,7 +193,11 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 		}
 	}
 	for _, h := range v.holes {
-		if h.To >= v.oldestKept(wanted) { // otherwise no node would keep what it missed
+		switch {
+		case h.To < v.oldestKept(wanted): // No node would keep what it missed.
+		case h.high != 0 && len(wanted) == 1 && wanted[0].kind.isCandles():
+			gaps = append(gaps, v.borrowed.leave(h.Gap, wanted[0].kind)...)
+		default:
 			gaps = append(gaps, h.Gap)
 		}
 	}

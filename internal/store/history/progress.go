@@ -51,6 +51,7 @@ type progress struct {
 	// unfilledGaps are the spans of which the stream of orders has all but the orders that ended with nothing filled.
 	// They are never mended. Like holes, they are oldest first, and the list is replaced and never changed.
 	unfilledGaps []hole
+	borrowed     loans // only in the stream of fills; they are stored apart
 }
 
 // inHole reports whether no block that tells the time has come since the last hole began.

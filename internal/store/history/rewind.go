@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // rewind deletes a stream's entries from about that time on, but none that the archive could not give again.
@@ -39,7 +40,7 @@ func (s *stream) rewind(since unit.Time) error {
 		}
 	}
 	if s == s.index.fills {
-		if err := s.index.restartCandles(b, cut); err != nil {
+		if err := errors.Join(s.index.restartCandles(b, cut), b.Set(borrowedKey, wire.AppendList(nil, s.borrowed.before(cut)), nil)); err != nil {
 			return err
 		}
 	}

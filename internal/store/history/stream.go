@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/halyard-exchange/halyard/internal/base/contain"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
@@ -33,7 +34,7 @@ var tableBytes = 1 << 20
 // returns how to add it to a segment. Its errors are the archive's.
 type source func(*archive.Record) (add func(*segment), err error)
 
-// A stream indexes the blocks in order. One goroutine changes it.
+// A stream indexes the blocks in order. One goroutine at a time changes it.
 //
 // A segment and the progress that it brings are stored in one write. So after
 // a crash the stream is as it was at some earlier block, and goes on from there.
@@ -46,6 +47,8 @@ type stream struct {
 	mending mending
 	reached *watch.Value[unit.Height]
 	owed    atomic.Uint64 // the height up to which it has yet to make good a rewind or a replacement, or 0
+
+	working sync.Mutex // held for each step of follow, and by takeLoan
 
 	mu sync.RWMutex
 	progress
@@ -71,7 +74,7 @@ func (s *stream) load() error {
 		}
 	}
 	s.reached.Store(s.height)
-	return cmp.Or(err, s.loadOwed(), s.loadFilteredFrom())
+	return cmp.Or(err, s.loadOwed(), s.loadFilteredFrom(), s.loadBorrowed())
 }
 
 // epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
@@ -102,7 +105,10 @@ func (s *stream) follow(ctx context.Context) error {
 		if hasCome {
 			step = s.advanceOrPassOver
 		}
-		if err := step(); err != nil {
+		s.working.Lock()
+		err = contain.Panics(step)
+		s.working.Unlock()
+		if err != nil {
 			return err
 		}
 		if hasCome && s.height+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {

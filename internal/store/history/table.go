@@ -71,6 +71,7 @@ const (
 	sliceFills
 	filledNames // see names.go
 	unfilledNames
+	borrowedEdges // the borrowed candles of parts of minutes, which stand in for their trades when this node lends in turn
 )
 
 func (k kind) isCandles() bool { return k >= minuteCandles && k <= dayCandles }

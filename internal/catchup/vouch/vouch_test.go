@@ -1,0 +1,39 @@
+package vouch
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/catchup/peering"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+)
+
+func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
+	net := meshtest.New(t, 4)
+	var meshes []*mesh.Mesh
+	var asker *Service
+	for v := range 4 {
+		m := net.Listen(v)
+		node := peering.Node{Genesis: testkit.Genesis(4, 1), Self: 3, Control: m, Orders: m}
+		asker = New(node, func(_ context.Context, question []byte) []byte { // The question has each peer's answer.
+			if question[v] == ' ' {
+				return nil
+			}
+			return question[v : v+1]
+		})
+		m.Start()
+		meshes = append(meshes, m)
+	}
+	for v, m := range meshes[:3] {
+		meshtest.Eventually(t, "a connection", func() bool { return m.Connected(3) && meshes[3].Connected(v) })
+	}
+	for answers, want := range map[string]string{"xaa": "a", "a a": "a", "xa ": "", "x  ": "", "   ": ""} {
+		answer, wasHeard := asker.Ask(t.Context(), []byte(answers))
+		require.True(t, wasHeard)
+		require.Equal(t, want, string(answer), "of %q", answers)
+	}
+}
