@@ -43,7 +43,7 @@ func checkCommand() *cobra.Command {
 	var dir, genesisFile string
 	cmd := &cobra.Command{
 		Use: "check --home DIR | --genesis FILE", Short: "Check a home folder as a start would, or print a genesis's hash",
-		Long: "Check a home folder's config, genesis, keys, TLS certificate and the format and network of its data. It changes nothing, so the validator may be running.",
+		Long: "Check a home folder's config, genesis, keys, TLS certificate, cold store's credentials, and the format and network of its data. It changes nothing, so the validator may be running.",
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if genesisFile != "" {
@@ -57,6 +57,9 @@ func checkCommand() *cobra.Command {
 				if _, err := api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {
 					return fmt.Errorf("%w: api.tls_certificate: %w", config.ErrInvalid, err)
 				}
+			}
+			if _, err := home.Settings().Store.Backend(); err != nil { // which dials nothing
+				return err
 			}
 			if err := cmp.Or(node.CheckFormat(home.DataDir()), node.CheckGenesis(home.DataDir(), home.Genesis)); err != nil {
 				return err

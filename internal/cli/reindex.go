@@ -27,7 +27,7 @@ func reindexCommand() *cobra.Command {
 				return err
 			}
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
-			height, err := node.Reindex(cmd.Context(), node.Config{Genesis: home.Genesis, Settings: home.Config, Dir: home.DataDir(), Logger: logger})
+			height, err := node.Reindex(cmd.Context(), node.Config{Genesis: home.Genesis, Settings: home.Settings(), Dir: home.DataDir(), Logger: logger})
 			if err == nil {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "The history is indexed up to height %d.\n", height)
 			}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -63,11 +65,14 @@ func (d dataFolder) setAside(now time.Time) (string, error) {
 	if err := durable.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
-	return aside, moveStores(string(d), aside)
+	return aside, d.moveStores(d, dataFolder(aside), durable.Place.MoveTo)
 }
 
 // reconsider finishes any move that a crash has cut short. It then puts back what was last set aside, if nothing has replaced it.
 func (d dataFolder) reconsider() error {
+	if err := errors.Join(d.place(engineDir).Settle(), d.place(archiveDir).Settle()); err != nil {
+		return err
+	}
 	if d.has(returningDir) {
 		return d.putBack()
 	}
@@ -76,10 +81,10 @@ func (d dataFolder) reconsider() error {
 		return nil
 	}
 	aside := dataFolder(d.path(asides[len(asides)-1]))
-	engineHasLeft := aside.has(engineDir) && !d.has(engineDir)
-	archiveHasStayed := d.has(archiveDir) && !aside.has(archiveDir)
+	engineHasLeft := aside.has(engineDir) && d.place(engineDir).IsEmpty()
+	archiveHasStayed := !d.place(archiveDir).IsEmpty() && !aside.has(archiveDir)
 	if engineHasLeft && archiveHasStayed {
-		if err := durable.Rename(d.path(archiveDir), aside.path(archiveDir)); err != nil {
+		if err := d.place(archiveDir).MoveTo(aside.path(archiveDir)); err != nil {
 			return err
 		}
 	}
@@ -93,10 +98,11 @@ func (d dataFolder) reconsider() error {
 }
 
 func (d dataFolder) putBack() error {
-	if err := moveStores(d.path(returningDir), string(d)); err != nil {
+	returning := dataFolder(d.path(returningDir))
+	if err := d.moveStores(returning, returning, durable.Place.ReplaceWith); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(d.path(returningDir)), durable.SyncDir(string(d)))
+	return errors.Join(os.RemoveAll(string(returning)), durable.SyncDir(string(d)))
 }
 
 func (d dataFolder) has(name string) bool {
@@ -107,12 +113,13 @@ func (d dataFolder) has(name string) bool {
 // keptAside counts the folders that are kept until an operator removes them.
 func (d dataFolder) keptAside() int {
 	indexes, _ := fs.Glob(os.DirFS(string(d)), historyDir+history.AsideSuffix+"*") // fails only for a bad pattern
-	return len(d.asides()) + len(indexes)
+	within, _ := fs.Glob(os.DirFS(string(d)), "*/"+durable.AsidePrefix+"*")        // The others may be only links to these.
+	return max(len(d.asides())+len(indexes), len(within))
 }
 
 // holdsNoBlock asks both stores, since putBack replaces both, and an operator may have moved only the archive away.
 func (d dataFolder) holdsNoBlock() bool {
-	if d.has(engineDir) && !engine.HoldsNoBlock(d.path(engineDir)) {
+	if !d.place(engineDir).IsEmpty() && !engine.HoldsNoBlock(d.path(engineDir)) {
 		return false
 	}
 	a, err := archive.Open(d.path(archiveDir), archive.Options{})
@@ -123,17 +130,19 @@ func (d dataFolder) holdsNoBlock() bool {
 	return a.Height() == 0
 }
 
-// moveStores replaces the stores in one folder by those that another has. The
+// place is that of a store, which may be a link or a mount.
+func (d dataFolder) place(store string) durable.Place {
+	return durable.Place{FS: vfs.Default, Path: d.path(store)}
+}
+
+// moveStores moves each store that the source has between its place and another folder. The
 // archive goes last, which is how reconsider knows a move that a crash has cut short.
-func moveStores(from, to string) error {
-	for _, name := range []string{engineDir, archiveDir} {
-		if _, err := os.Stat(filepath.Join(from, name)); errors.Is(err, fs.ErrNotExist) {
+func (d dataFolder) moveStores(source, other dataFolder, move func(durable.Place, string) error) error {
+	for _, store := range []string{engineDir, archiveDir} {
+		if !source.has(store) {
 			continue
 		}
-		if err := os.RemoveAll(filepath.Join(to, name)); err != nil {
-			return err
-		}
-		if err := durable.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
+		if err := move(d.place(store), other.path(store)); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
 	"github.com/cometbft/cometbft/store"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -128,4 +129,24 @@ func TestWhatIsSetAsideDoesNotDisplaceAnEngineThatHoldsBlocks(t *testing.T) {
 			t.Errorf("with an engine at height %d, whether the old data came back is %v", engineHeight, cameBack)
 		}
 	}
+}
+
+func TestStoresOnDisksOfTheirOwnStayThere(t *testing.T) {
+	d := dataFolder(t.TempDir())
+	for _, store := range []string{archiveDir, engineDir} {
+		require.NoError(t, errors.Join(os.Symlink(t.TempDir(), d.path(store)), os.Mkdir(d.path(store, "lost+found"), 0o700)))
+	}
+	require.NoError(t, CheckFormat(string(d)), "new disks are taken for old data")
+	grow(t, d, 5)
+	giveEngine(t, d, 5)
+	_, err := d.setAside(time.Now())
+	require.NoError(t, err)
+	require.Zero(t, grow(t, d, 0))
+	_, err = os.Readlink(d.path(archiveDir))
+	require.NoError(t, err, "the new archive is not on its own disk")
+	require.Len(t, d.copies(), 1)
+
+	require.NoError(t, d.reconsider())
+	require.Equal(t, 5, grow(t, d, 0))
+	require.Zero(t, d.keptAside())
 }

@@ -47,7 +47,7 @@ func CheckFormat(dir string) error {
 	for _, folder := range d.marked() {
 		all = append(all, folder.markers(formatPrefix)...)
 	}
-	if len(all) == 0 && d.has(archiveDir) {
+	if len(all) == 0 && !d.place(archiveDir).IsEmpty() {
 		all = []string{"a format that has no marker"}
 	}
 	for _, marker := range all {

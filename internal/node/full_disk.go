@@ -34,6 +34,7 @@ var ErrDiskFull = errors.New("disk_full")
 func (c *Config) disks() room.Disks {
 	d := dataFolder(c.Dir)
 	disks := room.Disks{Gauge: c.DiskUsage, Folders: []string{c.Dir, d.path(archiveDir), d.path(engineDir), d.path(historyDir), d.path(bookDir)}}
+	disks.Folders = append(disks.Folders, d.path(historyDir+history.VolumesSuffix))
 	if disks.Gauge == nil {
 		disks.Gauge = vfs.Default.GetDiskUsage
 	}
@@ -92,7 +93,7 @@ func (c *Config) watchDisks(ctx context.Context) error {
 func (c *Config) makeRoomToStart(ctx context.Context) error {
 	disks := c.disks()
 	tooFull := disks.CheckStart()
-	if tooFull == nil || !dataFolder(c.Dir).has(archiveDir) {
+	if tooFull == nil || dataFolder(c.Dir).place(archiveDir).IsEmpty() {
 		return tooFull
 	}
 	c.Logger.Warn("the disk is full: pruning all that the config allows before starting")

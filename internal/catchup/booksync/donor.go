@@ -23,7 +23,9 @@ type donor struct {
 }
 
 func newDonor(cfg Config) *donor {
-	return &donor{Config: cfg, Shelf: transfer.NewShelf(cfg.Node, mesh.KindChunk), ration: transfer.NewRation(2*cfg.Room(), cfg.Genesis.Rules.Pace())}
+	ration := transfer.NewRation(2*cfg.Room(), cfg.Genesis.Rules.Pace())
+	ration.LeastStep = transfer.LeastStepOf(cfg.Genesis.Rules.BlockInterval.Duration())
+	return &donor{Config: cfg, Shelf: transfer.NewShelf(cfg.Node, mesh.KindChunk), ration: ration}
 }
 
 func (d *donor) onWant(from unit.Validator, w *transfer.Want) {

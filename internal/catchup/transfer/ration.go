@@ -54,6 +54,8 @@ type Ration struct {
 	recent [maxBurst]unit.Height // of the last checkpoints, newest first; 0 for none
 	// Stalled says that trading has stopped, perhaps for want of the very book that is asked for. No debt then counts.
 	Stalled bool
+	// LeastStep, if set, is what every height must be a multiple of. See LeastStepOf.
+	LeastStep unit.Height
 }
 
 type asker struct {
@@ -117,7 +119,7 @@ func (r *Ration) AnyAskedSince(t time.Time) bool {
 func (r *Ration) Grant(height unit.Height, orders uint64, now time.Time) (due []unit.Validator) {
 	for v := range r.askers {
 		a := &r.askers[v]
-		if a.asking(now) && height > max(a.since, r.recent[0]) && height%r.step(a, height, PeriodOf(orders, r.pace), now) == 0 {
+		if a.asking(now) && height > max(a.since, r.recent[0]) && height%max(r.step(a, height, PeriodOf(orders, r.pace), now), r.LeastStep) == 0 {
 			due = append(due, unit.Validator(v))
 		}
 	}
@@ -174,4 +176,13 @@ func PeriodOf(orders uint64, pace int) unit.Height {
 		period *= 2
 	}
 	return period
+}
+
+// LeastStepOf is 0 unless blocks come so fast that a checkpoint would be off offer before its asker had looked again.
+// The asker needs the offers and the signatures of the same one, and gets those up to peering.AskEvery apart.
+func LeastStepOf(blockInterval time.Duration) (step unit.Height) {
+	for blockInterval > 0 && (OfferedCheckpoints-1)*time.Duration(max(step, MinPeriod))*blockInterval <= peering.AskEvery {
+		step = 2 * max(step, MinPeriod)
+	}
+	return step
 }

@@ -3,6 +3,8 @@ package coldstore
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +15,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/halyard-exchange/halyard/internal/base/background"
 )
 
 // BucketConfig is all that is used to reach a bucket. No credentials or proxy are taken from the environment, from a
@@ -72,10 +76,15 @@ func NewBucket(c BucketConfig) (*Bucket, error) {
 }
 
 // Put makes one request, so that a failure leaves no parts behind. Its body is not signed, since it will be read back.
+// A bucket with Object Lock takes no file without its MD5.
 func (b *Bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	sum := md5.New()
+	if _, err := io.Copy(background.Writer(sum), io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return err
+	}
 	body := io.NewSectionReader(content, 0, content.Size())
 	options := minio.PutObjectOptions{ContentType: "application/octet-stream", DisableContentSha256: true}
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), body, content.Size(), "", "", options)
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), body, content.Size(), base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", options)
 	return err
 }
 

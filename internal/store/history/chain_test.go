@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -198,7 +199,8 @@ type validator struct {
 	*Index
 	chain            *chain
 	archiveDisk      vfs.FS
-	keepBlocks       uint64 // from the next boot on
+	keepBlocks       uint64           // from the next boot on
+	blockStore       *coldstore.Store // likewise
 	disk             *vfs.MemFS
 	archive          *archive.Archive
 	saved            *ledger.State
@@ -221,7 +223,7 @@ func (v *validator) boot(options Options) {
 		return c.matcher.UnfinishedOrders(account), c.height(), nil
 	}
 	options.AwaitLedger = v.awaitLedger
-	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk, KeepBlocks: v.keepBlocks}))
+	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk, KeepBlocks: v.keepBlocks, Store: v.blockStore}))
 	var err error
 	v.saved, _, err = v.archive.LoadLedger(c.genesis)
 	v.Index, v.stopRun = must(Open("history", c.genesis, v.archive, options)), func() {}

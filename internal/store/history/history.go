@@ -116,8 +116,11 @@ func Open(dir string, g *genesis.Genesis, a *archive.Archive, options Options) (
 
 // resume leaves the store closed if the index is to be replaced.
 func (x *Index) resume() error {
+	if err := x.place().Settle(); err != nil {
+		return err
+	}
 	if unfit := x.dir + unfitSuffix; x.exists(unfit) { // A crash came while it was being replaced.
-		if !x.exists(x.dir) {
+		if x.place().IsEmpty() {
 			return nil
 		}
 		if err := x.setAside(unfit); err != nil {

@@ -38,9 +38,9 @@ func (x *Index) retire(why error) error {
 	defer x.mu.Unlock()
 	_ = x.closeStore() // a damaged store may well fail to close
 	if errors.Is(why, errOtherChain) {
-		return x.setAside(x.dir)
+		return x.place().MoveTo(x.nextAside())
 	}
-	return x.rename(x.dir, x.dir+unfitSuffix)
+	return x.place().MoveTo(x.dir + unfitSuffix)
 }
 
 // replace opens a new index in place of one that has been retired.
@@ -54,7 +54,7 @@ func (x *Index) replace(ctx context.Context) error {
 		} else if err != nil {
 			x.options.Logger.Error("nothing of the old history index was carried over", "why", err)
 		}
-		if err := errors.Join(x.options.FS.RemoveAll(x.dir+draftSuffix), x.setAside(x.dir+unfitSuffix)); err != nil {
+		if err := errors.Join(x.place().Discard(x.dir+draftSuffix), x.setAside(x.dir+unfitSuffix)); err != nil {
 			return err
 		}
 	}
@@ -87,7 +87,7 @@ func (x *Index) salvage(ctx context.Context) (lostSince map[string]unit.Time, er
 		return nil, err
 	}
 	needed := old.db.Metrics().DiskSpaceUsage()
-	if err := disk.RemoveAll(draft.dir); err != nil {
+	if err := x.place().Prepare(draft.dir); err != nil {
 		return nil, err
 	}
 	if room, err := disk.GetDiskUsage(old.dir); err == nil && room.AvailBytes < needed+needed/4 {
@@ -120,7 +120,7 @@ func (x *Index) salvage(ctx context.Context) (lostSince map[string]unit.Time, er
 	if err := errors.Join(draft.db.Sync(), draft.closeStore()); err != nil {
 		return nil, err
 	}
-	return lostSince, x.rename(draft.dir, x.dir)
+	return lostSince, x.place().ReplaceWith(draft.dir)
 }
 
 // copyTo copies a stream's entries and its progress. It returns the gaps that it has added to that, oldest first.
@@ -176,12 +176,14 @@ func copyKeys(ctx context.Context, from, to *kv.DB, start, end []byte) error {
 	return cmp.Or(ctx.Err(), writeErr, readErr)
 }
 
-// setAside gives a folder the first name with AsideSuffix that is free.
-func (x *Index) setAside(dir string) error {
+func (x *Index) setAside(dir string) error { return durable.RenameOn(x.options.FS, dir, x.nextAside()) }
+
+// nextAside is the first name with AsideSuffix that is free.
+func (x *Index) nextAside() string {
 	for number := 1; ; number++ {
 		if aside := fmt.Sprint(x.dir, AsideSuffix, number); !x.exists(aside) {
 			x.options.Logger.Warn("the old history index is kept until an operator removes it", "in", aside)
-			return x.rename(dir, aside)
+			return aside
 		}
 	}
 }
@@ -191,6 +193,4 @@ func (x *Index) exists(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (x *Index) rename(from, to string) error {
-	return durable.RenameOn(x.options.FS, from, to)
-}
+func (x *Index) place() durable.Place { return durable.Place{FS: x.options.FS, Path: x.dir} }

@@ -124,14 +124,18 @@ func (s *Set) describe(name id) (*volume, error) {
 	if _, err := file.ReadAt(header, 0); err != nil {
 		return nil, err
 	}
-	if found := header[len(magic)]; string(header[:len(magic)]) == magic && found != version {
-		return nil, fmt.Errorf("%w: %s has version %d, and this release reads version %d", ErrOtherVersion, s.path(name), found, version)
-	}
 	span, _, isSealed, err := trailerOf(file, v.size)
-	if isSealed {
-		v.span = span
+	if !isSealed {
+		return v, err
 	}
-	return v, err
+	v.span = span
+	// A version is believed only with a checksum. Otherwise the reads, which have hashes, show whether the volume is of use.
+	if found := header[len(magic)]; string(header[:len(magic)]) == magic && found != version {
+		if _, err := checkedHash(file, v.size); !errors.Is(err, ErrDamaged) {
+			return nil, cmp.Or(err, fmt.Errorf("%w: %s has version %d, and this release reads version %d", ErrOtherVersion, s.path(name), found, version))
+		}
+	}
+	return v, nil
 }
 
 func trailerOf(file io.ReaderAt, size int64) (span Span, crc uint32, isSealed bool, err error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -119,10 +120,8 @@ func TestAnyWrongByteIsFoundOrHarmless(t *testing.T) {
 			t.Fatal(err)
 		}
 		s, err := Open(dir, Options{Store: new(coldtest.Memory).Store(), Newest: 2})
-		if isVersion := at == len(magic); isVersion != errors.Is(err, ErrOtherVersion) {
+		if err != nil {
 			t.Fatalf("with byte %d wrong, Open gives %v", at, err)
-		} else if isVersion {
-			continue
 		}
 		for position, reference := range stored {
 			if value, err := s.Read(reference); !errors.Is(err, ErrDamaged) && !bytes.Equal(value, valueAt(position)) {
@@ -170,4 +169,15 @@ func TestADamagedCopyCannotOverwriteTheVolumeInTheStore(t *testing.T) {
 		t.Fatal(err)
 	}
 	stored.check(t, must(Open(dir, Options{Store: backend.Store()})))
+}
+
+func TestAWholeVolumeOfAnotherVersionIsRefused(t *testing.T) {
+	dir, content := t.TempDir(), append([]byte(magic), version+1, 7, 7, 7)
+	content = appendTrailer(content, Span{1, 1}, crc32.Checksum(content, castagnoli))
+	if err := os.WriteFile(filepath.Join(dir, newID().String()+localSuffix), content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(dir, Options{}); !errors.Is(err, ErrOtherVersion) {
+		t.Errorf("Open gives %v", err)
+	}
 }

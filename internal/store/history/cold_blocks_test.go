@@ -1,0 +1,51 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// withColdBlocks is a stopped validator whose blocks so far are in a store that is down.
+func withColdBlocks(t *testing.T) (*validator, *coldtest.Memory) {
+	c, backend := newChain(t, 9, minute), new(coldtest.Memory)
+	c.grow(40)
+	v := c.validator(forever).run().follow()
+	v.blockStore = backend.Store()
+	v.boot(forever)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- v.archive.Offload(ctx, 0, func(unit.Height) ([][]byte, error) { return nil, nil }) }()
+	eventually(t, "the blocks move", func() bool { return v.archive.StoredUpTo() > 0 })
+	cancel()
+	require.True(t, errors.Is(<-ended, context.Canceled))
+	c.grow(10)
+	v.run().follow().boot(forever)
+	backend.Set(coldtest.Down)
+	return v, backend
+}
+
+func TestAReindexWithoutItsStoreDeletesNothing(t *testing.T) {
+	v, _ := withColdBlocks(t)
+	require.ErrorIs(t, v.reindex(t.Context()), coldstore.ErrUnavailable)
+	v.whole(Page{})
+}
+
+func TestANewIndexTakesNewBlocksWhileTheStoreIsDown(t *testing.T) {
+	v, backend := withColdBlocks(t)
+	v.stopAll()
+	v.disk = vfs.NewCrashableMem()
+	v.boot(forever)
+	v.run().follow()
+	require.True(t, v.IsMending())
+	backend.Set(coldtest.None)
+	v.awaitMended()
+	v.whole(Page{})
+}
