@@ -22,6 +22,7 @@ BUILD_ADVERSARY = $(BUILD_SIM) -command ./lab/sim/adversary
 VALIDATORS ?= 60
 BLOCKS ?= 100000
 FIRST_RELEASE = out/db3998e8
+SECOND_RELEASE = out/4c3007b0
 
 # The tests of these packages run whole networks in real time. The slowest is first.
 NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/node/seats internal/orders/gossip
@@ -138,8 +139,8 @@ storm-undone: go ## Have validators trust a volume that was rolled back, and req
 	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone
 	@$(TIDILY) HALYARD=bin/halyard-undone node audit/storm/storm.mjs --schedule rollback --seconds 60 $(ARGS) | grep -B 100 -A 1 '^BROKEN: P4 fork'
 
-upgrade: build $(FIRST_RELEASE) ## Upgrade networks that the first release made, under load, and check that nothing is lost; pass flags in ARGS
-	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) $(ARGS)
+upgrade: build $(FIRST_RELEASE) $(SECOND_RELEASE) ## Upgrade networks that earlier releases made, under load, and check that nothing is lost; pass flags in ARGS
+	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) -second $(SECOND_RELEASE) $(ARGS)
 
 soak: build ## Play the peak for an hour to validators with a cold store, and require a level disk and memory; pass flags in ARGS
 	$(GO) run ./lab/soak $(ARGS)
@@ -148,8 +149,8 @@ tree: build ## Have observers form a tree, kill a tenth, and require blocks to r
 	$(GO) run ./lab/tree $(ARGS)
 
 # Only what is built is kept, since other targets would find the old tests.
-$(FIRST_RELEASE):
-	$(TIDILY) git archive --prefix=src/ db3998e8 | tar -x -C "$$TMPDIR" && cd "$$TMPDIR/src" && $(MAKE) $(TS_CLIENT) && \
+$(FIRST_RELEASE) $(SECOND_RELEASE):
+	$(TIDILY) git archive --prefix=src/ $(@F) | tar -x -C "$$TMPDIR" && cd "$$TMPDIR/src" && $(MAKE) $(TS_CLIENT) && \
 		$(GO) build -buildvcs=false -o built/bin/ ./cmd/halyard ./examples/maker && \
 		mkdir -p built/client $(CURDIR)/out && mv client/typescript built/client && mv built $(CURDIR)/$@
 

@@ -34,7 +34,7 @@ func (n *network) runDevnet(killed bool) {
 	args := append([]string{"devnet", "--api-port", "0", "--no-bots", "--observers", "1", "--funding-interval", "2s"}, n.makeTraders()...)
 	time.Sleep(time.Until(time.Now().Add(15 * time.Second).Truncate(time.Minute).Add(45 * time.Second))) // History is sealed as a minute ends.
 	devnet := &node{home: n.folder()}
-	devnet.Cmd = n.background(devnet.logFile(), n.command(oldBinary(), args...))
+	devnet.Cmd = n.background(devnet.logFile(), n.command(n.oldBinary(), args...))
 	await("the devnet", func() error { return devnet.hasLogged("Ctrl-C stops") })
 	n.leaveBelongings()
 	(&node{api: n.directory().Endpoints[0]}).awaitHeight(85) // by which each validator has saved a checkpoint

@@ -1,6 +1,6 @@
-// Command upgrade takes networks that the first release really made to this release, by the commands of
-// docs/operating/first-upgrade.md, and checks that nothing is lost. All trading is done by the first release's own command and
-// clients. Run it with "make upgrade", which builds that release. docs/operating/first-upgrade.md describes the trials.
+// Command upgrade takes networks that earlier releases really made to this release, by the commands of the operators'
+// guides, and checks that nothing is lost. All trading is done by the earlier release's own command and
+// clients. Run it with "make upgrade", which builds those releases. docs/operating/first-upgrade.md describes the trials.
 package main
 
 import (
@@ -14,25 +14,28 @@ import (
 
 var (
 	oldTree    = flag.String("old", "out/db3998e8", "the folder with the first release's bin/halyard, bin/maker and client/typescript, all built")
+	secondTree = flag.String("second", "out/4c3007b0", "the same for the second release, which has protocol 2")
 	newBinary  = flag.String("new", "bin/halyard", "this release's binary")
 	outDir     = flag.String("out", "out/upgrade", "the folder for each trial's nodes, which is kept if the trial fails")
-	chosen     = flag.String("trials", "stopped,killed,founded", "those to run; there are also timed and fixtures")
+	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second", "those to run; there are also timed and fixtures")
 	lateBlocks = flag.Uint64("late", 300, "how many blocks the late validator misses; an hour has 14400")
 	interval   = flag.Duration("interval", 250*time.Millisecond, "the least time between blocks")
 	resting    = flag.Int("resting", 3_000_000, "how many orders rest in the timed trial")
 )
 
 var trials = map[string]func(*network){
-	"stopped":  func(n *network) { upgradeUnderLoad(n, stopCleanly) },
-	"killed":   func(n *network) { upgradeUnderLoad(n, kill) },
-	"founded":  tradeOnNewNetwork,
-	"timed":    timeLargeUpgrade,
-	"fixtures": makeFixtures,
+	"stopped":        func(n *network) { upgradeUnderLoad(n, stopCleanly) },
+	"killed":         func(n *network) { upgradeUnderLoad(n, kill) },
+	"founded":        tradeOnNewNetwork,
+	"rolling":        withSecondRelease(rollUnderLoad),
+	"founded-second": withSecondRelease(tradeOnNewNetwork),
+	"timed":          timeLargeUpgrade,
+	"fixtures":       makeFixtures,
 }
 
 func main() {
 	flag.Parse()
-	for _, path := range []*string{oldTree, newBinary, outDir} {
+	for _, path := range []*string{oldTree, secondTree, newBinary, outDir} {
 		*path = must(filepath.Abs(*path))
 	}
 	for name := range strings.SplitSeq(*chosen, ",") {
@@ -51,12 +54,18 @@ func main() {
 
 // run leaves no process behind. A trial fails by a panic.
 func run(trial func(*network), dir string) {
-	n := &network{dir: dir}
+	n := &network{dir: dir, oldTree: *oldTree}
 	defer n.close()
 	trial(n)
 }
 
-func oldBinary() string { return filepath.Join(*oldTree, "bin", "halyard") }
+// withSecondRelease has a trial take that for the old release.
+func withSecondRelease(trial func(*network)) func(*network) {
+	return func(n *network) {
+		n.oldTree = *secondTree
+		trial(n)
+	}
+}
 
 func check(err error) {
 	if err != nil {

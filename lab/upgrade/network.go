@@ -28,6 +28,7 @@ import (
 // A network is the nodes of one trial. Its folder is also the traders' home.
 type network struct {
 	dir        string
+	oldTree    string // of the release whose programs trade
 	genesis    *genesis.Genesis
 	validators []*node
 	observer   *node // nil if there is none
@@ -50,6 +51,8 @@ func (n *network) close() {
 
 // folder is where the trader's commands look for a network.
 func (n *network) folder() string { return filepath.Join(n.dir, "devnet") }
+
+func (n *network) oldBinary() string { return filepath.Join(n.oldTree, "bin", "halyard") }
 
 func (n *network) genesisFile() string { return filepath.Join(n.folder(), config.GenesisFile) }
 
@@ -109,9 +112,10 @@ func (v *node) hasLogged(text string) error {
 }
 
 type status struct {
-	Height     uint64 `json:",string"`
-	BookOrders uint64 `json:",string"`
-	IDFloor    uint64 `json:",string"` // not 0 once the book has been reset
+	Height     uint64           `json:",string"`
+	Protocol   genesis.Protocol // of the next block
+	BookOrders uint64           `json:",string"`
+	IDFloor    uint64           `json:",string"` // not 0 once the book has been reset
 }
 
 func (v *node) status() (s status) {

@@ -1,5 +1,5 @@
 // Sends market orders until it is interrupted, and then checks that the chain has every fill that it was told of.
-// It is given the client to use, which is the first release's.
+// It is given the client to use, which is the old release's.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";

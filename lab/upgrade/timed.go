@@ -31,7 +31,7 @@ func timeLargeUpgrade(n *network) {
 		keys[i] = config.NewKey()
 		accounts = append(accounts, genesis.Account{Address: signature.KeyOf(keys[i]).Address(), Collateral: 1_000_000 * unit.USD})
 	}
-	n.found(oldBinary(), 4, accounts...)
+	n.found(n.oldBinary(), 4, accounts...)
 	first := n.validators[0]
 	n.leaveBelongings()
 	recorded := n.recordAnswers(first.api)

@@ -10,13 +10,15 @@ import (
 	"github.com/halyard-exchange/halyard/lab/upgrade/answers"
 )
 
-// This file leaves one of everything on the exchange, and later sees that each still works. It uses only the first release's command.
+// This file leaves one of everything on the exchange, and later sees that each still works. It uses only the old release's command.
 
 // quietTraders do nothing between leaveBelongings and useBelongings.
 var quietTraders = []string{"ana", "ben", "cy", "dee", "eve"}
 
-// trade runs a command of the first release.
-func (n *network) trade(line string) string { return must(n.try(oldBinary(), strings.Fields(line)...)) }
+// trade runs a command of the old release.
+func (n *network) trade(line string) string {
+	return must(n.try(n.oldBinary(), strings.Fields(line)...))
+}
 
 func (n *network) address(trader string) string { return n.trade("keys show " + trader) }
 
@@ -153,7 +155,7 @@ func (n *network) useBelongings(from uint64) {
 	}
 
 	n.trade("withdraw 25 bank --key ana --out later-receipt.json")
-	for _, binary := range []string{oldBinary(), *newBinary} {
+	for _, binary := range []string{n.oldBinary(), *newBinary} {
 		for _, receipt := range []string{"receipt.json", "later-receipt.json"} {
 			must(n.try(binary, "receipt", "verify", receipt, "--genesis", n.genesisFile()))
 		}

@@ -16,8 +16,8 @@ import (
 // upgradeUnderLoad upgrades seven validators and an observer, which end in the middle of a block.
 // Five start again at once. One has lost all but its keys, and one stops early and comes late.
 func upgradeUnderLoad(n *network, end func(...*node)) {
-	n.found(oldBinary(), 7)
-	n.addObserver(oldBinary())
+	n.found(n.oldBinary(), 7)
+	n.addObserver(n.oldBinary())
 	first, wiped, late := n.validators[0], n.validators[5], n.validators[6]
 	prompt := n.validators[:6]
 	all := append(slices.Clone(n.validators), n.observer)
@@ -47,7 +47,7 @@ func upgradeUnderLoad(n *network, end func(...*node)) {
 	check(os.RemoveAll(filepath.Join(wiped.home, "data")))
 	check(os.Remove(filepath.Join(wiped.home, signrecord.FileName)))
 	n.agree(signed, prompt...)
-	n.expectRefusal(oldBinary(), first, "other_format")
+	n.expectRefusal(n.oldBinary(), first, "other_format")
 	agreed := filepath.Join(first.home, config.UpgradeFile)
 	height := uint64(must(config.ReadUpgrade(agreed)).Height)
 
@@ -62,7 +62,7 @@ func upgradeUnderLoad(n *network, end func(...*node)) {
 		log.Panic("agreeing must vouch for a record of signatures that is there, and for no other")
 	}
 
-	n.start(oldBinary(), late, n.observer)
+	n.start(n.oldBinary(), late, n.observer)
 	await("the old observer to be told why it is refused", func() error { return n.observer.hasLogged("of the follow protocol") })
 	await("the old release to be refused by name", func() error {
 		return first.hasLogged(`validator=6 why="it runs a release that speaks \"halyard-mesh/1\"`)
