@@ -37,6 +37,7 @@ func TestEdgesAgreeWithModel(t *testing.T) {
 			t.Parallel()
 			c := newComparison(t, seed, false)
 			c.traffic.desks, c.traffic.edges = true, true
+			c.traffic.genesis.Rules.MinOrderValue = 15 * unit.USD // which is more than a lot
 			for blocks := 1; blocks <= 160; blocks++ {
 				c.traffic.signed = blocks <= 2*unpricedBlocks
 				if c.block(); blocks%50 == 0 {

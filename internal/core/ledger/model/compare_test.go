@@ -50,6 +50,8 @@ func (w *world) compareAccounts() {
 		same(w, a.address,
 			figures{real.Equity, real.Balance, real.CrossEquity, real.InitialMargin, real.MaintenanceMargin, real.Withdrawable},
 			figures{equity.micros(), a.balance.micros(), s.equity.micros(), s.initial.micros(), s.maintenance.micros(), s.withdrawable().micros()})
+		const countedExactly = 300e9 * unit.USD
+		same(w, "volume", min(real.Volume, countedExactly), w.x.volume(a.address).min(of(countedExactly)).micros())
 		earned := func(each unit.Micros) num { return equity.max(zero).div(of(each)).floor() }
 		same(w, "open orders", int64(real.MaxOpenOrders), earned(rules.EquityPerOrder).min(of(200_000)).shown())
 		same(w, "message rate", int64(real.MessageRate), earned(rules.EquityPerMessage).add(of(20)).min(of(20_000)).shown())
