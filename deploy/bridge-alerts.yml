@@ -26,7 +26,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: A batch is not proved yet. The program locks the contract after half the dispute period.
+          summary: A batch is not proved yet. The program locks the contract within half the dispute period.
 
       - alert: BridgeShort
         expr: halyard_bridge_shortfall_usd >= 1

@@ -87,6 +87,10 @@ contract Bridge is Committee, ReentrancyGuard {
     uint256 public constant CAP_PERIOD = 1 days;
     /// @dev A claim keeps this much gas for each transfer, so that no caller can make one fail by starving it.
     uint256 private constant TRANSFER_GAS = 400_000;
+    /// @dev What the call that wraps a rehearsed transfer may take of that.
+    uint256 private constant REHEARSAL_GAS = 20_000;
+    /// @dev Withdrawals are numbered below the base, and must never reach it.
+    uint64 private constant MIN_DEPOSIT_BASE = 1e12;
     /// @dev The ledger's limit on all its money.
     uint64 private constant MAX_AMOUNT = 1e18;
 
@@ -133,6 +137,7 @@ contract Bridge is Committee, ReentrancyGuard {
     error Expired();
     error TooLittleGas();
     error OddToken();
+    error Rehearsed(bool refused);
 
     modifier whenOpen() {
         require(!locked, IsLocked());
@@ -142,7 +147,8 @@ contract Bridge is Committee, ReentrancyGuard {
     constructor(Terms memory terms, uint8 threshold_, Signer[] memory signers_) {
         require(terms.token.decimals() == 6, OddToken());
         require(terms.minDeposit > 0 && terms.disputePeriod > 0 && terms.disputePeriod <= 30 days, BadTerms());
-        require(terms.lastWithdrawal < terms.depositBase && terms.depositBase <= type(uint64).max / 2, BadTerms());
+        require(terms.depositBase >= MIN_DEPOSIT_BASE && terms.depositBase <= type(uint64).max / 2, BadTerms());
+        require(terms.lastWithdrawal < MIN_DEPOSIT_BASE / 2, BadTerms());
         TOKEN = terms.token;
         NETWORK = terms.network;
         MIN_DEPOSIT = terms.minDeposit;
@@ -188,7 +194,7 @@ contract Bridge is Committee, ReentrancyGuard {
     }
 
     /// @notice Pays each of these payments that is due, or returns it to the ledger if it cannot be paid. Anyone may
-    /// call it. It passes over the rest, so callers may race. It stops at the first for which the cap has no room.
+    /// call it. It passes over the rest, so callers may race. It stops at the first that waits only for the cap.
     /// @return closed Whether this call paid or returned each.
     function claim(uint64[] calldata numbers) external nonReentrant whenOpen returns (bool[] memory closed) {
         closed = new bool[](numbers.length);
@@ -199,12 +205,18 @@ contract Bridge is Committee, ReentrancyGuard {
             if (p.to == address(0) || p.to == address(this) || p.to == address(TOKEN) || p.amount > cap) {
                 closed[i] = _giveBack(number, p);
             } else if (p.amount > _room()) {
-                break;
+                if (!_tokenRefuses(p)) break;
+                closed[i] = _giveBackRefused(number, p);
             } else if (p.amount <= _balance()) {
-                // A token may refuse for a while, as when it is paused, so a second period passes before a return.
-                closed[i] = _pay(number, p) || (block.timestamp >= p.due + DISPUTE_PERIOD && _giveBack(number, p));
+                closed[i] = _pay(number, p) || _giveBackRefused(number, p);
             }
         }
+    }
+
+    /// @notice Tries a transfer and undoes it: this always reverts. Only the contract itself may call it.
+    function rehearse(address to, uint64 amount) external {
+        require(msg.sender == address(this), BadAccount());
+        revert Rehearsed(!TOKEN.trySafeTransfer(to, amount));
     }
 
     /// @notice Stops deposits, batches and claims until the cold keys say otherwise. Any one hot key may call it.
@@ -288,6 +300,22 @@ contract Bridge is Committee, ReentrancyGuard {
             _spend(p.amount);
             emit Paid(number, p.to, p.amount);
         }
+    }
+
+    /// @dev Whether the token refuses a payment that the contract could cover. No tokens move.
+    function _tokenRefuses(Payment memory p) private returns (bool refused) {
+        if (p.amount > _balance()) return false;
+        require(gasleft() >= TRANSFER_GAS + REHEARSAL_GAS, TooLittleGas());
+        try this.rehearse(p.to, p.amount) {
+            assert(false);
+        } catch (bytes memory reason) {
+            refused = keccak256(reason) == keccak256(abi.encodeWithSelector(Rehearsed.selector, true));
+        }
+    }
+
+    /// @dev A token may refuse for a while, as when it is paused, so a second period passes before a return.
+    function _giveBackRefused(uint64 number, Payment memory p) private returns (bool returned) {
+        return block.timestamp >= p.due + DISPUTE_PERIOD && _giveBack(number, p);
     }
 
     /// @dev A returned payment becomes an ordinary deposit, whose tokens are here already.

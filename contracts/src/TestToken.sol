@@ -11,6 +11,7 @@ contract TestToken is ERC20("Test dollar", "tUSD") {
     }
 
     mapping(address holder => Quirks) private _quirks;
+    bool private _strictApprovals;
 
     error Blocked();
 
@@ -25,6 +26,16 @@ contract TestToken is ERC20("Test dollar", "tUSD") {
     /// @notice A transfer to a greedy holder uses up all its gas, as a hook of the holder's own could.
     function setGreedy(address holder) external {
         _quirks[holder].greedy = true;
+    }
+
+    /// @notice From now on an allowance changes only from or to zero, as with USDT.
+    function setStrictApprovals() external {
+        _strictApprovals = true;
+    }
+
+    function approve(address spender, uint256 amount) public override returns (bool) {
+        require(!_strictApprovals || amount == 0 || allowance(msg.sender, spender) == 0, Blocked());
+        return super.approve(spender, amount);
     }
 
     function decimals() public pure override returns (uint8) {

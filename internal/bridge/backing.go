@@ -1,9 +1,15 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -11,12 +17,25 @@ import (
 // freshBlock is the age up to which the EVM node's latest block can be compared with the ledger's present.
 const freshBlock = time.Minute
 
+const (
+	// totalsPerReading is how many validators are asked for the ledger's total: the custodian's own, and others by lot.
+	totalsPerReading = 7
+	// shortReadings is how many readings must find the contract short before any payment counts as unbacked.
+	shortReadings = 4
+	// leastShortfall, in dollars, allows for rounding.
+	leastShortfall = 1
+)
+
 // A shortage adds up the time for which the contract has held less than is owed, less the time for which it has not.
 // A thief can make one reading fail, and money on its way can hide him from another, so neither starts it afresh.
 type shortage struct {
 	readAt   time.Time
 	wasShort bool
 	lasted   time.Duration
+	isLong   bool // the contract is short, and has been for the limit
+
+	coveredAt time.Time // by the EVM chain's clock, when two readings in a row last found enough; or zero
+	readings  int       // that have found it short since
 }
 
 // note takes a reading, and reports whether the contract is short and has been for the limit.
@@ -27,40 +46,100 @@ func (s *shortage) note(now time.Time, isShort bool, limit time.Duration) bool {
 		s.lasted -= min(elapsed, s.lasted)
 	}
 	s.readAt, s.wasShort = now, isShort
-	return isShort && s.lasted == limit
+	s.isLong = isShort && s.lasted == limit
+	return s.isLong
+}
+
+// noteBlock takes a reading's block, before note takes the reading.
+func (s *shortage) noteBlock(blockTime time.Time, isShort bool) {
+	if isShort {
+		s.readings++
+	} else if !s.wasShort && !s.readAt.IsZero() {
+		s.coveredAt, s.readings = blockTime, 0
+	}
+}
+
+// hasLastedSince reports whether the contract is short, and has not been seen to hold enough since a time of the EVM chain.
+func (s *shortage) hasLastedSince(blockTime time.Time) bool {
+	return s.readings >= shortReadings && s.coveredAt.Before(blockTime)
 }
 
 // watchBacking finds out whether the contract has long held less than is owed.
 // A thief with the attestation keys can credit himself money and withdraw it on real receipts, so this is the only sign of him.
 //
-// The ledger's total comes with no proof, so only the custodian's own validator is asked. Whatever moves
-// between the readings makes the debt look smaller, in the order that they are made here.
+// Whatever moves between the readings makes the debt look smaller, in the order that they are made here.
 func (p *program) watchBacking(ctx context.Context) error {
 	s := p.chain.Load()
 	if s == nil || time.Since(s.latest.Time()) > freshBlock {
 		return nil
 	}
-	shortfall := -dollars(s.latest.Balance) // in floats, which forged amounts cannot overflow
-	for _, payment := range s.unpaid {
-		shortfall += dollars(payment.Amount)
-	}
-	for _, w := range p.receipts.runFrom(s.latest.LastWithdrawal, maxReceipts) {
-		shortfall += dollars(w.Amount)
-	}
+	unbatched := p.receipts.runFrom(s.latest.LastWithdrawal, maxReceipts)
+	credited := p.deposits.where(func(d *deposit) bool { return d.credit != nil })
 	accounts, err := p.ownedOnLedger(ctx)
 	if err != nil {
 		return err
 	}
-	const rounding = 1
-	shortfall += dollars(accounts) - dollars(p.Unbacked)
+	incoming, unheard := p.incoming(ctx, s)
+	debts, err := debtsOf(ctx, s.latest, append(credited, incoming...), s.unpaid, unbatched)
+	if err != nil {
+		return err
+	}
+	shortfall := dollars(accounts) - dollars(p.Unbacked) - dollars(s.latest.Balance) // in floats, which forged amounts cannot overflow
+	for _, debt := range debts {
+		shortfall += dollars(debt.Amount)
+	}
+	if shortfall < leastShortfall && unheard != nil {
+		return unheard
+	}
 	p.metrics.shortfall.Set(max(0, shortfall))
-	p.isLongShort.Store(p.shortage.note(time.Now(), shortfall >= rounding, p.terms.DisputePeriod/2))
+	p.shortage.noteBlock(s.latest.Time(), shortfall >= leastShortfall)
+	p.shortage.note(time.Now(), shortfall >= leastShortfall, p.terms.DisputePeriod/2)
+	p.backing.Store(new(p.shortage))
 	return nil
 }
 
+// incoming lists the largest deposits whose tokens are in the contract, and that the ledger still has not credited.
+func (p *program) incoming(ctx context.Context, s *chainState) ([]deposit, error) {
+	list := p.deposits.where(func(d *deposit) bool { return d.credit == nil && d.Number <= s.latest.LastDeposit })
+	slices.SortFunc(list, func(a, b deposit) int { return cmp.Compare(b.Amount, a.Amount) })
+	var incoming []deposit
+	for some := range slices.Chunk(list[:min(len(list), depositsPerRound)], numbersPerQuestion) {
+		isCredited, err := p.ledger.HasCredited(ctx, depositNumbers(some)...)
+		if err != nil {
+			return incoming, err
+		}
+		incoming = append(incoming, slices.DeleteFunc(some, func(d deposit) bool { return isCredited[d.Number] })...)
+	}
+	return incoming, nil
+}
+
 // ownedOnLedger is all the ledger's money but the refund account's, which nobody can spend.
+// It comes with no proof, so this is the median of several validators' words.
 func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
-	markets, err := p.ownValidator.Markets(ctx)
+	asked := slices.Clone(p.validators)
+	rand.Shuffle(len(asked)-1, func(i, j int) { asked[i+1], asked[j+1] = asked[j+1], asked[i+1] })
+	asked = asked[:min(len(asked), totalsPerReading)]
+	answers, failures := make([]unit.Micros, len(asked)), make([]error, len(asked))
+	var calls sync.WaitGroup
+	for i, validator := range asked {
+		calls.Go(func() { answers[i], failures[i] = ownedAt(ctx, validator) })
+	}
+	calls.Wait()
+	var totals []unit.Micros
+	for i, total := range answers {
+		if failures[i] == nil {
+			totals = append(totals, total)
+		}
+	}
+	if len(totals) == 0 {
+		return 0, errors.Join(failures...)
+	}
+	slices.Sort(totals)
+	return totals[len(totals)/2], nil
+}
+
+func ownedAt(ctx context.Context, validator *client.Client) (unit.Micros, error) {
+	markets, err := validator.Markets(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -68,7 +147,7 @@ func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
 	if err != nil {
 		return 0, err
 	}
-	refunds, err := p.ownValidator.Holdings(ctx, RefundAccount)
+	refunds, err := validator.Holdings(ctx, RefundAccount)
 	if refusal.CodeOf(err) == refusal.UnknownAccount {
 		return custody, nil
 	} else if err != nil {

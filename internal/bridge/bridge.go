@@ -2,12 +2,12 @@
 // an EVM chain. docs/operating/bridge.md is its guide.
 //
 // It believes two things only: its own EVM node's finalized state, and what the ledger's blocks prove.
-// Peers give it signatures, which it checks. It saves only handovers. The ledger credits each deposit's
+// Peers give it signatures, which it checks. It needs nothing that it saves. The ledger credits each deposit's
 // number once and the contract pays each payment's number once, so any step is safe to repeat, and a
 // program that starts afresh finds its place in the contract.
 //
-// Seven loops run side by side, so that a failure of one chain does not stop the work on the other:
-// followContract, followReceipts, watchBacking and watchSigners learn, creditDeposits and relay act, and guard locks.
+// Its loops run side by side, so that a failure of one chain, or of finality, does not stop the other work:
+// creditDeposits and relay act, guard locks, and the rest learn.
 package bridge
 
 import (
@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,30 +45,40 @@ type Custodian struct {
 
 type program struct {
 	Custodian
-	terms        contract.Terms // as at the start: only those that never change are read
-	ledger       *Ledger
-	ownValidator *client.Client
-	sender       *evm.Sender
-	metrics      *metrics
-	deposits     deposits
-	receipts     receipts
-	chain        atomic.Pointer[chainState]      // nil until the contract has been read
-	inForce      atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
-	isLongShort  atomic.Bool                     // the contract has held less than is owed for half the dispute period
+	terms      contract.Terms // as at the start: only those that never change are read
+	ledger     *Ledger
+	viaPeers   *Ledger          // the same, by way of the other custodians' programs; nil if there are none
+	validators []*client.Client // each asks one validator only
+	sender     *evm.Sender
+	metrics    *metrics
+	deposits   deposits
+	receipts   receipts
+	startedAt  time.Time                       // by the EVM chain's clock
+	chain      atomic.Pointer[chainState]      // nil until the contract has been read
+	final      atomic.Pointer[finalState]      // nil until it has been read at a finalized block
+	inForce    atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
+	denial     atomic.Pointer[denial]          // nil unless the validators have just denied a queued withdrawal
+	backing    atomic.Pointer[shortage]        // a copy of shortage, for the guard
+	lacksProof atomic.Bool                     // something in a batch has gone unproved for a turn
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool
 
 	// Each of these belongs to one loop.
-	settled  settledQueue
-	shortage shortage
-	suspects map[uint64]time.Time // since when each number in a batch has gone unproved
+	shortage      shortage
+	suspects      map[uint64]suspect
+	scan          scan
+	hasOwnNumbers bool
 }
 
 // Run runs the program until ctx ends. It fails only for wrong settings, and waits out everything else.
 func Run(ctx context.Context, c Custodian) error {
 	p := &program{Custodian: c, metrics: newMetrics()}
-	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, Replace: true}
+	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, IsRoutine: contract.IsRoutine}
+	if c.Folder != "" {
+		p.sender.Memo = filepath.Join(c.Folder, "last-sent.json")
+	}
 	p.inForce.Store(c.Genesis)
+	p.backing.Store(new(shortage))
 	verifier, err := trust.Resume(c.Genesis, c.Folder, func(err error) { c.Log.Warn(err.Error()) })
 	if err != nil {
 		return err
@@ -76,16 +87,34 @@ func Run(ctx context.Context, c Custodian) error {
 		return err
 	}
 	defer p.ledger.Close()
-	if p.ownValidator, err = client.New(client.Config{Genesis: c.Genesis, Endpoints: c.Validators[:1], Verifier: verifier}); err != nil {
+	for _, endpoint := range c.Validators {
+		validator, err := client.New(client.Config{Genesis: c.Genesis, Endpoints: []string{endpoint}, Verifier: verifier})
+		if err != nil {
+			return err
+		}
+		defer validator.Close()
+		p.validators = append(p.validators, validator)
+	}
+	if len(c.Peers) > 0 {
+		if p.viaPeers, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Peers, Verifier: verifier}); err != nil {
+			return err
+		}
+		defer p.viaPeers.Close()
+	}
+	detour, err := newDetour(c.Validators, verifier)
+	if err != nil {
 		return err
 	}
-	defer p.ownValidator.Close()
-	for address, handler := range map[string]http.Handler{c.Listen: p.peerHandler(), c.Admin: p.metrics.handler()} {
+	defer detour.close()
+	for address, handler := range map[string]http.Handler{c.Listen: p.peerHandler(detour), c.Admin: p.metrics.handler()} {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			return err
 		}
 		server := &http.Server{Handler: handler, ReadTimeout: peerTimeout, WriteTimeout: peerTimeout, IdleTimeout: time.Minute}
+		server.Protocols = new(http.Protocols)
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetUnencryptedHTTP2(true)
 		defer server.Close()
 		go server.Serve(listener)
 	}
@@ -95,7 +124,8 @@ func Run(ctx context.Context, c Custodian) error {
 	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", signature.KeyOf(c.Key))
 	var loops sync.WaitGroup
 	for name, step := range map[string]func(context.Context) error{
-		"contract": p.followContract, "receipts": p.followReceipts, "backing": p.watchBacking, "signers": p.watchSigners,
+		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,
+		"backing": p.watchBacking, "signers": p.watchSigners, "numbers": p.checkNumbers, "scan": p.findOldCredits,
 		"deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
@@ -108,7 +138,7 @@ func (p *program) awaitContract(ctx context.Context) error {
 	for {
 		v, err := p.EVM.Check(ctx, p.Genesis.Hash())
 		if err == nil {
-			p.terms = v.Terms
+			p.terms, p.startedAt = v.Terms, v.Time()
 			return nil
 		}
 		if errors.Is(err, contract.ErrWrongContract) {

@@ -14,7 +14,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,6 +23,8 @@ const (
 	depositsPerRound, attestationsPerRound = 192, 2048
 	// Out of its turn, a custodian sends only the first few deposits that have waited some turns.
 	lateDeposits, lateTurns = 16, 3
+	// crowdedTurns is how long a deposit that holds up others may be turned away before its refund is attested.
+	crowdedTurns = 25
 	// missesPerStep is how many accounts' histories a step reads in vain, from each end of the work.
 	missesPerStep = 4
 	// ledgerPatience is how long a round waits for its outcomes, and a search of a whole history for its end.
@@ -32,7 +33,7 @@ const (
 
 // creditDeposits finds out which deposits the ledger has credited, and sends it some of the rest.
 func (p *program) creditDeposits(ctx context.Context) error {
-	if len(p.deposits.uncredited()) == 0 {
+	if len(p.deposits.where(p.mayBeCredited)) == 0 {
 		return nil
 	}
 	failure := p.findCredits(ctx) // one validator's bad history must not stop the sending
@@ -42,7 +43,8 @@ func (p *program) creditDeposits(ctx context.Context) error {
 	}
 	p.inForce.Store(inForce)
 	custodians := inForce.Custodians
-	due := p.deposits.uncredited()
+	failure = errors.Join(failure, p.vet(ctx))
+	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool { return !d.isVetted })
 	if p.hasTurn(slices.Index(custodians.Keys, signature.KeyOf(p.Key)), len(custodians.Keys)) {
 		due = slices.DeleteFunc(due, func(d deposit) bool { return time.Since(d.tried) < p.Turn.Duration })
 	} else {
@@ -56,19 +58,25 @@ func (p *program) creditDeposits(ctx context.Context) error {
 	return errors.Join(failure, p.send(ctx, custodians, due[:min(len(due), most)]))
 }
 
+// mayBeCredited reports whether a deposit's credit is worth looking for. Other custodians' nodes may hold as final what this one's does not.
+func (p *program) mayBeCredited(d *deposit) bool {
+	s := p.chain.Load()
+	return d.credit == nil && (d.isFinal || s != nil && d.Number <= s.latest.LastSettled)
+}
+
 func (p *program) isLate(since time.Time) bool { return time.Since(since) > lateTurns*p.Turn.Duration }
 
 // findCredits reads the newest history of the first deposits' accounts, since deposits are sent in order.
 // Then it reads all the history of those that have been passed over longest, at a validator chosen at random.
 func (p *program) findCredits(ctx context.Context) error {
-	waiting := p.deposits.uncredited()
+	waiting := p.deposits.where(p.mayBeCredited)
 	if err := p.ledger.Credits(ctx, RefundAccount, 1, p.deposits.awaits, p.deposits.credited); err != nil {
 		return err
 	}
 	if err := p.seek(ctx, p.ledger, waiting, 1); err != nil {
 		return err
 	}
-	late := p.deposits.where(func(d *deposit) bool { return d.credit == nil && p.isLate(d.seen) && p.isLate(d.sought) })
+	late := p.deposits.where(func(d *deposit) bool { return p.mayBeCredited(d) && p.isLate(d.seen) && p.isLate(d.sought) })
 	if len(late) == 0 {
 		return nil
 	}
@@ -82,12 +90,17 @@ func (p *program) findCredits(ctx context.Context) error {
 		return err
 	}
 	defer other.Close()
+	return p.seekThoroughly(ctx, other, late)
+}
+
+// seekThoroughly reads whole histories.
+func (p *program) seekThoroughly(ctx context.Context, ledger *Ledger, list []deposit) error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
-	if err := p.seek(ctx, other, late, math.MaxInt); err != nil {
+	if err := p.seek(ctx, ledger, list, math.MaxInt); err != nil {
 		return err
 	}
-	return other.Credits(ctx, RefundAccount, math.MaxInt, p.deposits.awaits, p.deposits.credited)
+	return ledger.Credits(ctx, RefundAccount, math.MaxInt, p.deposits.awaits, p.deposits.credited)
 }
 
 func (p *program) seek(ctx context.Context, ledger *Ledger, list []deposit, pages int) error {
@@ -180,22 +193,10 @@ func (p *program) conclude(ctx context.Context, t *client.Ticket) {
 	switch {
 	case err == nil && result.Status == block.Done:
 		p.deposits.credited(Credit{a.Number, a.Address, a.Amount, result.Height})
-	case a.Address != RefundAccount && p.refuses(err, a.Amount):
+	case a.Address != RefundAccount && (p.refuses(err, a.Amount) || p.isCrowdedOut(a.Number, err, time.Now())):
 		p.Log.Info("the ledger refuses a deposit, so its refund is attested", "number", a.Number, "error", err)
 		p.deposits.edit(a.Number, func(d *deposit) { d.refused = true })
 	}
-}
-
-// refuses reports whether err shows that the ledger will not credit a deposit to its account. That takes a block's
-// word, except for an amount that is too small to open an account: nodes do not let that reach a block.
-func (p *program) refuses(err error, amount unit.Micros) bool {
-	if refused, ok := errors.AsType[*client.RefusedDeposit](err); ok {
-		return refused.Reason == refusal.KeyNotAllowed || refused.Reason == refusal.BadAmount
-	}
-	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
-		err = unknown.Cause
-	}
-	return refusal.CodeOf(err) == refusal.BadAmount && amount < p.inForce.Load().Rules.MinDeposit
 }
 
 // gatherAttestations returns an action for each deposit that enough custodians attest: to its own account,
@@ -230,7 +231,7 @@ func (p *program) gatherAttestations(ctx context.Context, custodians genesis.Cus
 	}
 	for i, d := range list {
 		to, set := RefundAccount, refund[i]
-		if len(set) < custodians.Threshold {
+		if len(set) < custodians.Threshold && !d.isToOwnWallet {
 			to, set = d.Account, own[i]
 		}
 		if len(set) < custodians.Threshold {

@@ -14,25 +14,31 @@ import (
 // maxDeposits bounds the deposits in memory. The rest wait in the contract.
 const maxDeposits = 1 << 17
 
-// A deposit is a final one of the contract, and what the ledger has made of it.
+// A deposit is one of the contract, and what the ledger has made of it.
 type deposit struct {
 	contract.Deposit
-	credit  *Credit // nil until it is proved
-	refused bool    // the ledger would not credit its account, so this custodian attests its refund
-	alerted bool    // it is miscredited, and the contract has been locked since
-	seen    time.Time
-	tried   time.Time // when this program last sent it
-	sought  time.Time // when this program last looked for its credit
+	// Until isFinal, a reorganisation may give its number to another. It is then guarded and counted, but not attested.
+	isFinal       bool
+	credit        *Credit // nil until it is proved
+	refused       bool    // the ledger would not credit its account, so this custodian attests its refund
+	isVetted      bool    // isToOwnWallet is known
+	isToOwnWallet bool    // its account is an API wallet of its payer, so this custodian sends only its refund
+	alerted       bool    // it is miscredited, and the contract has been locked since
+	seen          time.Time
+	provedAt      time.Time // when its credit was
+	turnedAway    time.Time // since when validators have been too busy to take it, or zero
+	tried         time.Time // when this program last sent it
+	sought        time.Time // when this program last looked for its credit
 }
 
 func (d *deposit) refunded() bool { return d.credit != nil && d.credit.Account == RefundAccount }
 
 // miscredited reports whether the ledger gave d's number to another amount or owner, which takes a threshold of liars.
 func (d *deposit) miscredited() bool {
-	return d.credit != nil && (d.credit.Amount != d.Amount || d.credit.Account != d.Account && !d.refunded())
+	return d.isFinal && d.credit != nil && !d.credit.IsOf(d.Deposit)
 }
 
-// deposits holds each final deposit until it is credited, a final batch has settled it, and any refund is paid.
+// deposits holds each deposit until it is credited, a final batch has settled it, and any refund is paid.
 type deposits struct {
 	mu       sync.Mutex
 	byNumber map[uint64]*deposit
@@ -47,24 +53,42 @@ func (ds *deposits) follow(ctx context.Context, final *contract.View) error {
 	if ds.read == 0 || final.Era != ds.era { // an order may have voided what batches had settled
 		ds.read, ds.era = final.LastSettled, final.Era
 	}
-	ds.mu.Lock()
-	room := uint64(max(0, maxDeposits-len(ds.byNumber)))
-	ds.mu.Unlock()
+	room := uint64(max(0, maxDeposits-len(ds.where(func(d *deposit) bool { return d.isFinal }))))
 	list, err := final.Deposits(ctx, ds.read, min(final.LastDeposit, ds.read+room))
 	ds.read += uint64(len(list))
-	ds.add(list)
+	ds.add(list, true)
 	return err
 }
 
-func (ds *deposits) add(list []contract.Deposit) {
+// preview reads the deposits that are not final yet, afresh.
+func (ds *deposits) preview(ctx context.Context, s *chainState) error {
+	after := s.latest.LastSettled
+	if s.final != nil {
+		after = s.final.LastDeposit
+	}
+	list, err := s.latest.Deposits(ctx, after, min(s.latest.LastDeposit, after+maxDeposits))
+	ds.add(list, false)
+	return err
+}
+
+// add takes the contract's records. What the ledger has done with a number stays.
+func (ds *deposits) add(list []contract.Deposit, isFinal bool) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	if ds.byNumber == nil {
 		ds.byNumber = map[uint64]*deposit{}
 	}
-	for _, d := range list {
-		if ds.byNumber[d.Number] == nil {
-			ds.byNumber[d.Number] = &deposit{Deposit: d, seen: time.Now()}
+	for _, record := range list {
+		d := ds.byNumber[record.Number]
+		if d == nil {
+			d = &deposit{seen: time.Now()}
+			ds.byNumber[record.Number] = d
+		}
+		if isFinal && !d.isFinal {
+			d.isFinal, d.seen = true, time.Now()
+		}
+		if isFinal == d.isFinal {
+			d.Deposit = record
 		}
 	}
 }
@@ -87,7 +111,9 @@ func (ds *deposits) awaits(number uint64) bool {
 	return ok && d.credit == nil
 }
 
-func (ds *deposits) credited(c Credit) { ds.edit(c.Number, func(d *deposit) { d.credit = &c }) }
+func (ds *deposits) credited(c Credit) {
+	ds.edit(c.Number, func(d *deposit) { d.credit, d.provedAt = &c, cmp.Or(d.provedAt, time.Now()) })
+}
 
 // where lists copies of some deposits, by number.
 func (ds *deposits) where(keep func(*deposit) bool) (list []deposit) {
@@ -102,15 +128,16 @@ func (ds *deposits) where(keep func(*deposit) bool) (list []deposit) {
 	return list
 }
 
+// uncredited lists the final deposits that wait for their credits.
 func (ds *deposits) uncredited() []deposit {
-	return ds.where(func(d *deposit) bool { return d.credit == nil })
+	return ds.where(func(d *deposit) bool { return d.isFinal && d.credit == nil })
 }
 
 // runFrom says whether each of the credited deposits that follow a number with no gap was refunded, up to a count.
 func (ds *deposits) runFrom(after uint64, most int) (refunds []bool) {
 	for len(refunds) < most {
 		d, ok := ds.get(after + uint64(len(refunds)) + 1)
-		if !ok || d.credit == nil {
+		if !ok || !d.isFinal || d.credit == nil {
 			break
 		}
 		refunds = append(refunds, d.refunded())
@@ -123,4 +150,11 @@ func (ds *deposits) forget(done map[uint64]bool) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	maps.DeleteFunc(ds.byNumber, func(number uint64, _ *deposit) bool { return done[number] })
+}
+
+func depositNumbers(list []deposit) (numbers []uint64) {
+	for _, d := range list {
+		numbers = append(numbers, d.Number)
+	}
+	return numbers
 }

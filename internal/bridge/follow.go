@@ -3,77 +3,83 @@ package bridge
 import (
 	"context"
 	"errors"
-	"maps"
-	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
 // A chainState is what the program last read of the contract. It is never changed.
 type chainState struct {
-	final, latest *contract.View
-	committee     contract.Committee // at latest
-	unpaid        []contract.Payment // at latest
+	latest    *contract.View
+	committee contract.Committee // at latest
+	unpaid    []contract.Payment // at latest
+	readAt    time.Time
+	// final is nil if this run has not read a finalized block. When finality stalls, nodes drop that block's state.
+	// Payments still fall due, so only the crediting of deposits may depend on it.
+	final *contract.View
 }
 
-// A settledQueue is the contract's queue as far as it is final, reduced to the payments that are still open.
-type settledQueue struct {
-	length uint64
-	open   []uint64
-}
-
-// followContract reads the contract again. Only what is final is kept from one step to the next,
-// so a reorganisation needs no handling.
-func (p *program) followContract(ctx context.Context) error {
-	final, failure := p.followFinal(ctx)
-	if last := p.chain.Load(); failure != nil && last != nil {
-		// When finality stalls, nodes drop the finalized block's state. Payments still fall due, so the guard must go on.
-		final = last.final
-	} else if failure != nil {
-		return failure
-	}
-	return errors.Join(failure, p.followLatest(ctx, final))
+// A finalState is the contract at a finalized block. It is never changed.
+// Nothing else is kept from one reading to the next, so a reorganisation needs no handling.
+type finalState struct {
+	*contract.View
+	open []uint64 // the payments in its queue that are not closed
 }
 
 var errFallenBehind = errors.New("the EVM node has fallen behind what it served before")
 
-func (p *program) followFinal(ctx context.Context) (*contract.View, error) {
+func (p *program) followFinal(ctx context.Context) error {
 	final, err := p.EVM.View(ctx, evm.Finalized)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if last := p.chain.Load(); last != nil && final.Block.Number.Uint64() < last.final.Block.Number.Uint64() {
-		return nil, errFallenBehind
+	last, known, from := p.final.Load().queue()
+	if final.IsBefore(last) {
+		return errFallenBehind
 	}
-	open, err := final.Unpaid(ctx, p.settled.open, p.settled.length)
+	open, err := final.Open(ctx, known, from)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := p.deposits.follow(ctx, final); err != nil {
-		return nil, err
+		return err
 	}
-	p.settled = settledQueue{final.QueueLength, numbersOf(open)}
-	return final, nil
+	p.final.Store(&finalState{final, numbersOf(open)})
+	return nil
 }
 
-func (p *program) followLatest(ctx context.Context, final *contract.View) (err error) {
+// queue says how far the contract's queue has been read for good, and what was open in it. f may be nil.
+func (f *finalState) queue() (asOf *contract.View, open []uint64, length uint64) {
+	if f == nil {
+		return nil, nil, 0
+	}
+	return f.View, f.open, f.QueueLength
+}
+
+func (p *program) followLatest(ctx context.Context) (err error) {
+	final, known, from := p.final.Load().queue()
 	s := &chainState{final: final}
 	if s.latest, err = p.EVM.View(ctx, evm.Latest); err != nil {
 		return err
 	}
-	if s.latest.Block.Number.Uint64() < final.Block.Number.Uint64() {
+	if last := p.chain.Load(); s.latest.IsBefore(final) || last != nil && s.latest.IsBefore(last.latest) {
 		return errFallenBehind
 	}
 	if s.committee, err = s.latest.Committee(ctx); err != nil {
 		return err
 	}
-	if s.unpaid, err = s.latest.Unpaid(ctx, p.settled.open, p.settled.length); err != nil {
+	if s.unpaid, err = s.latest.Unpaid(ctx, known, from); err != nil {
 		return err
 	}
+	s.readAt = time.Now()
 	p.chain.Store(s)
-	return p.measure(ctx, s)
+	return errors.Join(p.deposits.preview(ctx, s), p.measure(ctx, s))
+}
+
+// isSettledForGood reports whether a final batch has settled a deposit, and no order is known to have voided that.
+func (s *chainState) isSettledForGood(number uint64) bool {
+	return s.final != nil && number <= s.final.LastSettled && s.final.Era == s.latest.Era
 }
 
 func numbersOf(payments []contract.Payment) (numbers []uint64) {
@@ -81,89 +87,4 @@ func numbersOf(payments []contract.Payment) (numbers []uint64) {
 		numbers = append(numbers, payment.Number)
 	}
 	return numbers
-}
-
-// receipts are the proved withdrawals that are not yet paid for good, by number.
-type receipts struct {
-	mu     sync.Mutex
-	proved map[uint64]contract.Withdrawal
-}
-
-func (r *receipts) get(number uint64) (contract.Withdrawal, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	w, ok := r.proved[number]
-	return w, ok
-}
-
-func (r *receipts) put(number uint64, w contract.Withdrawal) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.proved == nil {
-		r.proved = map[uint64]contract.Withdrawal{}
-	}
-	r.proved[number] = w
-}
-
-// runFrom is the proved withdrawals that follow a number with no gap, up to a count.
-func (r *receipts) runFrom(after uint64, most int) (run []contract.Withdrawal) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for len(run) < most {
-		w, ok := r.proved[after+uint64(len(run))+1]
-		if !ok {
-			break
-		}
-		run = append(run, w)
-	}
-	return run
-}
-
-// forget drops those that a final batch holds, unless they are unpaid.
-func (r *receipts) forget(s *chainState) {
-	unpaid := map[uint64]bool{}
-	for _, payment := range s.unpaid {
-		unpaid[payment.Number] = true
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.proved, func(number uint64, _ contract.Withdrawal) bool {
-		return number <= s.posted() && !unpaid[number]
-	})
-}
-
-// posted is the last withdrawal that batches hold whichever way the chain goes. A void can put latest below final.
-func (s *chainState) posted() uint64 { return min(s.final.LastWithdrawal, s.latest.LastWithdrawal) }
-
-// maxReceipts bounds the withdrawals that wait for a batch in memory. The rest wait on the ledger.
-const maxReceipts = 1 << 17
-
-// followReceipts proves the withdrawals that the next batches need, and those that the contract is about to pay.
-func (p *program) followReceipts(ctx context.Context) error {
-	s := p.chain.Load()
-	if s == nil {
-		return nil
-	}
-	p.receipts.forget(s)
-	var failure error
-	if known := len(p.receipts.runFrom(s.posted(), maxReceipts)); known < maxReceipts {
-		proved, err := p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
-		for _, w := range proved {
-			p.receipts.put(w.Number, inBatch(w))
-		}
-		failure = err
-	}
-	for _, payment := range s.unpaid {
-		if _, ok := p.receipts.get(payment.Number); ok || p.terms.IsRefund(payment.Number) {
-			continue
-		}
-		w, err := p.ledger.Withdrawal(ctx, payment.Number)
-		if refusal.CodeOf(err) == refusal.NotKept {
-			break // nor will the later ones be there
-		} else if err != nil {
-			return err
-		}
-		p.receipts.put(w.Number, inBatch(w))
-	}
-	return failure
 }

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -10,14 +11,24 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 )
 
-// A verdict is what the ledger says of something in a batch.
+// A verdict is what the ledger says of something in a batch. Each is worse than the one before.
 type verdict int
 
 const (
-	unproved verdict = iota
-	borneOut
+	borneOut verdict = iota + 1
+	unbacked         // the ledger has it, but the contract has not been seen to hold enough since it was queued
+	unproved
+	denied // unproved, and validators that keep up say that there is no such thing
+	// inconsistent is contradicted, but only by two answers of the EVM node taken together. They may be of two states.
+	inconsistent
 	contradicted
 )
+
+// A finding is a verdict on a number, and when that can be claimed. A deposit that was settled with no refund never can.
+type finding struct {
+	verdict verdict
+	due     time.Time
+}
 
 // judge compares a queued payment with the ledger.
 func (p *program) judge(payment contract.Payment) verdict {
@@ -29,7 +40,7 @@ func (p *program) judge(payment contract.Payment) verdict {
 	switch {
 	case !ok:
 		return unproved
-	case w != contract.Withdrawal{Account: payment.Account, To: payment.To, Amount: payment.Amount}:
+	case w.Withdrawal != payment.Withdrawal():
 		return contradicted
 	}
 	return borneOut
@@ -40,40 +51,92 @@ func judgeSettlement(d deposit, refunded bool) verdict {
 	switch {
 	case d.credit == nil:
 		return unproved
-	case d.refunded() != refunded:
+	case refunded && !d.refunded():
 		return contradicted
+	case !refunded && d.refunded():
+		return inconsistent
 	}
 	return borneOut
 }
 
-// guard locks the contract if the ledger contradicts a batch, or has not borne it out in half the dispute period.
+const (
+	// confirmingBlocks is at how many blocks in a row a batch must be inconsistent.
+	confirmingBlocks = 4
+	// overdueGrace is the time for a proof of a payment that is already due. Only the cap or a lock has held it back until now.
+	overdueGrace = 5 * time.Minute
+)
+
+// A suspect is something in a batch that the ledger has not borne out.
+type suspect struct {
+	since, deadline time.Time
+	inconsistencies int    // in a row
+	lastBlock       string // the hash of the block of the last of those
+}
+
+// note takes a finding as of a view, and returns a reason to lock, if there is one by now.
+//
+// A proof may take half of the time that is left, by the contract's clock, until the payment falls due. That is half the dispute
+// period for a program that saw the batch at once. One that starts late, or forgets, still locks in time.
+func (s *suspect) note(f finding, v *contract.View, now time.Time) (reason string) {
+	half, left := v.DisputePeriod/2, f.due.Sub(v.Time())
+	patience := left / 2
+	if f.due.IsZero() {
+		patience = half
+	} else if left <= 0 {
+		patience = min(half, overdueGrace)
+	}
+	if s.since.IsZero() || now.Add(patience).Before(s.deadline) {
+		s.since, s.deadline = cmp.Or(s.since, now), now.Add(patience)
+	}
+	if f.verdict != inconsistent {
+		s.inconsistencies = 0
+	} else if block := string(v.Block.Hash); block != s.lastBlock {
+		s.inconsistencies, s.lastBlock = s.inconsistencies+1, block
+	}
+	switch {
+	case f.verdict == contradicted, s.inconsistencies >= confirmingBlocks:
+		return "the ledger contradicts"
+	case f.verdict == denied && left <= half:
+		return "after half the dispute period, the validators have no"
+	case now.Before(s.deadline):
+		return ""
+	case f.verdict == unbacked:
+		return "the contract has held less than is owed since it queued"
+	}
+	return "the ledger has not borne out in time"
+}
+
+// guard locks the contract if the ledger contradicts a batch, or has not borne it out in time.
 // Nothing can prove that a withdrawal does not exist, and a thief who can forge a batch can also silence the ledger.
-// So a custodian that is cut off from every validator for that long locks too. So does one that finds the contract short.
+// So a custodian that is cut off from every validator and every peer locks too. So does one that finds the contract short.
 func (p *program) guard(ctx context.Context) error {
 	s := p.chain.Load()
 	if s == nil {
 		return nil
 	}
-	verdicts, err := p.review(ctx, s)
+	findings, err := p.review(ctx, s)
 	var complaint string
-	suspects := map[uint64]time.Time{}
-	for number, v := range verdicts {
-		if v == contradicted {
-			complaint = fmt.Sprintf("the ledger contradicts number %d", number)
-		} else if v == unproved {
-			suspects[number] = cmp.Or(p.suspects[number], time.Now())
-			if time.Since(suspects[number]) > p.terms.DisputePeriod/2 && complaint == "" {
-				complaint = fmt.Sprintf("the ledger has not borne out number %d in half the dispute period", number)
-			}
-		}
-	}
-	if p.isLongShort.Load() && len(s.unpaid) > 0 {
-		complaint = cmp.Or(complaint, "the contract has held less than is owed for half the dispute period")
-	}
-	if err != nil { // the review was cut short, and clears nobody
+	var lacksProof bool
+	suspects := map[uint64]suspect{}
+	if err != nil { // the review was cut short, and clears only what it has found borne out
 		maps.Copy(suspects, p.suspects)
 	}
+	for number, f := range findings {
+		if f.verdict == borneOut {
+			delete(suspects, number)
+			continue
+		}
+		suspect := p.suspects[number]
+		if reason := suspect.note(f, s.latest, time.Now()); reason != "" {
+			complaint = fmt.Sprintf("%s number %d", reason, number)
+		}
+		suspects[number], lacksProof = suspect, lacksProof || time.Since(suspect.since) > p.Turn.Duration
+	}
+	if p.backing.Load().isLong && len(s.unpaid) > 0 {
+		complaint = cmp.Or(complaint, "the contract has held less than is owed for half the dispute period")
+	}
 	p.suspects = suspects
+	p.lacksProof.Store(lacksProof)
 	p.metrics.unproved.Set(float64(len(suspects)))
 	p.metrics.alarmed.Set(oneIf(complaint != ""))
 	if wasAlarmed := p.alarmed.Swap(complaint != ""); complaint != "" && !wasAlarmed {
@@ -85,48 +148,78 @@ func (p *program) guard(ctx context.Context) error {
 	return err
 }
 
-// review judges the unpaid payments and the settled deposits, by number, and forgets the deposits that are done with.
-// After a failure it still returns the verdicts that it has.
-func (p *program) review(ctx context.Context, s *chainState) (map[uint64]verdict, error) {
-	verdicts := map[uint64]verdict{}
+// review judges the unpaid payments and the settled deposits, by number.
+// After a failure it still has a finding for each payment, and it does not wait long for the EVM node.
+func (p *program) review(ctx context.Context, s *chainState) (map[uint64]finding, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(time.Second, p.terms.DisputePeriod/20))
+	defer cancel()
+	var failure error
+	findings, denial, backing := map[uint64]finding{}, p.denial.Load(), p.backing.Load()
 	for _, payment := range s.unpaid {
-		if _, isHeld := p.deposits.get(payment.Number); p.terms.IsRefund(payment.Number) && !isHeld && payment.Number <= s.final.LastSettled {
-			if !payment.Due.After(s.latest.Time()) {
-				continue // its dispute ended before this run began
-			}
-			list, err := s.final.Deposits(ctx, payment.Number-1, payment.Number)
-			if err != nil {
-				return verdicts, err
-			}
-			p.deposits.add(list)
+		if p.predatesRun(payment, s) {
+			continue
 		}
-		verdicts[payment.Number] = p.judge(payment)
+		if _, isHeld := p.deposits.get(payment.Number); p.terms.IsRefund(payment.Number) && !isHeld && failure == nil {
+			var list []contract.Deposit
+			list, failure = s.latest.Deposits(ctx, payment.Number-1, payment.Number)
+			p.deposits.add(list, false)
+		}
+		v := p.judge(payment)
+		if v == unproved && denial.covers(payment, s) {
+			v = denied
+		} else if v == borneOut && backing.hasLastedSince(payment.Due.Add(-p.terms.DisputePeriod)) {
+			v = unbacked
+		}
+		findings[payment.Number] = finding{v, payment.Due}
 	}
+	return findings, errors.Join(failure, p.reviewCredits(ctx, s, findings), p.reviewSettled(ctx, s, findings))
+}
 
-	// A batch can also cheat by passing over a deposit, which would then be neither credited nor refunded.
-	settled := p.deposits.where(func(d *deposit) bool { return d.Number <= s.latest.LastSettled })
-	numbers := make([]uint64, len(settled))
-	for i, d := range settled {
-		numbers[i] = d.Number
+// predatesRun reports whether a payment is a refund whose dispute ended before this run began. Its credit's block may be gone.
+func (p *program) predatesRun(payment contract.Payment, s *chainState) bool {
+	_, isHeld := p.deposits.get(payment.Number)
+	mayBeFinal := s.final == nil || payment.Number <= s.final.LastSettled
+	return p.terms.IsRefund(payment.Number) && !isHeld && mayBeFinal && !payment.Due.After(p.startedAt)
+}
+
+// reviewCredits finds deposits that the ledger gave to another owner or in another amount.
+// That cannot be undone, so it calls for one lock. What follows is for the cold keys to decide.
+func (p *program) reviewCredits(ctx context.Context, s *chainState, findings map[uint64]finding) error {
+	for _, d := range p.deposits.where(func(d *deposit) bool { return d.miscredited() && !d.alerted }) {
+		again, err := s.latest.Deposits(ctx, d.Number-1, d.Number)
+		if err != nil {
+			return err
+		}
+		if again[0] != d.Deposit {
+			p.deposits.add(again, true)
+			continue
+		}
+		findings[d.Number] = finding{verdict: contradicted}
+		p.deposits.edit(d.Number, func(d *deposit) { d.alerted = s.latest.Locked })
 	}
-	refunds, err := s.latest.Payments(ctx, numbers)
+	return nil
+}
+
+// reviewSettled finds deposits that a batch has passed over, which would then be neither credited nor refunded.
+// It forgets those that are done with.
+func (p *program) reviewSettled(ctx context.Context, s *chainState, findings map[uint64]finding) error {
+	settled := p.deposits.where(func(d *deposit) bool { return d.Number <= s.latest.LastSettled })
+	refunds, err := s.latest.Payments(ctx, depositNumbers(settled))
 	if err != nil {
-		return verdicts, err
+		return err
 	}
 	done := map[uint64]bool{}
 	for i, d := range settled {
 		v := judgeSettlement(d, refunds[i].State != contract.None)
-		if refunds[i].State > contract.Queued && v == contradicted {
+		if refunds[i].IsClosed() && v == contradicted {
 			v = borneOut // the money has gone, and no lock can bring it back
 		}
-		verdicts[d.Number] = v
-		done[d.Number] = v == borneOut && d.Number <= s.final.LastSettled && refunds[i].State != contract.Queued && s.final.Era == s.latest.Era
-	}
-	// A wrong credit cannot be undone, so it calls for one lock. What follows is for the cold keys to decide.
-	for _, d := range p.deposits.where(func(d *deposit) bool { return d.miscredited() && !d.alerted }) {
-		verdicts[d.Number], done[d.Number] = contradicted, false
-		p.deposits.edit(d.Number, func(d *deposit) { d.alerted = s.latest.Locked })
+		f, isOpen := findings[d.Number]
+		f.verdict = max(f.verdict, v)
+		findings[d.Number] = f
+		needsLock := d.miscredited() && !d.alerted
+		done[d.Number] = v == borneOut && !isOpen && !needsLock && refunds[i].State != contract.Queued && s.isSettledForGood(d.Number)
 	}
 	p.deposits.forget(done)
-	return verdicts, nil
+	return nil
 }

@@ -59,6 +59,11 @@ type Credit struct {
 	Height  unit.Height
 }
 
+// IsOf reports whether c gave a deposit's amount to its account, or to the refund account.
+func (c Credit) IsOf(d contract.Deposit) bool {
+	return c.Amount == d.Amount && (c.Account == d.Account || c.Account == RefundAccount)
+}
+
 // Credits looks through some pages of an account's history, newest first, for deposits that are still wanted.
 // History is a validator's word, and only says where to look: found hears of every deposit in those blocks.
 func (l *Ledger) Credits(ctx context.Context, account unit.Address, pages int, wanted func(uint64) bool, found func(Credit)) error {
@@ -75,14 +80,8 @@ func (l *Ledger) Credits(ctx context.Context, account unit.Address, pages int, w
 				continue
 			}
 			read[height] = true
-			actions, err := l.AccountActions(ctx, height)
-			if err != nil {
+			if err := l.creditsAt(ctx, height, found); err != nil {
 				return err
-			}
-			for _, done := range actions {
-				if d := done.Action.Account; done.Action.Kind == envelope.Deposit {
-					found(Credit{d.Number, d.Address, d.Amount, height})
-				}
 			}
 		}
 		if r.After = page.GetCoverage().GetNext(); len(r.After) == 0 {
@@ -90,6 +89,16 @@ func (l *Ledger) Credits(ctx context.Context, account unit.Address, pages int, w
 		}
 	}
 	return nil
+}
+
+func (l *Ledger) creditsAt(ctx context.Context, height unit.Height, found func(Credit)) error {
+	actions, err := l.AccountActions(ctx, height)
+	for _, done := range actions {
+		if d := done.Action.Account; done.Action.Kind == envelope.Deposit {
+			found(Credit{d.Number, d.Address, d.Amount, height})
+		}
+	}
+	return err
 }
 
 // Withdrawals proves those after a number, in order, until there are no more or it has a step's worth.
@@ -128,3 +137,6 @@ func Payee(destination string) unit.Address {
 func inBatch(w client.Withdrawal) contract.Withdrawal {
 	return contract.Withdrawal{Account: w.Account, To: Payee(w.Destination), Amount: w.Amount}
 }
+
+// Pays reports whether a payment is that of a withdrawal, and does not only share its number.
+func Pays(p contract.Payment, w client.Withdrawal) bool { return p.Withdrawal() == inBatch(w) }

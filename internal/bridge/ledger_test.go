@@ -36,7 +36,9 @@ func (n pastNode) GetAncestry(_ context.Context, r *connect.Request[pb.GetAncest
 	return connect.NewResponse(&pb.GetAncestryResponse{Headers: n.headers.Ancestry(unit.Height(r.Msg.FromHeight), unit.Height(r.Msg.Height))}), nil
 }
 
-func (n pastNode) start(t *testing.T) (url string) {
+func (n pastNode) start(t *testing.T) (url string) { return serve(t, n) }
+
+func serve(t *testing.T, n halyardv1connect.ExchangeHandler) (url string) {
 	_, handler := halyardv1connect.NewExchangeHandler(n)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)

@@ -66,7 +66,9 @@ func (p *program) measure(ctx context.Context, s *chainState) error {
 	m.locked.Set(oneIf(v.Locked))
 	m.seated.Set(oneIf(s.committee.Seat(contract.Signer.HotKey, p.HotKey.Address()) >= 0))
 	m.blockTime.Set(v.Block.Time.Float())
-	m.finalTime.Set(s.final.Block.Time.Float())
+	if s.final != nil {
+		m.finalTime.Set(s.final.Block.Time.Float())
+	}
 	m.balance.Set(dollars(v.Balance))
 	m.room.Set(dollars(v.Room))
 	var unpaid float64

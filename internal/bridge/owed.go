@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
@@ -18,16 +19,82 @@ type Debt struct {
 	Waits  string       `json:"waits"` // for what
 }
 
+const waitsForCredit, waitsForBatch = "finality and the ledger's credit", "a batch"
+
 // Owed lists all that has left one side of the bridge and has not reached the other, as of a view.
 // Credits and receipts are proved. That there are no more of them is the validators' word.
 func Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error) {
-	debts, err := owedDeposits(ctx, ledger, v)
+	list, err := v.Deposits(ctx, v.LastSettled, v.LastDeposit)
 	if err != nil {
+		return nil, err
+	}
+	var held deposits
+	held.add(list, false)
+	if err := held.search(ctx, ledger, v); err != nil {
 		return nil, err
 	}
 	unpaid, err := v.Unpaid(ctx, nil, 0)
 	if err != nil {
 		return nil, err
+	}
+	var unbatched []contract.Withdrawal
+	for {
+		list, err := ledger.Withdrawals(ctx, v.LastWithdrawal+uint64(len(unbatched)))
+		if err != nil {
+			return nil, err
+		} else if len(list) == 0 {
+			return debtsOf(ctx, v, held.where(everyDeposit), unpaid, unbatched)
+		}
+		for _, w := range list {
+			unbatched = append(unbatched, inBatch(w))
+		}
+	}
+}
+
+func everyDeposit(*deposit) bool { return true }
+
+// search looks for the credits of the deposits that a view has not settled.
+func (ds *deposits) search(ctx context.Context, ledger *Ledger, v *contract.View) error {
+	// This is asked first, so that a credit which comes meanwhile starts no scan. With no answer, as in a halt, history must do.
+	credited, _ := ledger.creditedAmong(ctx, ds.where(everyDeposit))
+	searched := map[unit.Address]bool{}
+	for _, d := range ds.where(everyDeposit) {
+		for _, account := range []unit.Address{d.Account, RefundAccount} {
+			if ds.awaits(d.Number) && !searched[account] {
+				searched[account] = true
+				if err := ledger.Credits(ctx, account, math.MaxInt, ds.awaits, ds.credited); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	var old scan
+	for slices.ContainsFunc(credited, ds.awaits) {
+		if hasMore, err := old.step(ctx, ledger, v.PostedAt, ds.credited); !hasMore {
+			return err
+		}
+		credited, _ = ledger.creditedAmong(ctx, ds.where(func(d *deposit) bool { return d.credit == nil }))
+	}
+	return nil
+}
+
+// debtsOf is the one count of what is on its way. unpaid is as of the view, and unbatched follows its LastWithdrawal.
+func debtsOf(ctx context.Context, v *contract.View, deposits []deposit, unpaid []contract.Payment, unbatched []contract.Withdrawal) (debts []Debt, _ error) {
+	var waiting []uint64 // for a batch
+	for _, d := range deposits {
+		if d.Number <= v.LastSettled || d.Number > v.LastDeposit || d.credit != nil && !d.refunded() {
+			continue
+		}
+		debt := Debt{"deposit", d.Number, d.Account, d.Amount, waitsForCredit}
+		if d.refunded() {
+			debt.Waits, waiting = waitsForBatch, append(waiting, d.Number)
+		}
+		if d.Sender == (unit.Address{}) {
+			debt.Kind = "return"
+		} else if d.refunded() {
+			debt.Kind, debt.Owner = "refund", d.Sender
+		}
+		debts = append(debts, debt)
 	}
 	for _, p := range unpaid {
 		debt := Debt{"withdrawal", p.Number, p.Account, p.Amount, WaitOf(v, p)}
@@ -38,48 +105,17 @@ func Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error)
 		}
 		debts = append(debts, debt)
 	}
-	for last := v.LastWithdrawal; ; {
-		list, err := ledger.Withdrawals(ctx, last)
-		if err != nil || len(list) == 0 {
-			return debts, err
-		}
-		for _, w := range list {
-			debts, last = append(debts, Debt{"withdrawal", w.Number, w.Account, w.Amount, "a batch"}), w.Number
-		}
+	for i, w := range unbatched {
+		number := v.LastWithdrawal + uint64(i) + 1
+		debts, waiting = append(debts, Debt{"withdrawal", number, w.Account, w.Amount, waitsForBatch}), append(waiting, number)
 	}
-}
-
-func owedDeposits(ctx context.Context, ledger *Ledger, v *contract.View) (debts []Debt, err error) {
-	list, err := v.Deposits(ctx, v.LastSettled, v.LastDeposit)
-	if err != nil {
-		return nil, err
+	// An order may have voided back past payments that were made.
+	payments, err := v.Payments(ctx, waiting)
+	isClosed := map[uint64]bool{}
+	for _, p := range payments {
+		isClosed[p.Number] = p.IsClosed()
 	}
-	var held deposits
-	held.add(list)
-	searched := map[unit.Address]bool{}
-	for _, d := range list {
-		for _, account := range []unit.Address{d.Account, RefundAccount} {
-			if held.awaits(d.Number) && !searched[account] {
-				searched[account] = true
-				if err := ledger.Credits(ctx, account, math.MaxInt, held.awaits, held.credited); err != nil {
-					return nil, err
-				}
-			}
-		}
-	}
-	for _, d := range held.where(func(d *deposit) bool { return d.credit == nil || d.refunded() }) {
-		debt := Debt{"deposit", d.Number, d.Account, d.Amount, "finality and the ledger's credit"}
-		if d.refunded() {
-			debt.Waits = "a batch"
-		}
-		if d.Sender == (unit.Address{}) {
-			debt.Kind = "return"
-		} else if d.refunded() {
-			debt.Kind, debt.Owner = "refund", d.Sender
-		}
-		debts = append(debts, debt)
-	}
-	return debts, nil
+	return slices.DeleteFunc(debts, func(d Debt) bool { return isClosed[d.Number] }), err
 }
 
 // WaitOf says what a queued payment is waiting for.
@@ -96,5 +132,5 @@ func WaitOf(v *contract.View, p contract.Payment) string {
 	case p.Amount > v.Balance:
 		return "the contract to hold enough"
 	}
-	return "a claim that the token allows"
+	return "its turn under the cap, and a claim that the token allows"
 }

@@ -16,6 +16,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/outside"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,7 +35,10 @@ const (
 	requestsPerSecond, requestBurst, rememberedAddresses = 100, 200, 4096
 )
 
-var errNotProved = errors.New("this custodian has not proved all of that yet")
+var (
+	errNotProved = errors.New("this custodian has not proved all of that yet")
+	errTooShort  = errors.New("that batch leaves out withdrawals that wait")
+)
 
 // An attestation has no signatures for a deposit that the custodian does not hold as final.
 type attestation struct {
@@ -55,7 +59,8 @@ func (p *program) attest(numbers []uint64) (attestations, error) {
 	}
 	answer := attestations{signature.KeyOf(p.Key), make([]attestation, len(numbers))}
 	for i, number := range numbers {
-		d, ok := p.deposits.get(number)
+		d, _ := p.deposits.get(number)
+		ok := d.isFinal
 		if number == p.terms.DepositBase {
 			d, ok = p.opening(), true
 		}
@@ -109,12 +114,23 @@ func (p *program) sign(s span) ([]byte, error) {
 	if len(b.Withdrawals) != s.Withdrawals || len(b.Refunds) != s.Deposits {
 		return nil, errNotProved
 	}
+	if s.LastWithdrawal > state.latest.LastWithdrawal || p.leavesOutLate(b) {
+		return nil, errTooShort
+	}
 	sig := p.HotKey.Sign(p.EVM.BatchDigest(b))
 	return sig[:], nil
 }
 
-func (p *program) peerHandler() http.Handler {
+// leavesOutLate reports whether a batch has room for a withdrawal that this custodian proved some turns ago.
+// Anyone can ask for signatures, and could otherwise overtake each of the custodians' batches with a batch of one.
+func (p *program) leavesOutLate(b *contract.Batch) bool {
+	next, ok := p.receipts.get(b.LastWithdrawal + uint64(len(b.Withdrawals)) + 1)
+	return ok && len(b.Withdrawals) < paymentsPerBatch && p.isLate(next.provedAt)
+}
+
+func (p *program) peerHandler(detour *detour) http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle(detour.handler())
 	mux.Handle("POST "+attestPath, answerWith(p.attest))
 	mux.Handle("POST "+signPath, answerWith(p.sign))
 	paces, _ := lru.New[string, *rate.Limiter](rememberedAddresses) // the size is positive
@@ -150,7 +166,10 @@ func answerWith[Request, Answer any](answer func(Request) (Answer, error)) http.
 }
 
 // peerClient follows no redirect, with which a peer could aim this program at another address.
-var peerClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var peerClient = &http.Client{
+	Transport:     outside.Client.Transport,
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
 
 // askPeers yields this custodian's own answer, and then its peers' as they come. Nothing in them has been checked.
 func askPeers[Request, Answer any](ctx context.Context, p *program, path string, request Request, own func(Request) (Answer, error)) iter.Seq[Answer] {

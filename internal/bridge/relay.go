@@ -1,15 +1,14 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // These keep a transaction, with its margin, under Ethereum's limit of 2^24 gas.
@@ -66,9 +65,23 @@ func (p *program) isWorthPosting(b *contract.Batch, v *contract.View) bool {
 	case len(b.Withdrawals) == paymentsPerBatch || len(b.Refunds) == depositsPerBatch:
 		return true
 	case len(b.Withdrawals) > 0 || slices.Contains(b.Refunds, true):
-		return waited >= p.BatchEvery.Duration
+		return max(waited, time.Since(p.firstProved(b))) >= p.BatchEvery.Duration // since anyone's batch sets PostedAt
 	}
 	return len(b.Refunds) > 0 && waited >= idleBatches*p.BatchEvery.Duration
+}
+
+// firstProved is when this custodian proved a batch's first withdrawal or first refund, whichever was earlier.
+func (p *program) firstProved(b *contract.Batch) time.Time {
+	first := time.Now()
+	if w, ok := p.receipts.get(b.LastWithdrawal + 1); ok {
+		first = w.provedAt
+	}
+	if i := slices.Index(b.Refunds, true); i >= 0 {
+		if d, ok := p.deposits.get(b.LastSettled + uint64(i) + 1); ok && d.provedAt.Before(first) {
+			first = d.provedAt
+		}
+	}
+	return first
 }
 
 // gatherSignatures returns nil unless enough sitting signers sign.
@@ -83,79 +96,21 @@ func (p *program) gatherSignatures(ctx context.Context, committee contract.Commi
 	return nil
 }
 
-// claim tries the due payments without a transaction first, so that those that cannot be paid cost no gas.
-func (p *program) claim(ctx context.Context, s *chainState) error {
-	var due []uint64
-	for _, payment := range s.unpaid {
-		if !payment.Due.After(s.latest.Time()) && p.mayClaim(ctx, payment) {
-			due = append(due, payment.Number)
-		}
-	}
-	if len(due) == 0 {
-		return nil
-	}
-	v, err := p.EVM.View(ctx, evm.Latest)
-	if err != nil || v.Locked {
-		return err
-	}
-	claimable, err := firstClaimable(ctx, v, due, paymentsPerClaim)
-	if len(claimable) == 0 {
-		return err
-	}
-	return p.transact(ctx, "claim", p.EVM.Claim(claimable))
-}
-
-// firstClaimable tries the payments in groups of a size, and returns what can be claimed of the first that has any.
-// A token that calls its recipients lets one of them make a whole claim revert, so such a group is tried in halves.
-func firstClaimable(ctx context.Context, v *contract.View, numbers []uint64, size int) (_ []uint64, failure error) {
-	for group := range slices.Chunk(numbers, size) {
-		claimable, err := v.Claimable(ctx, group)
-		if _, isRefused := errors.AsType[*evm.Error](err); err != nil && !isRefused {
-			return nil, err
-		} else if isRefused && len(group) > 1 {
-			claimable, err = firstClaimable(ctx, v, group, (len(group)+1)/2)
-		}
-		if len(claimable) > 0 {
-			return claimable, nil
-		}
-		failure = cmp.Or(failure, err)
-	}
-	return nil, failure
-}
-
-func (p *program) mayClaim(ctx context.Context, payment contract.Payment) bool {
-	if !p.terms.IsRefund(payment.Number) {
-		return p.judge(payment) == borneOut
-	}
-	if payment.To == (unit.Address{}) {
-		// The ledger has refused this return once. Another is of use only when the account can take it.
-		account, err := p.ledger.Holdings(ctx, payment.Account)
-		if err != nil {
-			return false
-		}
-		if equity, err := unit.ParseMicros(account.Equity); err != nil || equity == 0 {
-			return false
-		}
-	}
-	_, isHeld := p.deposits.get(payment.Number) // if not, it is older than this run, and its block may be gone
-	return !isHeld || p.judge(payment) == borneOut
-}
-
-// transact sends a call, and waits a while for it. The next call replaces one that is still waiting.
+// transact sends a call, and waits a while for it. The next call replaces a batch or a claim that is still waiting, and only a lock replaces a lock.
 func (p *program) transact(ctx context.Context, kind string, call evm.Call) error {
-	if kind != "lock" {
+	if !call.Urgent {
 		if p.alarmed.Load() {
 			return errors.New("nothing is relayed while the contract holds a payment that the ledger does not bear out")
 		}
 		call.SpareGas = lockReserve
 	}
-	hash, err := p.sender.Submit(ctx, call)
+	sent, err := p.sender.Submit(ctx, call)
 	if err != nil {
 		return err
 	}
 	p.metrics.transactions.WithLabelValues(kind).Inc()
 	ctx, cancel := context.WithTimeout(ctx, lateTurns*p.Turn.Duration)
 	defer cancel()
-	_, err = p.EVM.Node.Await(ctx, hash)
+	_, err = sent.Await(ctx)
 	return err
 }

@@ -100,7 +100,7 @@ func (o Options) deploy(ctx context.Context, chain *anvil.Chain, g *genesis.Gene
 		return c, err
 	}
 	terms := contract.Terms{
-		Network: g.Hash(), MinDeposit: g.Rules.MinDeposit, DisputePeriod: disputePeriod, Cap: reserveTokens, DepositBase: contract.DefaultDepositBase,
+		Network: g.Hash(), MinDeposit: g.Rules.MinDeposit, DisputePeriod: disputePeriod, Cap: reserveTokens, DepositBase: contract.MinDepositBase,
 	}
 	signer := contract.Signer{Hot: keys[hotKeyFile].Address(), MayLock: true, Cold: keys[coldKeyFile].Address()}
 	if c, err = chain.Deploy(ctx, deployer, &terms, contract.Committee{Threshold: 1, Signers: []contract.Signer{signer}}); err != nil {

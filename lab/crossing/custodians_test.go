@@ -101,7 +101,7 @@ func TestOneHonestProgramLocksOutAForgedBatch(t *testing.T) {
 				m.kill()
 			}
 			r.setBlockClock(0) // the dispute cannot end, however slow this machine is
-			r.order("founder", func(o *contract.Order) { o.KeepSettled = contract.DefaultDepositBase })
+			r.order("founder", func(o *contract.Order) { o.KeepSettled = contract.MinDepositBase })
 			r.halyard(0, "Withdrawal number 1", "withdraw 100 %v", payee)
 			r.halyard(0, "That is 100 USD", "bridge owed alice")
 			var withdrawals []contract.Withdrawal
@@ -119,7 +119,7 @@ func TestOneHonestProgramLocksOutAForgedBatch(t *testing.T) {
 			r.halyard(1, "nothing was withdrawn", "bridge withdraw 5 %v", payee)
 
 			r.order("founder", func(o *contract.Order) {
-				o.Locked, o.KeepWithdrawals, o.KeepSettled = false, 0, contract.DefaultDepositBase
+				o.Locked, o.KeepWithdrawals, o.KeepSettled = false, 0, contract.MinDepositBase
 				o.Committee.Signers[0].MayLock = false
 			})
 			r.halyard(1, "not a hot key that may lock", "bridge lock --wallet %s.key", hotName("founder", 0))
@@ -154,17 +154,8 @@ func (r *rig) lockOutMadeMoney() {
 	r.setBlockClock(time.Hour)
 	r.await("the chain's clock to be ahead", func() bool { return time.Until(r.view().Time()) > time.Hour })
 	r.setBlockClock(0) // the dispute cannot end, and the block stays fresh, however slow this machine is
-	thief := r.trader(testkit.Key("thief"), 0)
-	var attestations []envelope.Attestation
-	for i := range r.threshold {
-		attestations = append(attestations, client.Attest(r.genesis.AttestedChain(), uint8(i), testkit.CustodianKey(i), 7, thief.Account(), 500*unit.USD))
-	}
-	for _, action := range []envelope.Action{
-		client.Deposit(7, thief.Account(), 500*unit.USD, attestations...), client.Withdraw(500*unit.USD, testkit.Address("fence").String()),
-	} {
-		if !r.succeeds(thief.Do(t.Context(), action)) {
-			t.Fatal("the ledger refused the thief")
-		}
+	if !r.succeeds(r.makeMoney(500*unit.USD).Do(t.Context(), client.Withdraw(500*unit.USD, testkit.Address("fence").String()))) {
+		t.Fatal("the ledger refused the thief")
 	}
 	r.await("the lock", func() bool { return r.view().Locked })
 	r.await("the shortfall", func() bool { return strings.Contains(r.metrics(0), "halyard_bridge_shortfall_usd 500\n") })
@@ -177,7 +168,7 @@ func TestWithdrawalsCannotSpendTheGasForALock(t *testing.T) {
 	r := newSmallRig(t)
 	r.setBlockClock(0)
 	// A batch that was sent while its key was still rich could overtake the forged one.
-	r.await("the deposit's batch", func() bool { return r.view().LastSettled > contract.DefaultDepositBase })
+	r.await("the deposit's batch", func() bool { return r.view().LastSettled > contract.MinDepositBase })
 	const littleWei = 2_000_000_000_000_000 // 0.002 ether, which would pay for a few small batches
 	signers := r.committee("founder").Signers
 	for _, signer := range signers {
@@ -212,7 +203,7 @@ func TestARecipientThatBurnsAllGasHoldsUpNobody(t *testing.T) {
 	r.await("the batches", func() bool { return r.view().LastWithdrawal == 4 })
 	r.setBlockClock(r.blockClock)
 	r.await("the payment", func() bool { return r.tokens(payee) == 10*unit.USD })
-	r.await("the returns", func() bool { return r.view().LastDeposit == contract.DefaultDepositBase+4 })
+	r.await("the returns", func() bool { return r.view().LastDeposit == contract.MinDepositBase+4 })
 }
 
 func TestTheProgramsFollowTheContractOnceEveryFounderIsReplaced(t *testing.T) {
@@ -303,10 +294,12 @@ func (r *rig) succeeds(result client.Result, err error) bool {
 }
 
 // useAPIWallet has an owner approve an API wallet, and that wallet act. The ledger then takes no deposit for its address.
-func (r *rig) useAPIWallet(owner, agent *signature.WalletKey) {
+func (r *rig) useAPIWallet(owner, agent *signature.WalletKey) { r.approveAPIWallet(owner, agent)() }
+
+func (r *rig) approveAPIWallet(owner, agent *signature.WalletKey) (use func()) {
 	conn, err := client.NewConn(r.endpoints[0], client.NewVerifier(r.genesis))
 	must(r.T, err)
-	defer conn.Close()
+	r.Cleanup(conn.Close)
 	act := func(key *signature.WalletKey, action envelope.Action, isDone func(*halyardv1.GetAccountResponse) bool) {
 		r.await("a wallet's action", func() bool {
 			if account, err := r.ledger.Holdings(r.Context(), owner.Address()); err == nil && isDone(account) {
@@ -320,7 +313,9 @@ func (r *rig) useAPIWallet(owner, agent *signature.WalletKey) {
 		})
 	}
 	act(owner, client.GrantKey(agent.Address(), time.Now().Add(time.Hour).Truncate(time.Second)), func(a *halyardv1.GetAccountResponse) bool { return len(a.Keys) > 0 })
-	act(agent, client.SetLeverage(0, 3, false), func(a *halyardv1.GetAccountResponse) bool { return len(a.Positions) > 0 })
+	return func() {
+		act(agent, client.SetLeverage(0, 3, false), func(a *halyardv1.GetAccountResponse) bool { return len(a.Positions) > 0 })
+	}
 }
 
 func TestFortyOneOfSixtyCustodiansAreEnough(t *testing.T) {

@@ -105,7 +105,21 @@ type provider struct {
 	fails   atomic.Bool
 	stalled atomic.Bool  // it no longer serves the finalized block
 	lag     atomic.Int64 // in blocks
+	meddler atomic.Pointer[meddler]
 }
+
+// An rpcRequest is one of JSON-RPC.
+type rpcRequest struct {
+	Version string `json:"jsonrpc"`
+	ID      int    `json:"id"`
+	Method  string `json:"method"`
+	Params  []any  `json:"params"`
+}
+
+// A meddler may edit a request. It reports whether it has answered it in the node's place.
+type meddler func(http.ResponseWriter, *rpcRequest) bool
+
+func (p *provider) meddle(m meddler) { p.meddler.Store(&m) }
 
 func (p *provider) serve(t *testing.T) string {
 	server := httptest.NewServer(p)
@@ -115,14 +129,17 @@ func (p *provider) serve(t *testing.T) string {
 
 func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
-	var request struct {
-		Method string
-		Params []any
-	}
+	var request rpcRequest
 	isStalled := p.stalled.Load() && bytes.Contains(body, []byte("finalized"))
 	if json.Unmarshal(body, &request) != nil || isStalled || p.fails.Load() && request.Method != "eth_sendRawTransaction" {
 		http.Error(w, "upstream error", http.StatusBadGateway)
 		return
+	}
+	if meddle := p.meddler.Load(); meddle != nil {
+		if (*meddle)(w, &request) {
+			return
+		}
+		body, _ = json.Marshal(request)
 	}
 	if request.Method == "eth_getLogs" {
 		io.WriteString(w, `{"jsonrpc":"2.0","id":1,"error":{"code":-32005,"message":"the range of blocks is too large"}}`)

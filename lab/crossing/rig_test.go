@@ -193,7 +193,7 @@ func (r *rig) startChain() {
 		_ = r.chain.Node.Do(r.Context(), nil, "evm_mine") // whatever waits for the block will say
 	})
 	r.wallet = r.sender("wallet")
-	terms := contract.Terms{Network: r.genesis.Hash(), MinDeposit: unit.USD, DisputePeriod: r.dispute, Cap: plenty, DepositBase: contract.DefaultDepositBase}
+	terms := contract.Terms{Network: r.genesis.Hash(), MinDeposit: unit.USD, DisputePeriod: r.dispute, Cap: plenty, DepositBase: contract.MinDepositBase}
 	r.contract, err = r.chain.Deploy(r.Context(), r.wallet, &terms, r.committee("founder"))
 	must(r.T, err)
 	r.token = terms.Token

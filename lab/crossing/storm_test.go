@@ -80,9 +80,15 @@ func (s *storm) faults() []func() (end func()) {
 	}
 }
 
-func TestTenThousandPaymentsArriveOnceThroughFaults(t *testing.T) {
+func TestTenThousandPaymentsArriveOnceThroughFaults(t *testing.T) { newStorm(t).run() }
+
+func newStorm(t *testing.T) *storm {
 	r := newRig(t, plan{validators: 4, custodians: 4, threshold: 3, turn: 600 * time.Millisecond, dispute: time.Hour, blockClock: 10 * time.Minute, cuttable: true})
-	s := &storm{rig: r, dice: rand.New(rand.NewPCG(*seed, 1)), blocked: testkit.Address("blocked")}
+	return &storm{rig: r, dice: rand.New(rand.NewPCG(*seed, 1)), blocked: testkit.Address("blocked")}
+}
+
+func (s *storm) run() {
+	r, t := s.rig, s.T
 	for i := range r.programs {
 		r.install(i)
 	}

@@ -15,8 +15,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// DefaultDepositBase keeps a contract's deposits apart from those that custodians number by hand.
-const DefaultDepositBase = 1_000_000_000_000
+// MinDepositBase is the least that a contract takes. It leaves room for every withdrawal, and for deposits that custodians number by hand.
+const MinDepositBase = 1_000_000_000_000
+
+// NewDepositBase is the base for a contract that is deployed after a block: it grows by a million each second. The ledger credits
+// each number once, whichever contract gave it, and an earlier contract would need that many deposits to reach this one's.
+func NewDepositBase(after *evm.Block) uint64 { return MinDepositBase + after.Time.Uint64()*1_000_000 }
 
 // ErrWrongContract means that a contract is not the one that was meant.
 var ErrWrongContract = errors.New("wrong_contract")
@@ -48,11 +52,25 @@ func (c Contract) DepositNumber(r *evm.Receipt) uint64 {
 
 // Claim pays or returns those of the payments that are due.
 func (c Contract) Claim(numbers []uint64) evm.Call {
-	return c.call("claim(uint64[])", evm.List(numbers, evm.Uint))
+	return c.call(claimFunction, evm.List(numbers, evm.Uint))
 }
 
 // Lock stops the contract. A hot key must send it.
-func (c Contract) Lock() evm.Call { return c.call("lock()") }
+func (c Contract) Lock() evm.Call {
+	call := c.call("lock()")
+	call.Urgent = true
+	return call
+}
+
+const (
+	claimFunction = "claim(uint64[])"
+	postFunction  = "post(((address,address,uint64)[],bool[]),(uint8,uint8,bytes32,bytes32)[])"
+)
+
+// IsRoutine reports whether a call's data is that of a batch or a claim, which programs make again if it is lost.
+func IsRoutine(data evm.Data) bool {
+	return bytes.HasPrefix(data, evm.Calldata(postFunction)) || bytes.HasPrefix(data, evm.Calldata(claimFunction))
+}
 
 // A Withdrawal is what a batch says of one. To is zero if its destination is no address.
 type Withdrawal struct {
@@ -82,7 +100,7 @@ func (c Contract) BatchDigest(b *Batch) [32]byte {
 
 // Post queues a batch's payments.
 func (c Contract) Post(b *Batch, q Quorum) evm.Call {
-	return c.call("post(((address,address,uint64)[],bool[]),(uint8,uint8,bytes32,bytes32)[])", b.value(), q.value())
+	return c.call(postFunction, b.value(), q.value())
 }
 
 // An Order is what the cold keys decide. It is good only in its Era, and until its Deadline.
@@ -154,7 +172,7 @@ func Create(ctx context.Context, s *evm.Sender, codeFile string, arguments ...ev
 
 // reasons puts the contract's errors into words.
 var reasons = map[string]string{
-	"BadTerms()":         "a term is out of range: the cap must be at least the least deposit, and the dispute period from 1 s to 30 days",
+	"BadTerms()":         "a term is out of range: the cap must be at least the least deposit, the dispute period from 1 s to 30 days, and the withdrawals paid a real count",
 	"IsLocked()":         "the bridge is locked until its cold keys unlock it",
 	"BadAccount()":       "the account is the zero address",
 	"BadAmount()":        "the amount is below the least deposit or above the cap",

@@ -2,6 +2,7 @@
 package contract
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,6 +17,9 @@ const page = 1000
 
 // claimGas is what the trial of a claim may use. With a sender's margin it is within Ethereum's limit of 2^24.
 const claimGas = 13_900_000
+
+// transferGas is the least that a claim leaves the token for one transfer.
+const transferGas = 400_000
 
 // A Contract is a deployed bridge, and a node of its chain.
 type Contract struct {
@@ -47,6 +51,7 @@ type View struct {
 
 	Block    *evm.Block
 	contract Contract
+	isFinal  bool // readers keep what it says, so it asks everything twice
 }
 
 // View reads the contract's status.
@@ -55,7 +60,7 @@ func (c Contract) View(ctx context.Context, tag evm.Tag) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &View{Block: block, contract: c}
+	v := &View{Block: block, contract: c, isFinal: tag == evm.Finalized}
 	r := v.read(ctx, c.call("status()"))
 	v.Terms = Terms{r.Address(), r.Word(), r.Money(), time.Duration(r.Uint()) * time.Second, r.Money(), r.Uint(), r.Uint()}
 	v.Era, v.Locked, v.LastDeposit, v.LastSettled = r.Uint(), r.Bool(), r.Uint(), r.Uint()
@@ -85,6 +90,11 @@ func (c Contract) Check(ctx context.Context, network unit.Hash) (*View, error) {
 // Time is that of the view's block.
 func (v *View) Time() time.Time { return time.Unix(int64(v.Block.Time.Uint64()), 0) }
 
+// IsBefore reports whether v is of an earlier block than other, which may be nil.
+func (v *View) IsBefore(other *View) bool {
+	return other != nil && cmp.Or(v.Time().Compare(other.Time()), cmp.Compare(v.Block.Number.Uint64(), other.Block.Number.Uint64())) < 0
+}
+
 // IsRefund reports whether a payment's number is that of a deposit.
 func (t *Terms) IsRefund(number uint64) bool { return number > t.DepositBase }
 
@@ -96,12 +106,15 @@ type Deposit struct {
 	Sender  unit.Address
 }
 
-// Deposits reads those after one number, up to another.
+// Deposits reads those after one number, up to another, which must not be above LastDeposit.
 func (v *View) Deposits(ctx context.Context, after, last uint64) ([]Deposit, error) {
 	list, err := readRange(ctx, v, "deposits(uint64,uint64)", after+1, last+1, func(r *evm.Reader) Deposit {
 		return Deposit{Account: r.Address(), Amount: r.Money(), Sender: r.Address()}
 	})
 	for i := range list {
+		if list[i].Amount == 0 {
+			return nil, evm.ErrTwoStates
+		}
 		list[i].Number = after + 1 + uint64(i)
 	}
 	return list, err
@@ -145,8 +158,9 @@ func (v *View) Payments(ctx context.Context, numbers []uint64) (list []Payment, 
 	return list, nil
 }
 
-// Unpaid lists the Queued payments among known and those from a place in the queue on, by number.
-func (v *View) Unpaid(ctx context.Context, known []uint64, from uint64) ([]Payment, error) {
+// Open lists the payments that are neither Paid nor Returned, among known and those from a place in the queue on, by number.
+// Voided ones are among them, so that a reader who keeps the list loses none to one wrong answer.
+func (v *View) Open(ctx context.Context, known []uint64, from uint64) ([]Payment, error) {
 	numbers, err := readRange(ctx, v, "queue(uint256,uint256)", from, v.QueueLength, (*evm.Reader).Uint)
 	if err != nil {
 		return nil, err
@@ -154,7 +168,42 @@ func (v *View) Unpaid(ctx context.Context, known []uint64, from uint64) ([]Payme
 	numbers = append(numbers, known...)
 	slices.Sort(numbers)
 	list, err := v.Payments(ctx, slices.Compact(numbers))
+	return slices.DeleteFunc(list, Payment.IsClosed), err
+}
+
+// Withdrawal is what p's batch said of it.
+func (p Payment) Withdrawal() Withdrawal { return Withdrawal{p.Account, p.To, p.Amount} }
+
+// IsClosed reports whether p is Paid or Returned, which no order can undo.
+func (p Payment) IsClosed() bool { return p.State > Queued }
+
+// Unpaid is Open without the voided payments.
+func (v *View) Unpaid(ctx context.Context, known []uint64, from uint64) ([]Payment, error) {
+	list, err := v.Open(ctx, known, from)
+	if slices.ContainsFunc(list, func(p Payment) bool { return p.State == None && p.Number <= v.LastWithdrawal }) {
+		return nil, evm.ErrTwoStates
+	}
 	return slices.DeleteFunc(list, func(p Payment) bool { return p.State != Queued }), err
+}
+
+// IsUnpayable reports whether a claim would return p without asking the token, and so needs no room under the cap.
+func (v *View) IsUnpayable(p Payment) bool {
+	return p.To == unit.Address{} || p.To == v.contract.Address || p.To == v.Token || p.Amount > v.Cap
+}
+
+// TokenRefuses tries the transfer that would pay p.
+func (v *View) TokenRefuses(ctx context.Context, p Payment) (bool, error) {
+	r := v.read(ctx, evm.Call{
+		From: &v.contract.Address, To: &v.Token, Gas: fmt.Sprintf("%#x", transferGas),
+		Data: evm.Calldata("transfer(address,uint256)", evm.Address(p.To), evm.Uint(p.Amount)),
+	})
+	if evm.IsRevert(r.Err()) {
+		return true, nil
+	} else if r.Err() != nil {
+		return false, r.Err()
+	}
+	saysFalse := !r.Bool() && r.Err() == nil // some tokens, such as USDT, return nothing
+	return saysFalse, nil
 }
 
 // Claimable lists those of the payments that a claim would pay or return now.
@@ -190,6 +239,9 @@ func (v *View) Tokens(ctx context.Context, holder unit.Address) (balance, allowa
 }
 
 func (v *View) read(ctx context.Context, call evm.Call) *evm.Reader {
+	if v.isFinal {
+		return v.contract.Node.ReadTwice(ctx, v.Block, call)
+	}
 	return v.contract.Node.Read(ctx, v.Block, call)
 }
 

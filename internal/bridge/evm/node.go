@@ -13,15 +13,20 @@ import (
 	"math/big"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/outside"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
 	callTimeout    = 20 * time.Second
 	maxAnswerBytes = 16 << 20
+	// A request that finds the node busy is made so many times in all, after a pause that doubles.
+	attempts, firstPause = 3, 100 * time.Millisecond
 )
 
 // A Node is the URL of an EVM node's JSON-RPC.
@@ -58,13 +63,28 @@ func (q *Quantity) Float() float64 {
 
 // An Error is a node's refusal of a request, as when the call reverts.
 type Error struct {
+	Code    int             `json:"code"`
 	Message string          `json:"message"`
 	Data    json.RawMessage `json:"data"`
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("the EVM node says: %.200s", e.Message) }
 
-// Do makes one request, and decodes its result unless result is nil.
+// says reports whether err is a node's refusal with one of the phrases in it. Nodes agree on few codes.
+func says(err error, phrases ...string) bool {
+	refused, ok := errors.AsType[*Error](err)
+	return ok && slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(strings.ToLower(refused.Message), phrase) })
+}
+
+// IsRevert reports whether err means that a call ran and failed. Any other error says nothing about the call.
+func IsRevert(err error) bool {
+	return says(err, "revert", "out of gas", "invalid opcode", "invalid jump", "evm error", "vm execution error")
+}
+
+// limitExceeded is EIP-1474's code for a rate limit.
+const limitExceeded = -32005
+
+// Do makes a request, and decodes its result unless result is nil. It may make it more than once.
 func (n Node) Do(ctx context.Context, result any, method string, params ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -72,16 +92,31 @@ func (n Node) Do(ctx context.Context, result any, method string, params ...any) 
 	if err != nil {
 		return err
 	}
+	for attempt := 1; ; attempt++ {
+		answer, isBusy, err := n.post(ctx, method, body)
+		if isBusy && attempt < attempts && watch.Sleep(ctx, firstPause<<(attempt-1)) == nil {
+			continue
+		}
+		if err != nil || result == nil {
+			return err
+		}
+		return json.Unmarshal(answer, result)
+	}
+}
+
+// post succeeds only on a good status and a result. isBusy marks a failure that may well pass in a moment.
+func (n Node) post(ctx context.Context, method string, body []byte) (result json.RawMessage, isBusy bool, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, string(n), bytes.NewReader(body))
 	if err != nil {
-		return errors.New("the EVM node's address is not a URL")
+		return nil, false, errors.New("the EVM node's address is not a URL")
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	response, err := outside.Client.Do(request)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("the EVM node does not answer %s: %w", method, failed.Err) // its URL may hold a secret
-	} else if err != nil {
-		return err
+		err = failed.Err // its URL may hold a secret
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("the EVM node does not answer %s: %w", method, err)
 	}
 	defer response.Body.Close()
 	var answer struct {
@@ -90,26 +125,38 @@ func (n Node) Do(ctx context.Context, result any, method string, params ...any) 
 	}
 	switch err := json.NewDecoder(io.LimitReader(response.Body, maxAnswerBytes)).Decode(&answer); {
 	case err != nil:
-		return fmt.Errorf("the EVM node answers %s with %s: %w", method, response.Status, err)
+		return nil, true, fmt.Errorf("the EVM node answers %s with %s: %w", method, response.Status, err)
 	case answer.Error != nil:
-		return answer.Error
-	case result == nil:
-		return nil
+		return nil, answer.Error.Code == limitExceeded || response.StatusCode == http.StatusTooManyRequests, answer.Error
+	case response.StatusCode/100 != 2:
+		return nil, true, fmt.Errorf("the EVM node answers %s with %s", method, response.Status)
+	case answer.Result == nil:
+		return nil, true, fmt.Errorf("the EVM node answers %s with no result", method)
 	}
-	return json.Unmarshal(answer.Result, result)
+	return answer.Result, false, nil
+}
+
+// fetch makes a request to which null is no answer.
+func fetch[T any](ctx context.Context, n Node, method string, params ...any) (none T, _ error) {
+	var result *T
+	if err := n.Do(ctx, &result, method, params...); err != nil {
+		return none, err
+	}
+	if result == nil {
+		return none, fmt.Errorf("the EVM node answers %s with null", method)
+	}
+	return *result, nil
 }
 
 // Number makes a request whose result is one number.
 func (n Node) Number(ctx context.Context, method string, params ...any) (uint64, error) {
-	var q Quantity
-	err := n.Do(ctx, &q, method, params...)
+	q, err := fetch[Quantity](ctx, n, method, params...)
 	return q.Uint64(), err
 }
 
 // Wei is the ether that an address holds, roughly, in its smallest unit.
 func (n Node) Wei(ctx context.Context, holder unit.Address) (float64, error) {
-	var q Quantity
-	err := n.Do(ctx, &q, "eth_getBalance", holder, Latest)
+	q, err := fetch[Quantity](ctx, n, "eth_getBalance", holder, Latest)
 	return q.Float(), err
 }
 
@@ -118,6 +165,7 @@ type Tag string
 
 // The tags that the bridge uses.
 const (
+	Pending   Tag = "pending"
 	Latest    Tag = "latest"
 	Finalized Tag = "finalized"
 )
@@ -144,14 +192,31 @@ type Call struct {
 	To   *unit.Address `json:"to,omitempty"`
 	Data Data          `json:"data"`
 	Gas  string        `json:"gas,omitempty"` // in hex; the most that a Read may use
-	// SpareGas is how much more gas the sender must still be able to afford, at the same fee.
+	// SpareGas is how much more gas the sender must still be able to afford, at the going fee.
 	SpareGas uint64 `json:"-"`
+	// Urgent makes the call take the place of whatever its key has waiting, and spend the key's last ether if it must.
+	Urgent bool `json:"-"`
 }
 
 // Read runs a call on the state after a block, and changes nothing. The block is named by its hash, so
 // neither a reorganisation nor a balancer in front of several nodes can mix two states.
 func (n Node) Read(ctx context.Context, at *Block, call Call) *Reader {
-	var data Data
-	err := n.Do(ctx, &data, "eth_call", call, map[string]Data{"blockHash": at.Hash})
+	data, err := fetch[Data](ctx, n, "eth_call", call, map[string]Data{"blockHash": at.Hash})
 	return &Reader{data: data, err: err}
+}
+
+// ErrTwoStates means that a node's answers about one block do not fit together.
+var ErrTwoStates = errors.New("the EVM node has given two states for one block")
+
+// ReadTwice is Read for what will not be read again. It fails unless both answers are the same.
+func (n Node) ReadTwice(ctx context.Context, at *Block, call Call) *Reader {
+	first := n.Read(ctx, at, call)
+	if first.err != nil {
+		return first
+	}
+	second := n.Read(ctx, at, call)
+	if second.err == nil && !bytes.Equal(first.data, second.data) {
+		second.err = ErrTwoStates
+	}
+	return second
 }

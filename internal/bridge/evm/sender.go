@@ -1,22 +1,24 @@
 package evm
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
 	receiptPoll = 100 * time.Millisecond
-	// maxMarkup bounds what repeated replacements can offer, as a multiple of the going fees.
-	maxMarkup = 8
+	// resendEvery is how often a transaction that is not mined is sent again, in case the node has lost it.
+	resendEvery = 3 * time.Second
+	// maxBids bounds the offers that one urgent call makes against a transaction whose fees it cannot see.
+	maxBids = 10
 )
 
 var (
@@ -24,6 +26,10 @@ var (
 	ErrReverted = errors.New("reverted")
 	// ErrLowOnEther means that a call was not sent, since the key could not afford its SpareGas afterwards.
 	ErrLowOnEther = errors.New("the key is down to the ether that it keeps in reserve; send it more")
+	// ErrKeyBusy means that a call was not sent, since it would have taken the place of something that may matter more.
+	ErrKeyBusy = errors.New("the key has a transaction waiting that may be a lock; nothing else is sent until that is mined, dropped or replaced")
+	// ErrReplaced means that a final block has used a transaction's nonce, and the node has no receipt of it.
+	ErrReplaced = errors.New("another transaction of its key seems to have taken its place")
 )
 
 // A Sender signs one key's transactions.
@@ -31,74 +37,137 @@ type Sender struct {
 	Node    Node
 	ChainID uint64
 	Key     *signature.WalletKey
-	// Replace makes each transaction take the place of one that is still waiting, at a higher fee. So nothing
-	// can stand in front of an urgent one, and a restart needs no record. It is for a key that does nothing else.
-	Replace bool
+	// IsRoutine, if set, tells by their data the calls that the sender's owner makes again and again. Each call then takes the
+	// place of a routine one that is still waiting, and fails with ErrKeyBusy if anything else is. Otherwise calls queue.
+	IsRoutine func(Data) bool
+	// Memo, if set, is a file for the hashes of the last transactions, so that the next run can ask what they are.
+	// Without it, only a node that opens its pool lets that run replace one.
+	Memo string
 
-	mu   sync.Mutex
-	last transaction
+	turn   sync.Mutex
+	hashes memo
 }
 
-// Submit sends a call, if it would succeed now, and returns its transaction's hash.
-// After a failure with a hash, the transaction may still be mined.
-func (s *Sender) Submit(ctx context.Context, call Call) (Data, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// A Sent is a signed transaction that a node may have.
+type Sent struct {
+	Hash Data
+
+	node  Node
+	from  unit.Address
+	nonce uint64
+	raw   Data
+}
+
+// Submit sends a call, if it would succeed now. After a failure with a Sent, the transaction may still be mined.
+func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 	call.From = new(s.Key.Address())
 	gas, err := s.Node.Number(ctx, "eth_estimateGas", call)
 	if err != nil {
 		return nil, err
 	}
+	if !call.Urgent { // which must not wait behind a call on a dead connection, and outbids any that it races with
+		s.turn.Lock()
+		defer s.turn.Unlock()
+	}
 	tx := transaction{chainID: s.ChainID, gas: gas + gas/5, call: call}
-	after := Tag("pending")
-	if s.Replace {
-		after = Latest
-	}
-	if tx.nonce, err = s.Node.Number(ctx, "eth_getTransactionCount", call.From, after); err != nil {
+	m, err := s.Node.market(ctx, *call.From)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.price(ctx, &tx); err != nil {
+	var rival *fees
+	if tx.nonce, rival, err = s.place(ctx, call); err != nil {
 		return nil, err
 	}
-	if call.SpareGas > 0 {
-		wei, err := s.Node.Wei(ctx, *call.From)
-		if err != nil {
+	for bids := 1; ; bids++ {
+		if tx.fees, err = m.offer(&tx, rival); err != nil {
 			return nil, err
 		}
-		if wei < float64(tx.gas+call.SpareGas)*float64(tx.maxFee) {
-			return nil, ErrLowOnEther
+		raw := tx.signed(s.Key)
+		hash := signature.Keccak(raw)
+		sent := &Sent{Hash: hash[:], node: s.Node, from: *call.From, nonce: tx.nonce, raw: raw}
+		s.hashes.note(s.Memo, tried, sent.Hash)
+		if err = sent.send(ctx); err == nil {
+			s.hashes.note(s.Memo, taken, sent.Hash)
 		}
+		if isOutbid := says(err, "underpriced", "replacement"); !call.Urgent || !isOutbid || bids == maxBids {
+			return sent, err
+		}
+		rival = &fees{tip: max(2*tx.tip, m.going.maxFee/maxMarkup), maxFee: tx.maxFee}
 	}
-	s.last = tx
-	raw := tx.signed(s.Key)
-	hash := signature.Keccak(raw)
-	return hash[:], s.Node.Do(ctx, nil, "eth_sendRawTransaction", Data(raw))
 }
 
-func (s *Sender) price(ctx context.Context, tx *transaction) error {
-	head, err := s.Node.Block(ctx, Latest)
-	if err != nil {
-		return err
+// place chooses a call's nonce. If it has to outbid a transaction that the node shows there, it returns that one's fees.
+func (s *Sender) place(ctx context.Context, call Call) (nonce uint64, rival *fees, _ error) {
+	next, err := s.Node.nonce(ctx, *call.From, Pending)
+	if err != nil || !call.Urgent && s.IsRoutine == nil {
+		return next, nil, err
 	}
-	if tx.tip, err = s.Node.Number(ctx, "eth_maxPriorityFeePerGas"); err != nil {
-		return err
+	if nonce, err = s.Node.nonce(ctx, *call.From, Latest); err != nil || nonce >= next {
+		return nonce, nil, err
 	}
-	tx.maxFee = 2*head.BaseFee.Uint64() + tx.tip
-	if s.Replace && s.last.gas != 0 && s.last.nonce == tx.nonce {
-		// Nodes want a tenth more of both fees.
-		most := maxMarkup * tx.maxFee
-		tx.tip = min(most, max(tx.tip, s.last.tip+s.last.tip/4+1))
-		tx.maxFee = min(most, max(tx.maxFee, s.last.maxFee+s.last.maxFee/4+1))
+	waiting := s.waitingAt(ctx, nonce)
+	if !call.Urgent && (waiting == nil || !s.IsRoutine(waiting.Input)) {
+		return 0, nil, ErrKeyBusy
 	}
-	return nil
+	if waiting != nil {
+		rival = &fees{tip: waiting.Tip.Uint64(), maxFee: waiting.MaxFee.Uint64()}
+	}
+	return nonce, rival, nil
+}
+
+func (n Node) nonce(ctx context.Context, key unit.Address, at Tag) (uint64, error) {
+	return n.Number(ctx, "eth_getTransactionCount", key, at)
+}
+
+// A held transaction is one that a node shows.
+type held struct {
+	From   unit.Address `json:"from"`
+	Nonce  Quantity     `json:"nonce"`
+	Input  Data         `json:"input"`
+	Tip    Quantity     `json:"maxPriorityFeePerGas"`
+	MaxFee Quantity     `json:"maxFeePerGas"`
+}
+
+// waitingAt is the key's transaction with a nonce, or nil if the node does not show it. Not every node opens its pool.
+func (s *Sender) waitingAt(ctx context.Context, nonce uint64) *held {
+	for _, hash := range s.hashes.recall(s.Memo) {
+		if tx, err := s.Node.find(ctx, hash); err == nil && tx.From == s.Key.Address() && tx.Nonce.Uint64() == nonce {
+			s.hashes.note(s.Memo, taken, hash)
+			return &tx
+		}
+	}
+	var pool struct{ Pending map[uint64]*held }
+	if s.Node.Do(ctx, &pool, "txpool_contentFrom", s.Key.Address()) != nil {
+		return nil
+	}
+	return pool.Pending[nonce]
+}
+
+func (n Node) find(ctx context.Context, hash Data) (held, error) {
+	return fetch[held](ctx, n, "eth_getTransactionByHash", hash)
+}
+
+// send succeeds only if the node has the transaction afterwards.
+func (s *Sent) send(ctx context.Context) error {
+	hash, err := fetch[Data](ctx, s.node, "eth_sendRawTransaction", s.raw)
+	if err == nil && bytes.Equal(hash, s.Hash) {
+		return nil
+	} else if err == nil {
+		err = fmt.Errorf("the EVM node answers transaction %v with the hash %.66v", s.Hash, hash)
+	}
+	if _, missing := s.node.find(ctx, s.Hash); missing == nil { // an earlier attempt arrived, or only the answer was lost
+		return nil
+	}
+	return err
 }
 
 // A Receipt says that a transaction is in a block, which may not be final yet.
 type Receipt struct {
-	Status   Quantity     `json:"status"`
-	Block    Quantity     `json:"blockNumber"`
-	Contract unit.Address `json:"contractAddress"`
-	Logs     []Log        `json:"logs"`
+	Status    Quantity     `json:"status"`
+	Block     Quantity     `json:"blockNumber"`
+	BlockHash Data         `json:"blockHash"`
+	Contract  unit.Address `json:"contractAddress"`
+	Logs      []Log        `json:"logs"`
 }
 
 // A Log is an event of a contract.
@@ -107,71 +176,44 @@ type Log struct {
 	Topics  []Data       `json:"topics"`
 }
 
-// Await waits for a transaction to be mined, through any failures of the node.
-func (n Node) Await(ctx context.Context, hash Data) (*Receipt, error) {
+// Await waits for the transaction to be mined, through any failures of the node, and sends it again if the node loses it.
+func (s *Sent) Await(ctx context.Context) (*Receipt, error) {
+	var isNonceUsed bool
+	sentAt := time.Now()
 	for pause := receiptPoll; ; pause = min(pause+pause/4, 2*time.Second) {
 		var r *Receipt
-		if err := n.Do(ctx, &r, "eth_getTransactionReceipt", hash); err == nil && r != nil {
-			if r.Status.Uint64() != 1 {
-				return nil, fmt.Errorf("%w: transaction %v", ErrReverted, hash)
-			}
+		switch err := s.node.Do(ctx, &r, "eth_getTransactionReceipt", s.Hash); {
+		case err != nil:
+		case r != nil && r.Status.Uint64() != 1:
+			return nil, fmt.Errorf("%w: transaction %v", ErrReverted, s.Hash)
+		case r != nil:
 			return r, nil
+		case isNonceUsed:
+			return nil, fmt.Errorf("transaction %v: %w", s.Hash, ErrReplaced)
+		case time.Since(sentAt) >= resendEvery:
+			sentAt, isNonceUsed = time.Now(), s.resend(ctx)
 		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("transaction %v is not mined yet: %w", hash, context.Cause(ctx))
-		case <-time.After(pause):
+		if watch.Sleep(ctx, pause) != nil {
+			return nil, fmt.Errorf("transaction %v is not mined yet: %w", s.Hash, context.Cause(ctx))
 		}
 	}
+}
+
+// resend sends the same bytes if nothing has their nonce, and reports whether a final block has used it.
+func (s *Sent) resend(ctx context.Context) (isNonceUsed bool) {
+	if next, err := s.node.nonce(ctx, s.from, Pending); err == nil && next <= s.nonce {
+		_ = s.send(ctx) // Await comes here again
+		return false
+	}
+	used, err := s.node.nonce(ctx, s.from, Finalized)
+	return err == nil && used > s.nonce
 }
 
 // Send is Submit and then Await.
 func (s *Sender) Send(ctx context.Context, call Call) (*Receipt, error) {
-	hash, err := s.Submit(ctx, call)
+	sent, err := s.Submit(ctx, call)
 	if err != nil {
 		return nil, err
 	}
-	return s.Node.Await(ctx, hash)
-}
-
-// A transaction is of EIP-1559's type, and moves no ether.
-type transaction struct {
-	chainID, nonce, tip, maxFee, gas uint64
-	call                             Call
-}
-
-func (tx *transaction) signed(key *signature.WalletKey) []byte {
-	const feeMarketType = 2
-	var to []byte
-	if tx.call.To != nil {
-		to = tx.call.To[:]
-	}
-	ether, accessList := rlpUint(0), rlpList(nil)
-	fields := slices.Concat(rlpUint(tx.chainID), rlpUint(tx.nonce), rlpUint(tx.tip), rlpUint(tx.maxFee), rlpUint(tx.gas),
-		rlpBytes(to), ether, rlpBytes(tx.call.Data), accessList)
-	sig := key.Sign(signature.Keccak(append([]byte{feeMarketType}, rlpList(fields)...)))
-	fields = slices.Concat(fields, rlpNumber(sig[64:]), rlpNumber(sig[:32]), rlpNumber(sig[32:64]))
-	return append([]byte{feeMarketType}, rlpList(fields)...)
-}
-
-func rlpUint(n uint64) []byte { return rlpNumber(Uint(n).encoded) }
-
-func rlpNumber(bigEndian []byte) []byte { return rlpBytes(new(big.Int).SetBytes(bigEndian).Bytes()) }
-
-func rlpBytes(b []byte) []byte {
-	if len(b) == 1 && b[0] < 0x80 {
-		return b
-	}
-	return rlpPrefixed(0x80, b)
-}
-
-func rlpList(items []byte) []byte { return rlpPrefixed(0xc0, items) }
-
-func rlpPrefixed(base byte, content []byte) []byte {
-	const longestShort = 55
-	if len(content) <= longestShort {
-		return append([]byte{base + byte(len(content))}, content...)
-	}
-	length := big.NewInt(int64(len(content))).Bytes()
-	return slices.Concat([]byte{base + longestShort + byte(len(length))}, length, content)
+	return sent.Await(ctx)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -39,10 +40,11 @@ type crossing struct {
 	*session
 	evmFlag, walletFlag string
 
-	contract contract.Contract
-	view     *contract.View // the latest that has been read
-	ledger   *bridge.Ledger
-	lastStep string
+	contract  contract.Contract
+	view      *contract.View // the latest that has been read
+	ledger    *bridge.Ledger
+	lastStep  string
+	sentAbove unit.Height // a height of the ledger from before this command made its deposit, or 0
 }
 
 // defineCrossing is define for a command that reads the contract. With a walletUsage it also takes --wallet.
@@ -132,29 +134,43 @@ func depositThroughBridge(ctx context.Context, c *crossing, args []string) error
 	case amount > balance:
 		return fmt.Errorf("%w: the wallet %v holds only %v of the token %v", errBridge, wallet.Key.Address(), balance, c.view.Token)
 	}
+	if err := bridge.CheckNextDeposit(ctx, c.ledger, c.contract, c.view); err != nil {
+		return fmt.Errorf("%w: nothing was sent: %w", errBridge, err)
+	}
+	before, err := c.ledger.LastBlock(ctx)
+	if err != nil {
+		return err
+	}
+	c.sentAbove = before.Height
 	ctx, cancel := c.longer(ctx, crossingPatience)
 	defer cancel()
 	if allowance < amount {
 		c.step("Letting the bridge take %v USD from %v.", amount, wallet.Key.Address())
-		if _, err := wallet.Send(ctx, c.view.Approve(amount)); err != nil {
+		_, err := wallet.Send(ctx, c.view.Approve(amount))
+		if allowance > 0 && evm.IsRevert(err) { // USDT changes an allowance only from zero
+			if _, err = wallet.Send(ctx, c.view.Approve(0)); err == nil {
+				_, err = wallet.Send(ctx, c.view.Approve(amount))
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
-	hash, err := wallet.Submit(ctx, c.contract.Deposit(account, amount))
-	if hash == nil {
+	sent, err := wallet.Submit(ctx, c.contract.Deposit(account, amount))
+	if sent == nil {
 		return err
 	}
 	if err == nil {
-		c.step("Depositing for %v, in transaction %v.", account, hash)
-		var number uint64
-		if number, err = c.awaitFinalDeposit(ctx, hash); err == nil {
-			return c.follow(ctx, number)
+		c.step("Depositing for %v, in transaction %v.", account, sent.Hash)
+		var receipt *evm.Receipt // a reorganisation can change the deposit's number until it is final
+		if receipt, err = until(ctx, c, func() (*evm.Receipt, error) { return c.finalReceipt(ctx, sent) }); err == nil {
+			return c.follow(ctx, c.contract.DepositNumber(receipt))
 		}
 	}
 	if errors.Is(err, evm.ErrReverted) {
 		return err
 	}
-	return fmt.Errorf("%w: transaction %v may have made the deposit, or may yet: %w", client.ErrUnknownOutcome, hash, err)
+	return fmt.Errorf("%w: transaction %v may have made the deposit, or may yet: %w", client.ErrUnknownOutcome, sent.Hash, err)
 }
 
 func bridgeWithdrawCommand() *cobra.Command {
@@ -192,6 +208,11 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 	case args[0] != "all" && amount > c.view.Cap:
 		return fmt.Errorf("%w: one payment is at most %v USD, so nothing was withdrawn", errBridge, c.view.Cap)
 	}
+	if last := c.view.LastWithdrawal; last > 0 {
+		if _, err := c.ledger.Withdrawal(ctx, last); refusal.CodeOf(err) == refusal.NotKept {
+			return fmt.Errorf("%w: it has used the numbers up to %d, which the ledger has not reached, and might never pay. So nothing was withdrawn", errBridge, last)
+		}
+	}
 	result, err := c.perform(ctx, client.Withdraw(amount, to.String()))
 	if err != nil {
 		return err
@@ -221,6 +242,8 @@ func bridgeFollowCommand() *cobra.Command {
 			if _, err := c.ledger.Withdrawal(ctx, number); err != nil {
 				return err
 			}
+		} else if err := bridge.CheckNextDeposit(ctx, c.ledger, c.contract, c.view); errors.Is(err, bridge.ErrNumbersUsed) {
+			return fmt.Errorf("%w: any credit of number %d may be another deposit's: %w", errBridge, number, err)
 		}
 		ctx, cancel := c.longer(ctx, crossingPatience)
 		defer cancel()

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
@@ -22,11 +24,14 @@ import (
 // miningPatience is how long a command waits for its transaction to be mined.
 const miningPatience = 10 * time.Minute
 
+// relockAfter is how long a lock may wait to be mined before another is sent, at a higher fee.
+const relockAfter = 20 * time.Second
+
 func bridgeRunCommand() *cobra.Command {
 	var tethered bool
 	cmd := &cobra.Command{
 		Use: "run FILE", Short: "Run a custodian's program, from its bridge.toml",
-		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt saves only the changes of validators, beside that file. The log goes to standard error.",
+		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt saves only the changes of validators and its last transaction's hash, beside that file.\nThe log goes to standard error.",
 		Args: usage.Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := bridge.Load(args[0])
@@ -97,6 +102,11 @@ as many more each day. COMMITTEE is a file like
 		if err != nil {
 			return err
 		}
+		head, err := chain.Node.Block(ctx, evm.Latest)
+		if err != nil {
+			return err
+		}
+		terms.DepositBase = contract.NewDepositBase(head)
 		ctx, cancel := context.WithTimeout(ctx, miningPatience)
 		defer cancel()
 		c, err := contract.Deploy(ctx, wallet, args[0], terms, committee)
@@ -112,7 +122,6 @@ as many more each day. COMMITTEE is a file like
 	flags.StringVar(&walletFile, "wallet", "", "the `FILE` of the Ethereum key that pays for gas; it gains no power")
 	flags.DurationVar(&terms.DisputePeriod, "dispute", time.Hour, "how long each payment waits, during which a custodian can lock")
 	flags.Uint64Var(&terms.LastWithdrawal, "paid", 0, "the last withdrawal that was paid before this contract")
-	flags.Uint64Var(&terms.DepositBase, "deposit-base", contract.DefaultDepositBase, "number deposits above this; no higher number may have been credited")
 	return cmd
 }
 
@@ -131,22 +140,60 @@ func bridgeLockCommand() *cobra.Command {
 	return defineCrossing(&cobra.Command{
 		Use: "lock", Short: "Stop the contract until its cold keys unlock it", Args: usage.Arguments(0, 0),
 	}, needsNetwork, "is a custodian's hot key", func(ctx context.Context, c *crossing, _ []string) error {
-		if !c.view.Locked {
-			if err := c.transact(ctx, c.contract.Lock()); err != nil {
-				return err
-			}
+		if err := c.lock(ctx); err != nil {
+			return err
 		}
 		return c.report(map[string]bool{"locked": true}, "The bridge is locked.")
 	})
 }
 
-func (c *crossing) transact(ctx context.Context, call evm.Call) error {
-	wallet, err := c.wallet()
-	if err != nil {
+// lock returns once a final block holds a lock. It sends another if its own is replaced or undone.
+func (c *crossing) lock(ctx context.Context) (err error) {
+	ctx, cancel := c.longer(ctx, crossingPatience)
+	defer cancel()
+	var wallet *evm.Sender
+	var sentAt time.Time
+	send := func() (err error) {
+		if wallet == nil || wallet.Key == nil {
+			wallet, err = c.wallet()
+		}
+		if err == nil {
+			_, err = wallet.Submit(ctx, c.contract.Lock())
+		}
+		if err == nil {
+			sentAt = time.Now()
+		}
 		return err
 	}
-	ctx, cancel := c.longer(ctx, miningPatience)
-	defer cancel()
-	_, err = wallet.Send(ctx, call)
-	return err
+	if !c.view.Locked {
+		if err := send(); err != nil {
+			return err
+		}
+	}
+	lockedEra := uint64(math.MaxUint64) // the era that the lock began, once it has been seen
+	_, err = until(ctx, c, func() (*contract.View, error) {
+		v, err := c.contract.View(ctx, evm.Latest)
+		if err != nil {
+			return nil, err
+		}
+		if v.Locked {
+			lockedEra = min(lockedEra, v.Era)
+		}
+		if v.Era >= lockedEra {
+			if v, err = c.contract.View(ctx, evm.Finalized); err != nil || v.Era < lockedEra {
+				return nil, c.waitFor("finality. The lock is mined and in force")
+			}
+			return v, nil
+		}
+		if time.Since(sentAt) > relockAfter {
+			if err := send(); err != nil {
+				return nil, contract.Explain(err)
+			}
+		}
+		return nil, c.waitFor("the lock to be mined")
+	})
+	if err != nil {
+		return fmt.Errorf("%w: no final block holds the lock yet: %w", client.ErrUnknownOutcome, err)
+	}
+	return nil
 }

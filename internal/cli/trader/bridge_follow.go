@@ -1,6 +1,7 @@
 package trader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -26,11 +27,11 @@ type arrival struct {
 	To      unit.Address `json:"to"`
 }
 
-// until looks again and again, through any failure of a node but a transaction that reverted.
+// until looks again and again, through any failure of a node, until the look succeeds or finds that it never will.
 func until[T any](ctx context.Context, c *crossing, look func() (T, error)) (T, error) {
 	for {
 		result, err := look()
-		if err == nil || errors.Is(err, evm.ErrReverted) {
+		if err == nil || errors.Is(err, evm.ErrReverted) || errors.Is(err, evm.ErrReplaced) || errors.Is(err, errBridge) {
 			return result, err
 		}
 		if !errors.Is(err, errWaiting) && ctx.Err() == nil {
@@ -49,22 +50,24 @@ func (c *crossing) waitFor(format string, args ...any) error {
 	return errWaiting
 }
 
-// awaitFinalDeposit gives a deposit's number once it is final, since a reorganisation can change it until then.
-func (c *crossing) awaitFinalDeposit(ctx context.Context, hash evm.Data) (uint64, error) {
-	return until(ctx, c, func() (uint64, error) {
-		final, err := c.contract.Node.Block(ctx, evm.Finalized)
-		if err != nil {
-			return 0, err
+// finalReceipt is a look at whether a transaction is in a final block.
+func (c *crossing) finalReceipt(ctx context.Context, sent *evm.Sent) (*evm.Receipt, error) {
+	final, err := c.contract.Node.Block(ctx, evm.Finalized)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := sent.Await(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if number := receipt.Block.Uint64(); number <= final.Number.Uint64() {
+		// Behind a balancer, the receipt may come from a node that has yet to undo its block.
+		block, err := c.contract.Node.Block(ctx, evm.Tag(fmt.Sprintf("%#x", number)))
+		if err != nil || bytes.Equal(block.Hash, receipt.BlockHash) {
+			return receipt, err
 		}
-		receipt, err := c.contract.Node.Await(ctx, hash)
-		if err != nil {
-			return 0, err
-		}
-		if receipt.Block.Uint64() > final.Number.Uint64() {
-			return 0, c.waitFor("block %d to be final", receipt.Block.Uint64())
-		}
-		return c.contract.DepositNumber(receipt), nil
-	})
+	}
+	return nil, c.waitFor("block %d to be final", receipt.Block.Uint64())
 }
 
 // follow shows the steps of a deposit or a withdrawal. It fails if the money came back to where it started.
@@ -84,7 +87,9 @@ func (c *crossing) follow(ctx context.Context, number uint64) error {
 		}
 		return a, err
 	})
-	if err != nil {
+	if errors.Is(err, errBridge) {
+		return doneInPart(err)
+	} else if err != nil {
 		return doneInPart(fmt.Errorf("%w\nThe money IS on its way. `halyard bridge follow %d` goes on watching", err, number))
 	}
 	closing := map[string]string{
@@ -103,7 +108,13 @@ func (c *crossing) follow(ctx context.Context, number uint64) error {
 }
 
 func (c *crossing) lookAtDeposit(ctx context.Context, v *contract.View, number uint64, pages int) (arrival, error) {
-	list, err := v.Deposits(ctx, number-1, number)
+	final, err := c.contract.View(ctx, evm.Finalized)
+	if err != nil {
+		return arrival{}, err
+	} else if number > final.LastDeposit {
+		return arrival{}, c.waitFor("deposit %d to be final", number)
+	}
+	list, err := final.Deposits(ctx, number-1, number)
 	if err != nil {
 		return arrival{}, err
 	}
@@ -118,13 +129,30 @@ func (c *crossing) lookAtDeposit(ctx context.Context, v *contract.View, number u
 		switch {
 		case err != nil:
 			return arrival{}, err
+		case credit != nil && (!credit.IsOf(list[0]) || credit.Height <= c.sentAbove):
+			return arrival{}, fmt.Errorf("%w: deposit %d is NOT credited: at height %d the ledger gave its number to another, of %v USD for %v. Tell the custodians",
+				errBridge, number, credit.Height, credit.Amount, credit.Account)
 		case credit != nil && credit.Account == bridge.RefundAccount:
 			return c.lookAtPayment(ctx, v, number)
 		case credit != nil:
 			return arrival{number, "credited", credit.Amount, credit.Account}, nil
 		}
 	}
-	return arrival{}, c.waitFor("the custodians to credit deposit %d", number)
+	if number > final.LastSettled {
+		return arrival{}, c.waitFor("the custodians to credit deposit %d", number)
+	}
+	// Its credit is older than the validators' history, but the batch that settled it tells where it went.
+	refund, err := final.Payments(ctx, []uint64{number})
+	if err != nil {
+		return arrival{}, err
+	} else if refund[0].State != contract.None {
+		return c.lookAtPayment(ctx, v, number)
+	}
+	isCredited, err := c.ledger.HasCredited(ctx, number)
+	if err == nil && (!isCredited[number] || c.sentAbove > 0) {
+		err = c.waitFor("the custodians to credit deposit %d", number)
+	}
+	return arrival{number, "credited", list[0].Amount, list[0].Account}, err
 }
 
 func (c *crossing) lookAtPayment(ctx context.Context, v *contract.View, number uint64) (arrival, error) {
@@ -136,7 +164,15 @@ func (c *crossing) lookAtPayment(ctx context.Context, v *contract.View, number u
 	if v.IsRefund(number) {
 		paid, lead = "refunded", "its refund, which needs "
 	}
+	isOlder := p.State == contract.None && number <= v.LastWithdrawal
+	if p.IsClosed() || isOlder {
+		if err := c.confirm(ctx, p); err != nil {
+			return arrival{}, err
+		}
+	}
 	switch {
+	case isOlder:
+		return arrival{}, fmt.Errorf("%w: this contract does not pay withdrawal %d, and counts it among those that were paid before it was deployed", errBridge, number)
 	case p.State == contract.Paid:
 		return arrival{number, paid, p.Amount, p.To}, nil
 	case p.State == contract.Returned:
@@ -145,4 +181,26 @@ func (c *crossing) lookAtPayment(ctx context.Context, v *contract.View, number u
 		return arrival{}, c.waitFor("%s%s", lead, bridge.WaitOf(v, p))
 	}
 	return arrival{}, c.waitFor("%sthe custodians to sign a batch", lead)
+}
+
+// confirm fails unless a final block has a payment in the same state, and it is the one that the ledger meant by its number.
+func (c *crossing) confirm(ctx context.Context, p contract.Payment) error {
+	final, err := c.contract.View(ctx, evm.Finalized)
+	if err != nil {
+		return err
+	}
+	switch list, err := final.Payments(ctx, []uint64{p.Number}); {
+	case err != nil:
+		return err
+	case list[0] != p:
+		return c.waitFor("its claim, which is mined, to be final")
+	case final.IsRefund(p.Number) || p.State == contract.None:
+		return nil
+	}
+	w, err := c.ledger.Withdrawal(ctx, p.Number)
+	if err == nil && !bridge.Pays(p, w) {
+		err = fmt.Errorf("%w: withdrawal %d is NOT paid: the contract gave its number to another, of %v USD for %v. Tell the custodians",
+			errBridge, p.Number, p.Amount, p.To)
+	}
+	return err
 }

@@ -110,5 +110,15 @@ func (c *crossing) carryOut(ctx context.Context, file *orderFile, signatures []s
 	if len(quorum) < int(committee.Threshold) {
 		return fmt.Errorf("%w: %d cold keys have signed, and %d must", errBridge, len(quorum), committee.Threshold)
 	}
-	return c.transact(ctx, c.contract.Govern(&file.Order, quorum))
+	wallet, err := c.wallet()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.longer(ctx, crossingPatience)
+	defer cancel()
+	sent, err := wallet.Submit(ctx, c.contract.Govern(&file.Order, quorum))
+	if err == nil {
+		_, err = until(ctx, c, func() (*evm.Receipt, error) { return c.finalReceipt(ctx, sent) })
+	}
+	return err
 }

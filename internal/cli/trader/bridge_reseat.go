@@ -7,10 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -104,14 +106,8 @@ func (change *custodianChange) sendBoth(ctx context.Context, c *crossing, file *
 	if err != nil {
 		return err
 	}
-	sitting, err := c.view.Committee(ctx)
-	if err != nil {
+	if err := c.seat(ctx, file, signatures); err != nil {
 		return err
-	}
-	if isDone := c.view.Era > file.Order.Era && slices.Equal(sitting.Signers, file.Order.Committee.Signers); !isDone {
-		if err := c.carryOut(ctx, file, signatures); err != nil {
-			return err
-		}
 	}
 	c.step("The contract has its new signers.")
 	ctx, cancel := c.longer(ctx, 0) // since mining may have taken long
@@ -120,4 +116,31 @@ func (change *custodianChange) sendBoth(ctx context.Context, c *crossing, file *
 		return doneInPart(fmt.Errorf("%w\nThe order WAS carried out. Run this command again to send the decree", err))
 	}
 	return nil
+}
+
+// seat carries out an order, unless an earlier run has, and returns once a final block has its committee.
+func (c *crossing) seat(ctx context.Context, file *orderFile, signatures []string) error {
+	isSeatedAt := func(ctx context.Context, v *contract.View) (bool, error) {
+		sitting, err := v.Committee(ctx)
+		return v.Era > file.Order.Era && reflect.DeepEqual(sitting, file.Order.Committee), err
+	}
+	if isSeated, err := isSeatedAt(ctx, c.view); err != nil {
+		return err
+	} else if !isSeated {
+		return c.carryOut(ctx, file, signatures)
+	}
+	ctx, cancel := c.longer(ctx, crossingPatience)
+	defer cancel()
+	_, err := until(ctx, c, func() (bool, error) {
+		final, err := c.contract.View(ctx, evm.Finalized)
+		if err != nil {
+			return false, err
+		}
+		isSeated, err := isSeatedAt(ctx, final)
+		if err == nil && !isSeated {
+			err = c.waitFor("the order to be final")
+		}
+		return isSeated, err
+	})
+	return err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/outside"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 )
 
@@ -145,7 +146,7 @@ func (r *reader) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := outside.Client.Do(request)
 	if err != nil {
 		return err
 	}
@@ -170,7 +171,7 @@ func (r *reader) stream(ctx context.Context) error {
 	silence := time.AfterFunc(MaxAge, func() { cancel(fmt.Errorf("it sent no price for %v", MaxAge)) })
 	defer silence.Stop()
 
-	conn, _, err := websocket.Dial(ctx, r.URL, nil)
+	conn, _, err := websocket.Dial(ctx, r.URL, &websocket.DialOptions{HTTPClient: outside.Client})
 	if err != nil {
 		return err
 	}

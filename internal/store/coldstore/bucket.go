@@ -17,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
+	"github.com/halyard-exchange/halyard/internal/base/outside"
 )
 
 // BucketConfig is all that is used to reach a bucket. No credentials or proxy are taken from the environment, from a
@@ -63,7 +64,7 @@ func NewBucket(c BucketConfig) (*Bucket, error) {
 	client, err := minio.NewCore(server.Host, &minio.Options{
 		Creds:        credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
 		Secure:       isSecure,
-		Transport:    transport,
+		Transport:    outside.Watch(transport),
 		Region:       cmp.Or(c.Region, "us-east-1"), // With none, the library would ask the server.
 		BucketLookup: minio.BucketLookupPath,
 		MaxRetries:   2,

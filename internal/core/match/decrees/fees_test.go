@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -119,5 +120,16 @@ func TestUnsafeFeesAreRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("a gate says %v, not %q", err, reason)
 		}
+	}
+}
+
+func TestAFloodOfWithdrawalsCostsItsSender(t *testing.T) {
+	if knownbug.Open(t, 919, "cost nothing") {
+		return
+	}
+	c := newChain(t, governed(1))
+	c.expect("ana", pay(envelope.Withdraw, unit.Address{}, 1), refusal.None)
+	if c.state.Funds().Treasury == 0 {
+		t.Error("before any decree, a withdrawal of a millionth of a dollar cost nothing")
 	}
 }

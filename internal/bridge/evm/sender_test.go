@@ -1,0 +1,83 @@
+package evm
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+func serve(t *testing.T, handler http.HandlerFunc) Node {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return Node(server.URL)
+}
+
+func TestAnAnswerNeedsAGoodStatusAndAResult(t *testing.T) {
+	for body, status := range map[string]int{`{"message":"Too Many Requests"}`: 429, `{"result":"0x1"}`: 503, `{"id":1}`: 200} {
+		node := serve(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, status) })
+		require.Error(t, node.Do(t.Context(), nil, "eth_sendRawTransaction"), body)
+	}
+	node := serve(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, `{"result":null}`) })
+	_, err := node.Number(t.Context(), "eth_getTransactionCount")
+	require.Error(t, err, "null is not zero")
+}
+
+func TestARefusedSendChangesNoFee(t *testing.T) {
+	var isWell atomic.Bool
+	node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		var request struct {
+			Method string
+			Params []json.RawMessage
+		}
+		var raw Data
+		switch _ = json.NewDecoder(r.Body).Decode(&request); {
+		case request.Method == "eth_getBlockByNumber":
+			io.WriteString(w, `{"result":{"baseFeePerGas":"0x100"}}`)
+		case request.Method == "eth_getBalance":
+			fmt.Fprintf(w, `{"result":"%#x"}`, 3*1_000_000*0x300)
+		case request.Method != "eth_sendRawTransaction":
+			io.WriteString(w, `{"result":"0x100"}`)
+		case isWell.Load() && json.Unmarshal(request.Params[0], &raw) == nil:
+			fmt.Fprintf(w, `{"result":"%#x"}`, signature.Keccak(raw))
+		default:
+			io.WriteString(w, `{"error":{"code":-32000,"message":"txpool is full"}}`)
+		}
+	})
+	s := &Sender{Node: node, Key: &signature.WalletKey{1}, IsRoutine: func(Data) bool { return true }}
+	offers := map[string]bool{}
+	for attempt := range 10 {
+		isWell.Store(attempt == 9)
+		sent, err := s.Submit(t.Context(), Call{SpareGas: 1_000_000})
+		require.NotErrorIs(t, err, ErrLowOnEther)
+		require.Equal(t, isWell.Load(), err == nil, err)
+		offers[sent.Hash.String()] = true
+	}
+	require.Len(t, offers, 1)
+}
+
+func TestAnUrgentCallOffersAllThatItsKeyCanPayAndNoMore(t *testing.T) {
+	const gwei, gas = 1e9, 200_000
+	lock := &transaction{gas: gas, call: Call{Urgent: true}}
+	m := market{going: fees{gwei, 2*100*gwei + gwei}, wei: 120 * gwei * gas}
+	offer, err := m.offer(lock, nil)
+	require.NoError(t, err)
+	require.InDelta(t, 110*gwei, offer.maxFee, 10*gwei, "the base fee is 100, and the key can pay 120")
+
+	m.wei = 1000e18
+	offer, _ = m.offer(lock, nil)
+	batch, _ := m.offer(&transaction{gas: gas}, &offer)
+	require.Less(t, batch.maxFee, offer.maxFee, "a batch must not be able to outbid a lock")
+}
+
+func TestARateLimitIsNoRevert(t *testing.T) {
+	require.False(t, IsRevert(&Error{Code: limitExceeded, Message: "limit exceeded"}))
+	require.True(t, IsRevert(&Error{Code: 3, Message: "execution reverted"}))
+}

@@ -1,0 +1,94 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// ErrNumbersUsed means that the ledger will not credit a contract's next deposit, since it credits each number once.
+var ErrNumbersUsed = errors.New("the ledger has already credited the number of the contract's next deposit, so that deposit would be lost. " +
+	"Unless the EVM node is far behind, an earlier contract had the same numbers, and the custodians must deploy another")
+
+// CheckNextDeposit fails with ErrNumbersUsed if a validator says that the number after a view's last deposit is taken.
+func CheckNextDeposit(ctx context.Context, ledger *Ledger, c contract.Contract, v *contract.View) error {
+	for {
+		if isTaken, err := ledger.HasCredited(ctx, v.LastDeposit+1); err != nil || !isTaken[v.LastDeposit+1] {
+			return err
+		}
+		since, err := c.View(ctx, evm.Latest)
+		if err != nil {
+			return err
+		}
+		if since.LastDeposit <= v.LastDeposit {
+			return ErrNumbersUsed
+		}
+		v = since
+	}
+}
+
+// numbersPerQuestion is how many numbers HasCredited should be given at once.
+const numbersPerQuestion = 32
+
+// HasCredited is one validator's word on each number. It needs no history: it offers deposits that nobody has attested, and reads the refusals.
+func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint64]bool, err error) {
+	if len(numbers) == 0 {
+		return nil, nil
+	}
+	key := config.NewKey()
+	nobody := signature.KeyOf(key).Address()
+	signer, offers := client.NewSigner(l.config.Genesis.ChainID, key, nobody), make([]*envelope.Envelope, len(numbers))
+	for i, number := range numbers {
+		if offers[i], err = signer.Sign(client.Deposit(number, nobody, unit.Micros(1))); err != nil {
+			return nil, err
+		}
+	}
+	for _, endpoint := range l.config.Endpoints {
+		var refusals []error
+		refusals, err = l.offer(ctx, endpoint, offers)
+		isCredited := map[uint64]bool{}
+		for i, refused := range refusals {
+			if code := refusal.CodeOf(refused); code == refusal.Replayed || code == refusal.BadAmount || code == refusal.BadDeposit {
+				isCredited[numbers[i]] = code == refusal.Replayed
+			} else {
+				err = refused
+			}
+		}
+		if len(isCredited) == len(numbers) {
+			return isCredited, nil
+		}
+	}
+	return nil, fmt.Errorf("no validator says whether deposit %d has been credited: %w", numbers[0], err)
+}
+
+func (l *Ledger) offer(ctx context.Context, endpoint string, offers []*envelope.Envelope) (refusals []error, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience/2)
+	defer cancel()
+	conn, err := client.NewConn(endpoint, l.config.Verifier)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	receipts, err := conn.Submit(ctx, offers...)
+	return receipts.Refusals, err
+}
+
+// checkNumbers fails until it has seen that the contract's numbers are its own. The other loops go on, so that money can leave it.
+func (p *program) checkNumbers(ctx context.Context) error {
+	s := p.chain.Load()
+	if s == nil || p.hasOwnNumbers {
+		return nil
+	}
+	err := CheckNextDeposit(ctx, p.ledger, p.EVM, s.latest)
+	p.hasOwnNumbers = err == nil
+	return err
+}

@@ -1,0 +1,142 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// receipts are the proved withdrawals that are not yet paid for good, by number.
+type receipts struct {
+	mu     sync.Mutex
+	proved map[uint64]receipt
+}
+
+type receipt struct {
+	contract.Withdrawal
+	provedAt time.Time
+}
+
+func (r *receipts) get(number uint64) (receipt, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w, ok := r.proved[number]
+	return w, ok
+}
+
+func (r *receipts) put(number uint64, w contract.Withdrawal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.proved == nil {
+		r.proved = map[uint64]receipt{}
+	}
+	r.proved[number] = receipt{w, time.Now()}
+}
+
+// runFrom is the proved withdrawals that follow a number with no gap, up to a count.
+func (r *receipts) runFrom(after uint64, most int) (run []contract.Withdrawal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(run) < most {
+		w, ok := r.proved[after+uint64(len(run))+1]
+		if !ok {
+			break
+		}
+		run = append(run, w.Withdrawal)
+	}
+	return run
+}
+
+// forget drops those that a final batch holds, unless they are unpaid.
+func (r *receipts) forget(s *chainState) {
+	unpaid := map[uint64]bool{}
+	for _, payment := range s.unpaid {
+		unpaid[payment.Number] = true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.proved, func(number uint64, _ receipt) bool {
+		return number <= s.posted() && !unpaid[number]
+	})
+}
+
+// posted is the last withdrawal that batches hold whichever way the chain goes. A void can put latest below final.
+func (s *chainState) posted() uint64 {
+	return min(cmp.Or(s.final, s.latest).LastWithdrawal, s.latest.LastWithdrawal)
+}
+
+// maxReceipts bounds the withdrawals that wait for a batch in memory. The rest wait on the ledger.
+const maxReceipts = 1 << 17
+
+// followReceipts proves the withdrawals that the next batches need, and those that the contract is about to pay.
+func (p *program) followReceipts(ctx context.Context) error {
+	s := p.chain.Load()
+	if s == nil {
+		return nil
+	}
+	p.receipts.forget(s)
+	var failure error
+	if known := len(p.receipts.runFrom(s.posted(), maxReceipts)); known < maxReceipts {
+		proved, err := p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
+		for _, w := range proved {
+			p.receipts.put(w.Number, inBatch(w))
+		}
+		failure = err
+	}
+	return errors.Join(failure, p.proveOrDeny(ctx, s))
+}
+
+// A denial is the validators' word that they have no withdrawal from some number on, given after a state that had it queued.
+// It proves nothing, but it shows that waiting for a proof is in vain.
+type denial struct {
+	from  uint64
+	state *chainState
+}
+
+// covers reports whether d, which may be nil, is of this very payment.
+func (d *denial) covers(payment contract.Payment, s *chainState) bool {
+	return d != nil && d.state.latest.Era == s.latest.Era && d.from <= payment.Number && payment.Number <= d.state.latest.LastWithdrawal
+}
+
+// proveOrDeny asks twice for a queued withdrawal that is missing. In between it sees that the ledger is moving, and that it hears of that.
+func (p *program) proveOrDeny(ctx context.Context, s *chainState) error {
+	var denied *denial
+	defer func() { p.denial.Store(denied) }()
+	missing, err := p.proveUnpaid(ctx, p.ledger, s)
+	if missing == 0 || !sleep(ctx, p.Turn.Duration/pollsPerTurn) {
+		return err
+	}
+	if head, err := p.ledger.Head(ctx); err != nil || s.readAt.Sub(head.Time.Clock()) > freshHead {
+		return err
+	}
+	if missing, err = p.proveUnpaid(ctx, p.ledger, s); missing != 0 {
+		denied = &denial{missing, s}
+	}
+	return err
+}
+
+// freshHead is the age up to which the ledger's newest block shows that it is moving.
+const freshHead = 2 * time.Second
+
+// proveUnpaid proves the queued withdrawals in order, up to the first that no validator has. It returns that one's number, or 0.
+func (p *program) proveUnpaid(ctx context.Context, ledger *Ledger, s *chainState) (missing uint64, _ error) {
+	for _, payment := range s.unpaid {
+		if _, ok := p.receipts.get(payment.Number); ok || p.terms.IsRefund(payment.Number) {
+			continue
+		}
+		w, err := ledger.Withdrawal(ctx, payment.Number)
+		if refusal.CodeOf(err) == refusal.NotKept {
+			return payment.Number, nil
+		} else if err != nil {
+			return 0, err
+		}
+		p.receipts.put(w.Number, inBatch(w))
+	}
+	return 0, nil
+}

@@ -1,0 +1,71 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// This file decides which deposits are refunded.
+
+// refuses reports whether err shows that the ledger will not credit a deposit to its account. That takes a block's
+// word, except for an amount that is too small to open an account: nodes do not let that reach a block.
+func (p *program) refuses(err error, amount unit.Micros) bool {
+	if refused, ok := errors.AsType[*client.RefusedDeposit](err); ok {
+		return refused.Reason == refusal.KeyNotAllowed || refused.Reason == refusal.BadAmount
+	}
+	return lastRefusal(err) == refusal.BadAmount && amount < p.inForce.Load().Rules.MinDeposit
+}
+
+func lastRefusal(err error) refusal.Code {
+	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
+		err = unknown.Cause
+	}
+	return refusal.CodeOf(err)
+}
+
+// isCrowdedOut notes an attempt at a deposit, and reports whether validators have long been too busy for it, though not for a later one.
+// They always take a deposit's first copy. So this one has been refused in a block, and someone repeats it to keep custodians from
+// meeting that refusal. A wrong guess loses nothing: the ledger still credits the number once, and a refund goes to the payer.
+func (p *program) isCrowdedOut(number uint64, err error, now time.Time) bool {
+	if code := lastRefusal(err); code != refusal.RateLimited && code != refusal.Overloaded {
+		return false
+	}
+	if len(p.deposits.where(func(d *deposit) bool { return d.Number > number && d.credit != nil })) == 0 {
+		return false
+	}
+	var waited time.Duration
+	p.deposits.edit(number, func(d *deposit) {
+		d.turnedAway = cmp.Or(d.turnedAway, now)
+		waited = now.Sub(d.turnedAway)
+	})
+	return waited > crowdedTurns*p.Turn.Duration
+}
+
+// vet finds deposits to an API wallet of the payer's own account. The ledger would credit one that has never been used, since
+// its approval may be a stranger's. Only the bridge knows the payer. A validator's word will do, as a refund loses nothing.
+func (p *program) vet(ctx context.Context) error {
+	payers := map[unit.Address]*halyardv1.GetAccountResponse{}
+	for _, d := range p.deposits.where(func(d *deposit) bool { return d.isFinal && d.credit == nil && !d.isVetted }) {
+		if _, isKnown := payers[d.Sender]; !isKnown && d.Sender != d.Account && d.Sender != (unit.Address{}) {
+			if len(payers) == depositsPerRound {
+				break
+			}
+			payer, err := p.ledger.Holdings(ctx, d.Sender)
+			if err != nil && refusal.CodeOf(err) != refusal.UnknownAccount && !p.isLate(d.seen) {
+				return err
+			}
+			payers[d.Sender] = payer
+		}
+		isOwn := slices.ContainsFunc(payers[d.Sender].GetKeys(), func(key *halyardv1.Key) bool { return Payee(key.Address) == d.Account })
+		p.deposits.edit(d.Number, func(d *deposit) { d.isVetted, d.isToOwnWallet, d.refused = true, isOwn, isOwn })
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package bridge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// withWaitingWithdrawals is a program that proved three an hour ago, and has just seen somebody's batch.
+func withWaitingWithdrawals() (*program, *contract.View) {
+	p, v := new(program), &contract.View{Block: new(evm.Block), PostedAt: time.Unix(0, 0)}
+	p.HotKey, p.Turn.Duration, p.BatchEvery.Duration = testkit.Wallet("hot"), 12*time.Second, time.Minute
+	old := receipt{contract.Withdrawal{Amount: 1}, time.Now().Add(-time.Hour)}
+	p.receipts.proved = map[uint64]receipt{1: old, 2: old, 3: old}
+	p.chain.Store(&chainState{latest: v})
+	return p, v
+}
+
+func TestAStrangersBatchDoesNotPutOffTheCustodians(t *testing.T) {
+	p, v := withWaitingWithdrawals()
+	require.True(t, p.isWorthPosting(p.batch(span{Withdrawals: paymentsPerBatch}), v))
+}
+
+func TestNoBatchIsSignedThatLeavesOutWhatHasLongWaited(t *testing.T) {
+	p, _ := withWaitingWithdrawals()
+	p.receipts.put(4, contract.Withdrawal{Amount: 1})
+	for s, want := range map[span]error{{Withdrawals: 1}: errTooShort, {LastWithdrawal: 3, Withdrawals: 1}: errTooShort, {Withdrawals: 3}: nil} {
+		_, err := p.sign(s)
+		require.Equal(t, want, err, s)
+	}
+}
+
+func TestADepositThatIsLongCrowdedOutIsRefunded(t *testing.T) {
+	p, _ := withWaitingWithdrawals()
+	p.deposits.add([]contract.Deposit{{Number: 1}, {Number: 2}}, true)
+	busy, now := refusal.Errorf(refusal.RateLimited, "slow down"), time.Now()
+	for hours := range time.Duration(2) {
+		require.False(t, p.isCrowdedOut(1, busy, now.Add(hours*time.Hour)), "nothing has passed it")
+	}
+	p.deposits.credited(Credit{Number: 2})
+	require.False(t, p.isCrowdedOut(1, busy, now.Add(2*time.Hour)))
+	require.True(t, p.isCrowdedOut(1, busy, now.Add(3*time.Hour)))
+}
