@@ -99,6 +99,13 @@ export class Validator extends Process {
     return ["node", "--home", this.home, "--until-stdin-closes", ...this.flags];
   }
 
+  // command runs one of the operator's commands on this home.
+  command(...words) {
+    return new Promise((resolve) =>
+      execFile(this.binary, [...words.map(String), "--home", this.home], (error, stdout) => resolve({ error, stdout })),
+    );
+  }
+
   loseRecord() {
     fs.rmSync(this.record, { force: true });
   }

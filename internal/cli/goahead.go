@@ -20,11 +20,12 @@ const goAheadWait = 10 * time.Second
 
 func goAheadCommand() *cobra.Command {
 	var dir, root string
-	var height uint64
+	var height, givenUpTo uint64
 	cmd := &cobra.Command{
-		Use: "go-ahead --home DIR --height HEIGHT --root ROOT", Short: "Let a validator that lost its disk sign without hearing from every peer",
+		Use: "go-ahead --home DIR --height HEIGHT --root ROOT", Short: "Tell a validator that may have forgotten what it signed how far the chain had come",
 		Long: `A validator that has lost its record of signatures waits until enough peers have told it
-how far the chain had come. If they are gone for good, this tells it instead.
+how far the chain had come. If they are gone for good, or are all in the same doubt, as after
+a power cut of all, this tells it instead.
 
 You vouch that no block after HEIGHT was ever decided. If one was, the chain forks, and
 confirmed fills are reverted. Follow "Giving a go-ahead" in docs/operating/halted-chain.md.
@@ -43,7 +44,7 @@ The validator must be running, and its newest block must be the one that you nam
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), goAheadWait)
 			defer cancel()
-			err = node.GoAhead{Height: unit.Height(height), Root: root}.Give(ctx, home.DataDir())
+			err = node.GoAhead{Height: unit.Height(height), Root: root, GivenUpTo: unit.Height(givenUpTo)}.Give(ctx, home.DataDir())
 			if errors.Is(err, node.ErrNoVerdict) {
 				return fmt.Errorf("%w: %w: see `halyard status --home` and its log", client.ErrUnknownOutcome, err)
 			}
@@ -57,5 +58,6 @@ The validator must be running, and its newest block must be the one that you nam
 	homeFlag(cmd, &dir)
 	cmd.Flags().Uint64Var(&height, "height", 0, "the newest block that was ever decided, or 0 in a new network")
 	cmd.Flags().StringVar(&root, "root", "", "the ledger's root after that block, as status --home prints it")
+	cmd.Flags().Uint64Var(&givenUpTo, "give-up", 0, "revert the blocks up to this `HEIGHT`, which an observer holds")
 	return cmd
 }

@@ -156,7 +156,10 @@ func (d *devnet) run(ctx context.Context) error {
 	if err := d.startNodes(); err != nil {
 		return err
 	}
-	if err := d.awaitTrading(ctx); err != nil {
+	starting, started := context.WithCancel(ctx)
+	services.Go(func() { d.giveGoAheads(starting) })
+	err = d.awaitTrading(ctx)
+	if started(); err != nil {
 		return err
 	}
 	if d.Contracts != "" {

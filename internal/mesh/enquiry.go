@@ -29,13 +29,26 @@ func Enquire(ctx context.Context, cfg Config, address string, question []byte) (
 	id.protocol += enquirySuffix
 	ctx, cancel := context.WithTimeout(ctx, enquiryTime)
 	defer cancel()
-	dialer := tls.Dialer{Config: id.config(func(tls.ConnectionState) error { return nil })}
+	conn, err := dialUntilDone(ctx, address, id.withAnyone())
+	if err != nil {
+		return nil, err
+	}
+	return askOn(conn, question)
+}
+
+// dialUntilDone returns a connection that is closed when ctx ends.
+func dialUntilDone(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+	dialer := tls.Dialer{Config: config}
 	dialled, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	conn := dialled.(*tls.Conn)
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	return conn, nil
+}
+
+func askOn(conn *tls.Conn, question []byte) (answer []byte, err error) {
 	if _, err := conn.Write(question); err != nil {
 		return nil, err
 	}
@@ -58,9 +71,12 @@ func (m *Mesh) serveEnquiry(conn *tls.Conn) error {
 		return errors.New("an enquiry cannot be answered now")
 	}
 	defer time.AfterFunc(enquiryGap, in.enquiring.Unlock)
+	return m.answerOn(conn)
+}
 
+func (m *Mesh) answerOn(conn *tls.Conn) error {
 	question, err := io.ReadAll(io.LimitReader(conn, maxQuestionBytes))
-	if err = errors.Join(err, conn.SetDeadline(time.Now().Add(enquiryTime))); err != nil {
+	if err = errors.Join(err, conn.SetDeadline(time.Now().Add(enquiryTime))); err != nil || len(question) == 0 {
 		return err
 	}
 	_, err = conn.Write(m.answerEnquiry(question))

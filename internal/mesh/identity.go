@@ -67,6 +67,11 @@ func (id *identity) accepting() *tls.Config {
 	})
 }
 
+// withAnyone is the TLS configuration that checks no key.
+func (id *identity) withAnyone() *tls.Config {
+	return id.config(func(tls.ConnectionState) error { return nil })
+}
+
 // dialling is the TLS configuration that talks to validator want and no other.
 func (id *identity) dialling(want int) *tls.Config {
 	return id.config(func(state tls.ConnectionState) error {

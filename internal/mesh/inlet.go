@@ -60,7 +60,7 @@ func (m *Mesh) serve(conn *tls.Conn, seat *list.Element) {
 }
 
 // greet learns who has dialled, then waits for the first keepalive. A peer may
-// race several dials, and sends that only on the one that it keeps. An enquiry is answered at once, and has no inlet.
+// race several dials, and sends that only on the one that it keeps. An enquiry or news is served at once, and has no inlet.
 func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
@@ -73,6 +73,8 @@ func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 		dialled = m.annex
 	} else if state.NegotiatedProtocol == m.identity.protocol+enquirySuffix {
 		return nil, m.serveEnquiry(conn)
+	} else if state.NegotiatedProtocol == m.identity.ofNews().protocol {
+		return nil, m.news.serve(conn)
 	} else if state.NegotiatedProtocol != m.identity.protocol {
 		return nil, m.refuseMismatch(state)
 	}

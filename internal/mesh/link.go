@@ -33,6 +33,8 @@ const (
 // A busy host is the exception. Its dials are slow because handshakes wait for
 // its processors, and more of them would only make each slower, until none ends.
 type link struct {
+	telling sync.Mutex // held while the peer is offered news
+
 	mesh    *Mesh
 	peer    int
 	current atomic.Pointer[session] // nil while the link is down

@@ -72,7 +72,8 @@ type Mesh struct {
 	onDemand bool  // it is an annex
 
 	answerEnquiry func(question []byte) []byte
-	busyUntil     instant // see noteTick
+	news          *newsDesk // nil if it takes none
+	busyUntil     instant   // see noteTick
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

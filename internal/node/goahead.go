@@ -41,6 +41,8 @@ var ErrNoVerdict = errors.New("the validator may have read the go-ahead, and has
 type GoAhead struct {
 	Height unit.Height `json:"height"`
 	Root   string      `json:"root"` // of the ledger after that block, in hex
+	// GivenUpTo, if it is not 0, says that later blocks were decided after all, up to that one, and are given up.
+	GivenUpTo unit.Height `json:"given_up_to,omitempty"`
 }
 
 // Give hands the go-ahead to the validator that runs on a data folder, and returns nil once that has taken it.
@@ -135,13 +137,21 @@ func (n *node) takeGoAhead(text []byte, consensus *engine.Engine) error {
 	if err := json.Unmarshal(text, &given); err != nil {
 		return err
 	}
-	if own := n.newestBlock(); given != own {
+	if own := n.newestBlock(); given.Height != own.Height || given.Root != own.Root {
 		return fmt.Errorf("this validator's newest block is %d, with the root %s", own.Height, own.Root)
 	}
-	if err := consensus.GoAhead(uint64(given.Height)); err != nil {
+	if err := consensus.GoAhead(uint64(given.Height), uint64(given.GivenUpTo)); err != nil {
 		return err
 	}
-	n.Logger.Warn("going on by an operator's go-ahead, without hearing from every peer", "height", given.Height, "root", given.Root)
+	n.Logger.Warn("going on by an operator's go-ahead", "height", given.Height, "root", given.Root, "given_up_to", given.GivenUpTo)
+	return nil
+}
+
+// heed takes a commit that an observer has shown. Another observer has no use for it.
+func (n *node) heed(commit []byte) error {
+	if running := n.running.Load(); running != nil && n.observer == nil {
+		return running.engine().Show(commit)
+	}
 	return nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 )
 
@@ -88,4 +90,21 @@ func TestEachGoAheadGetsItsOwnVerdict(t *testing.T) {
 			t.Errorf("the right go-ahead ended with %v", err)
 		}
 	})
+}
+
+// goAhead is the operator of a validator that waits because every record of signatures is lost.
+func goAhead(t *testing.T, cfg Config) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var r health.Report
+	for !r.Ledger.AllInDoubt {
+		if watch.Sleep(ctx, 50*time.Millisecond) != nil {
+			t.Fatal("it does not ask for a go-ahead: ", r.WhyNotVoting())
+		}
+		r, _ = health.Fetch(ctx, cfg.Settings.Listen.Admin) // It may not listen yet.
+	}
+	if err := (GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}).Give(ctx, cfg.Dir); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -131,7 +131,8 @@ type node struct {
 
 	// See seats.go and peers.go.
 	seats     *seating.Record
-	enquiries sync.Map // the addresses that are being asked
+	enquiries sync.Map   // the addresses that are being asked
+	teller    *mesh.Mesh // control, without its taps
 	peerPorts []peerPort
 	reloaded  atomic.Pointer[config.Config]
 
@@ -299,9 +300,8 @@ func (n *node) run(ctx context.Context) error {
 	n.servePublic(ctx, group, n.withScreen(public))
 	n.leadObservers(ctx, group, running, public)
 	group.Go(func() error { return n.followPeers(ctx, consensus) })
-	group.Go(func() error {
-		return n.enquire(ctx, func() bool { return running.CatchingUp() || n.seats.Lacks(n.voter.Head.Load().Height) })
-	})
+	group.Go(func() error { return n.enquire(ctx, n.mayLackSeats) })
+	group.Go(func() error { return n.offerSeats(ctx) })
 	group.Go(func() error { return fmt.Errorf("consensus stopped: %w", consensus.Run(ctx)) })
 	return group.Wait()
 }

@@ -36,6 +36,8 @@ func (n *node) listen() (err error) {
 		return err
 	}
 	control.HandleEnquiries(n.seats.Answer)
+	control.HandleNews(n.newsListener())
+	n.teller = control
 	n.control, n.annex = control, tapped[mesh.Network](n.Taps.Annex, control.Annex())
 	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
 		return err

@@ -38,6 +38,7 @@ func (n *node) readiness() health.Report {
 	r.Ledger.Root = n.newestBlock().Root
 	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
 	r.Ledger.AwaitsPast = progress.AwaitsPast
+	r.Ledger.AllInDoubt, r.Ledger.Shown = progress.AllInDoubt, unit.Height(progress.Shown)
 	r.Ledger.SignerRefuses = progress.SignerRefuses
 	for _, peer := range progress.Unheard {
 		r.Ledger.Unheard = append(r.Ledger.Unheard, n.sitting()[peer].Name)

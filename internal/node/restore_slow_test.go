@@ -127,13 +127,16 @@ func copyArchive(t *testing.T, from, to string) {
 // resumesWith starts every validator, and requires each to go on with a chain that has that block, even after a restart.
 func (n *comebackNetwork) resumesWith(fill *pb.GetBlockResponse) {
 	all := []int{0, 1, 2, 3}
-	for range 2 {
+	for _, areRecordsLost := range []bool{true, false} {
 		n.start(all...)
 		for _, v := range all {
 			n.setUp("a status", func() bool { return n.status(v) != nil })
 			if len(dataFolder(n.configs[v].Dir).asides()) > 0 {
 				n.t.Fatalf("validator %d took the copy for damaged", v)
 			}
+		}
+		if areRecordsLost {
+			goAhead(n.t, n.configs[0])
 		}
 		n.ready(all...)
 		for _, v := range all {
@@ -199,6 +202,7 @@ func TestANewDiskGetsTheOlderBlocksOfARestoredChain(t *testing.T) {
 		copyArchive(t, newest, dir)
 	}
 	n.start(all...)
+	goAhead(t, n.configs[0])
 	n.ready(all...)
 
 	n.stop(3)
@@ -357,6 +361,7 @@ func TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator(t *testing.T) 
 	}
 
 	n.start(all...)
+	goAhead(t, n.configs[0])
 	requireBooks := func() {
 		n.ready(all...)
 		for _, v := range all {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +27,8 @@ import (
 
 const (
 	// seatsFile is in the archive's folder, so that a copy of an archive brings the proof of its own signers.
-	seatsFile = "seats"
+	// A validator has another beside its keys, which outlives its data and is in its backup.
+	seatsFile = seating.FileName
 	// While it is in doubt a validator asks enquiriesAtOnce of its peers, every enquireEvery.
 	enquireEvery    = 600 * time.Millisecond
 	enquiriesAtOnce = 3
@@ -35,7 +37,11 @@ const (
 )
 
 func (c *Config) openSeats() (*seating.Record, error) {
-	return seating.Open(dataFolder(c.Dir).path(archiveDir, seatsFile), c.Genesis, c.Logger)
+	seats, err := seating.Open(dataFolder(c.Dir).path(archiveDir, seatsFile), c.Genesis, c.Logger)
+	if err != nil || c.Record == "" || c.Settings.IsObserver() {
+		return seats, err
+	}
+	return seats, seats.Add(filepath.Join(filepath.Dir(c.Record), seatsFile), c.Logger)
 }
 
 // findSeat sets n.seats and n.self. A newcomer waits here until its peers can prove that a decree has added it.
@@ -54,6 +60,11 @@ func (n *node) findSeat(ctx context.Context) (err error) {
 	case !n.Settings.Newcomer:
 		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
 	}
+	alone, err := n.listenUnseated()
+	if err != nil {
+		return err
+	}
+	defer alone.Close()
 	n.Logger.Info("asking the peers for the decree that seats this validator", "node_key", key)
 	return n.enquireUntil(ctx, isSeated)
 }

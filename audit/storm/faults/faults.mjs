@@ -5,6 +5,7 @@ import { damage, filesUnder } from "./folder.mjs";
 import { Plot } from "./liars.mjs";
 
 const LONGEST_STOP_MS = 20_000;
+const DOUBTFUL_LOSSES = ["new keys", "record", "everything", "reboot", "power", "rollback"];
 const indexes = (nodes) => nodes.map((node) => node.index);
 const forEach = (nodes, act) => Promise.all(nodes.map(act));
 
@@ -62,6 +63,7 @@ export class Faults {
     this.begin("down", some, loss || "kill");
     await forEach(some, (v) => v.kill());
     if (loss) await forEach(some, this.losses[loss]);
+    if (DOUBTFUL_LOSSES.includes(loss)) for (const v of some) v.isInDoubt = true;
   }
 
   losses = {
@@ -247,11 +249,23 @@ export class Faults {
     this.start(this.nodes);
   }
 
+  // halted-chain.md asks for an operator only if no validator can trust its record. Any other wait for one is a failure.
+  async goAheadIfAllAreInDoubt() {
+    if (!this.validators.every((v) => v.isInDoubt)) return;
+    for (const v of this.validators) {
+      const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
+      if (!ledger?.all_in_doubt) continue;
+      const { error } = await v.command("go-ahead", "--height", ledger.height, "--root", ledger.root);
+      if (!error) return this.say(`go-ahead from block ${ledger.height}: ${v.index}`);
+    }
+  }
+
   async ready(limitMs, some = this.nodes) {
     for (const end = Date.now() + limitMs; ; await sleep(250)) {
       const ready = await forEach(some, (v) => v.ready());
       const late = some.filter((_, i) => !ready[i]);
-      if (late.length === 0) return;
+      if (late.length === 0) return some.forEach((v) => (v.isInDoubt = false));
+      await this.goAheadIfAllAreInDoubt();
       if (Date.now() > end)
         throw new NotReady(`nodes ${indexes(late)} were not ready within ${limitMs / 1000} s of the last fault`);
     }

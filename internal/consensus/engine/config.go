@@ -22,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Defaults for the fields of Config that may be left zero.
@@ -74,7 +75,11 @@ type Config struct {
 	Charters func() charter.History
 	// Ancestry, if set, has the last word on the blocks that retired keys could have signed.
 	Ancestry Ancestry
-	contacts *contacts
+	// LastHandover, if set, returns the block of the newest handover that is known, or 0.
+	LastHandover func() (height unit.Height, hash []byte)
+	// WasBrieflyAway, if set, is asked for signguard.Guard.SetBrieflyAway.
+	WasBrieflyAway func() bool
+	contacts       *contacts
 
 	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.
 	Record string

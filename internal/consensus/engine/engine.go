@@ -358,8 +358,9 @@ func (e *Engine) Voting() bool {
 
 // GoAhead lets a validator that may have forgotten what it signed go on without hearing from every peer. It is an
 // operator's word that the block at that height, which this validator has, is the newest that was ever decided.
-func (e *Engine) GoAhead(height uint64) error {
-	return e.poll.goAhead(int64(height))
+// Or else the later ones end at givenUpTo, and are given up.
+func (e *Engine) GoAhead(height, givenUpTo uint64) error {
+	return e.poll.goAhead(int64(height), int64(givenUpTo))
 }
 
 // ErrNoBlock is returned by Block for a height that is still to come, was jumped

@@ -36,7 +36,7 @@ func (w *network) goAhead(v, height int) {
 	if w.engines[v].Voting() {
 		w.t.Error("it votes without a go-ahead")
 	}
-	if err := w.engines[v].GoAhead(uint64(height)); err != nil {
+	if err := w.engines[v].GoAhead(uint64(height), 0); err != nil {
 		w.t.Fatal(err)
 	}
 }

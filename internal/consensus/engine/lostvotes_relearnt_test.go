@@ -62,7 +62,7 @@ func (r *relearner) hear(peer int, a answer) {
 }
 
 func (r *relearner) goAhead() {
-	if err := r.poll.goAhead(9); err != nil {
+	if err := r.poll.goAhead(9, 0); err != nil {
 		r.t.Fatal(err)
 	}
 	r.poll.review()

@@ -11,6 +11,10 @@ type Progress struct {
 	AwaitsStatusPoll bool
 	// Unheard lists the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []int
+	// AllInDoubt says that it has heard every peer, and all may have forgotten a change of seats. A go-ahead ends the wait.
+	AllInDoubt bool
+	// Shown is the height of a later block that an observer holds, if it waits because of that. It is otherwise 0.
+	Shown uint64
 	// SignedAt is the height of its last signature, if it lacks blocks below that. It is otherwise 0.
 	SignedAt uint64
 	// AwaitsPast says that it does not vote yet because of Config.LacksPast.

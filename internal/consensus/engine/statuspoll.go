@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
@@ -44,6 +45,10 @@ type statusPoll struct {
 	began     time.Time
 	wake      chan struct{}
 	lacksPast func() bool
+
+	// These are those of Config.
+	lastHandover   func() (unit.Height, []byte)
+	wasBrieflyAway func() bool
 
 	onRecord signrecord.Record // what was last given to learn; only review uses it
 
@@ -98,6 +103,8 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		Record:    record,
 		LostChain: cfg.LostChain,
 		LacksPast: cfg.LacksPast != nil,
+
+		SeatsMayChange: cfg.Charters != nil,
 	}
 	p := &statusPoll{
 		pollNeeds: needs,
@@ -114,6 +121,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		status:    signguard.NewSyncStatus(powers, applied).AtPace(cfg.Pace),
 		peers:     make([]polledPeer, powers.Validators()),
 	}
+	p.lastHandover, p.wasBrieflyAway = cfg.LastHandover, cfg.WasBrieflyAway
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
 	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted}
 	p.status.SetDisk(p.guard.Disk())
@@ -171,6 +179,9 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	a := &answer{Asked: q.Asked, SignsFrom: p.guard.SignsFrom(), Disk: p.guard.Disk()}
 	if a.Disk == signguard.Doubted && p.awaitsSigner {
 		a.Disk = signguard.Outdated // Its signer may yet show a lock or a later height, so it must not count as heard.
+	}
+	if p.guard.Shown() > 0 {
+		a.Disk = signguard.Outdated // The observer may follow no other, and peers in doubt must wait for its blocks too.
 	}
 	p.mu.Unlock()
 	a.Base, a.Height = p.blocks.Base(), p.blocks.Height()
@@ -323,11 +334,11 @@ func (p *statusPoll) recalled() []*cmtproto.Vote {
 	return p.guard.Recalled()
 }
 
-// goAhead passes on an operator's go-ahead.
-func (p *statusPoll) goAhead(height int64) error {
+// goAhead passes on an operator's go-ahead, which gives up any later blocks up to last.
+func (p *statusPoll) goAhead(height, last int64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	err := p.guard.GoAhead(height)
+	err := p.guard.GiveUp(height, last)
 	p.status.SetDisk(p.guard.Disk())
 	p.poke()
 	return err
@@ -365,8 +376,8 @@ func (p *statusPoll) review() {
 	lacksPast := p.lacksPast()
 	p.mu.Lock()
 	now := time.Now()
+	p.reviewSeats()
 	p.status.Review(now)
-	p.guard.EndAt(p.seating.until(p.firstOpen))
 	for peer := range p.peers {
 		if !p.reachable(peer) {
 			p.guard.Lose(peer)
@@ -534,6 +545,7 @@ func (p *statusPoll) progress() Progress {
 		return progress
 	}
 	progress.Unheard = p.guard.Unheard()
+	progress.AllInDoubt, progress.Shown = p.guard.AllInDoubt() && !p.awaitsSigner, uint64(p.guard.Shown())
 	if p.guard.Disk() == signguard.Outdated {
 		progress.SignedAt = uint64(p.guard.LastSigned())
 	}

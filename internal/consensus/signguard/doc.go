@@ -88,6 +88,25 @@
 // doubt reach past a change of seats. Each set has a guard of its own, and the next one asks again. If the doubt did end
 // before the change, the validator has been running ever since, and the next guard begins with none.
 //
+// # Rule 8: "every peer" is only every peer that it knows
+//
+// The validators that an old or empty disk knows may have handed over since. If all of them have gone back, they agree
+// with each other, and the chain is elsewhere. So where rule 5 takes the answers of every peer, it also takes a
+// witness: a peer that sits and is intact. Failing that, the validator waits until it learns of later seats, or is
+// given a go-ahead. It does not count as current meanwhile.
+//
+// After a mere reboot it is its own witness, if it started so soon after its newest block that no decree's notice can
+// have run out. It then never signed a handover that it has forgotten, and nor did a quorum of such validators.
+//
+// A witness may itself have missed the handover, unless a third of the power is intact. With less, the validator first
+// gives later validators NewsWait to show their seats. journal/who-sits.md has the argument, and what is left.
+//
+// # Rule 9: a stranger's commit stops only a validator in doubt
+//
+// An observer may hold blocks that every validator has lost. A validator in doubt that is shown the commit of one signs
+// nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it, and an intact
+// validator takes no notice.
+//
 // # An example
 //
 // Validator A of four is put back, memory and all, to height 100. B and C answer with a commit of height 500,

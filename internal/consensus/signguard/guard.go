@@ -37,6 +37,8 @@ type Config struct {
 	LostChain bool
 	// LacksPast holds until the first ReviewHold.
 	LacksPast bool
+	// SeatsMayChange says that these validators may have handed over to others, unknown to this one (rule 8).
+	SeatsMayChange bool
 }
 
 // An Answer is what one peer replied to the status poll. Nothing in it needs to have been verified.
@@ -84,6 +86,8 @@ type Guard struct {
 	hold holdBack
 
 	lastHeight int64 // of these validators; see rule 7
+
+	outside
 }
 
 // openHeight is what a Guard knows about the open height. It is forgotten when the next one opens.
@@ -200,6 +204,7 @@ func (g *Guard) hearProposal(proposal *cmtproto.Proposal) {
 // Review draws conclusions from the answers so far and from the passing of time. It reports whether it has just
 // cleared the open height.
 func (g *Guard) Review(now time.Time) (justCleared bool) {
+	g.listen(now)
 	g.boundForgotten()
 	if g.neverLeftOpenHeight() {
 		g.forgotTo = g.open.height
@@ -224,7 +229,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	return justCleared
 }
 
-// mayClear reports whether the open height is to be cleared now, by rules 3, 5 and 6.
+// mayClear reports whether the open height is to be cleared now, by rules 3, 5, 6 and 8.
 func (g *Guard) mayClear(now time.Time) bool {
 	if g.open.cleared || !g.InDoubt(g.open.height) || g.behind() {
 		return false
@@ -239,7 +244,7 @@ func (g *Guard) mayClear(now time.Time) bool {
 			return true
 		}
 		wanted := g.Needed() || waited >= StallWait
-		return wanted && g.cfg.Powers.All(g.heardAtOpenHeight)
+		return wanted && g.cfg.Powers.All(g.heardAtOpenHeight) && g.EveryPeerSuffices()
 	}
 	if waited >= StallWait {
 		return g.cfg.Powers.Third(handedBack)
@@ -260,9 +265,9 @@ func (g *Guard) awaitsStragglers() bool {
 }
 
 // behind reports whether a block above the open height is proven to be decided, or the validator has signed above
-// that height. Nothing is signed then (rule 4).
+// that height. Nothing is signed then (rules 4 and 9).
 func (g *Guard) behind() bool {
-	return g.decidedHeight > g.open.height || g.Disk() == Outdated
+	return g.decidedHeight > g.open.height || g.Disk() == Outdated || g.Shown() > 0
 }
 
 // signsInDoubt reports whether the validator signs at the open height although it is in doubt.

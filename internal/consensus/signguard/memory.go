@@ -131,8 +131,8 @@ func (g *Guard) boundForgotten() {
 	if g.forgotTo != unknown || bound > g.lastHeight {
 		return
 	}
-	intact := func(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
-	if g.cfg.Powers.QuorumWithoutSelf(intact) || g.cfg.Powers.All(g.heard) || g.rebootIsCoveredBy(g.heard) {
+	heardAll := g.cfg.Powers.All(g.heard) && g.EveryPeerSuffices()
+	if g.cfg.Powers.QuorumWithoutSelf(g.isIntact) || heardAll || g.rebootIsCoveredBy(g.heard) {
 		g.forgotTo = bound
 	}
 }
@@ -203,7 +203,10 @@ func (g *Guard) Unheard() (peers []int) {
 
 // GoAhead takes an operator's word that no block after the one at that height has been decided, and that the peers
 // who cannot be heard hold nothing that this validator has forgotten. It refuses a word that it knows to be wrong.
-func (g *Guard) GoAhead(height int64) error {
+func (g *Guard) GoAhead(height int64) error { return g.GiveUp(height, height) }
+
+// GiveUp is GoAhead for an operator who knows of later blocks up to last, and gives them up.
+func (g *Guard) GiveUp(height, last int64) error {
 	switch {
 	case height != g.open.height-1:
 		return fmt.Errorf("this validator's newest block is %d, not %d", g.open.height-1, height)
@@ -211,6 +214,8 @@ func (g *Guard) GoAhead(height int64) error {
 		return fmt.Errorf("block %d is proven to be decided", g.decidedHeight)
 	case g.Disk() == Outdated:
 		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", g.lastSigned.Height, g.lastSigned.Height-1)
+	case g.Shown() > max(height, last):
+		return fmt.Errorf("an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
 	case g.Disk() == Intact:
 		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	}

@@ -28,6 +28,8 @@ type SyncStatus struct {
 	inTouch lease        // it lasts at least as long
 	peers   []PeerStatus // by validator
 	own     Disk
+
+	peersFallShort bool // see Guard.EveryPeerSuffices
 }
 
 // A lease is the time until which evidence holds.
@@ -76,6 +78,11 @@ func (s *SyncStatus) SetDisk(own Disk) {
 	s.own = own
 }
 
+// SetEveryPeerSuffices passes on what the Guard says of that.
+func (s *SyncStatus) SetEveryPeerSuffices(does bool) {
+	s.peersFallShort = !does
+}
+
 // Prove notes that a block is decided. The caller must have verified its commit.
 func (s *SyncStatus) Prove(height int64) {
 	s.proven = max(s.proven, height)
@@ -118,7 +125,7 @@ func (s *SyncStatus) Review(now time.Time) {
 	heard := func(peer int) bool { return noFurtherOn(peer) && s.peers[peer].Disk != Outdated }
 
 	quorumWitnesses := s.powers.QuorumWithoutSelf(witness) || s.own == Intact && s.powers.Quorum(witness)
-	becomesCurrent := s.proven <= s.applied && (quorumWitnesses || s.powers.All(heard))
+	becomesCurrent := s.proven <= s.applied && (quorumWitnesses || s.powers.All(heard) && !s.peersFallShort)
 	staysCurrent := s.own == Intact && s.Current(now) && s.powers.ThirdWithoutSelf(witness)
 	staysInTouch := s.own == Intact && s.InTouch(now) && s.powers.Third(witness)
 	if becomesCurrent || staysCurrent {

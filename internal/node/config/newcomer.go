@@ -1,14 +1,21 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // JoinAsNewcomer completes an enrolled home folder for a network that is running already. The folder network has its
-// genesis and upgrade file. Of the config there, which is a sitting validator's, only the addresses are taken. If it has
+// genesis and upgrade file, and may have a proof of the seats.
+// Of the config there, which is a sitting validator's, only the addresses are taken. If it has
 // none, they are those on the founders' cards. It trusts nothing but a genesis with that hash.
 func JoinAsNewcomer(dir, network, hash string) (*Home, error) {
 	g, err := ReadGenesis(filepath.Join(network, GenesisFile))
@@ -30,7 +37,27 @@ func JoinAsNewcomer(dir, network, hash string) (*Home, error) {
 	if err := h.takeAddresses(network); err != nil {
 		return nil, err
 	}
-	return h.join(upgraded)
+	seats, err := readSeats(network, g)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := h.join(upgraded); err != nil || len(seats) == 0 {
+		return h, err
+	}
+	return h, durable.WriteFile(filepath.Join(dir, seating.FileName), seats, 0o644)
+}
+
+// readSeats returns the proof of the seats that a folder holds, if it has one.
+func readSeats(network string, g *genesis.Genesis) ([]byte, error) {
+	path := filepath.Join(network, seating.FileName)
+	seats, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err = cmp.Or(err, seating.Check(seats, g)); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrInvalid, path, err)
+	}
+	return seats, nil
 }
 
 func (h *Home) takeAddresses(network string) error {

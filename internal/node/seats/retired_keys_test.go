@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/handover"
@@ -38,7 +39,9 @@ func (m *member) twin() *member {
 	twin := m.newMember("twin")
 	copyFiles(m.t, m.home, twin.home)
 	twin.configure(func(c *config.Config) { c.Listen = twin.settings.Listen })
+	_ = os.Remove(filepath.Join(twin.home, seating.FileName)) // It has none before a decree.
 	twin.start()
+	require.NoError(m.t, twin.goAhead(twin.awaitReport("all to be in doubt", isAllInDoubt), 0))
 	ready(twin)
 	return twin
 }

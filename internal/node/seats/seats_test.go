@@ -59,13 +59,13 @@ func TestEveryFounderIsReplacedWhileTradingGoesOn(t *testing.T) {
 	returned.kill()
 	require.NoError(t, os.RemoveAll(returned.data()))
 	require.NoError(t, os.Rename(oldDisk, returned.data()))
+	require.NoError(t, os.Remove(filepath.Join(returned.home, "seats")))
 	returned.configure(func(c *config.Config) { c.Addresses, c.StateSyncAfter = named, 10_000 })
 	returned.checkNoStaleAnswer(returned.start)
 	ready(returned)
 
 	wiped.kill()
-	require.NoError(t, os.RemoveAll(wiped.data()))
-	require.NoError(t, os.Remove(filepath.Join(wiped.home, signrecord.FileName)))
+	wiped.lose("data", signrecord.FileName, "seats")
 	late := n.observer("late", n.members[6])
 	wiped.checkNoStaleAnswer(func() { wiped.startWith(sluggish) })
 	require.Contains(t, wiped.log(), "fetched the ledger")
@@ -74,6 +74,7 @@ func TestEveryFounderIsReplacedWhileTradingGoesOn(t *testing.T) {
 	// Its ledger cannot vouch for its own signers, so without the handovers it asks for them again.
 	wiped.kill()
 	require.NoError(t, os.Remove(filepath.Join(wiped.data(), "archive", "seats")))
+	require.NoError(t, os.Remove(filepath.Join(wiped.home, "seats")))
 	wiped.start()
 	ready(wiped)
 

@@ -73,6 +73,8 @@ type ServerConfig struct {
 	BookHeight func() unit.Height
 	// SoughtTo is the height up to which the node has fetched all that it can of what it missed.
 	SoughtTo func() unit.Height
+	// Heed, if set, takes a commit that an observer has shown. Nothing has checked it.
+	Heed func(commit []byte) error
 	// Previews is the newest preview, or nil.
 	Previews *watch.Value[*Preview]
 	Logger   *slog.Logger
@@ -136,6 +138,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /batches/{number}", s.handle(0, s.serveBatches))
 	mux.Handle("POST /ledger", s.handle(0, s.serveLedger))
 	mux.Handle("POST /seats", s.handle(maxAskBytes, s.serveSeats))
+	mux.Handle("POST /commit", s.handle(maxCommitBytes, s.takeCommit))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
 	mux.Handle("POST /lend", s.handle(backfill.MaxAnswerBytes, s.borrow))

@@ -57,6 +57,10 @@ type Ledger struct {
 	Root string `json:"root"` // of the ledger at Height
 	// Unheard names the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []string `json:"unheard,omitempty"`
+	// AllInDoubt says that it has heard every peer, and all may have forgotten a change of seats. A go-ahead ends the wait.
+	AllInDoubt bool `json:"all_in_doubt,omitempty"`
+	// Shown is the height of a later block that an observer holds, if it waits because of that.
+	Shown unit.Height `json:"shown_height,omitempty"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
 	SignedAt      unit.Height `json:"signed_at,omitempty"`
 	SignerRefuses bool        `json:"signer_refuses"`
@@ -179,6 +183,12 @@ func (r *Report) WhyNotVoting() string {
 		return "it follows the chain until the charter that seats it begins"
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
+	case l.Shown > 0:
+		return fmt.Sprintf("an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
+			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
+	case l.AllInDoubt:
+		return fmt.Sprintf("it and every validator that it knows may have gone back to before a change of validators. It waits to hear from a later one. "+
+			"If there is none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case len(l.Unheard) > 0:
 		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
 			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)

@@ -24,6 +24,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
+// FileName is that of a saved Record, in any folder.
+const FileName = "seats"
+
 // MaxBytes bounds an answer. It has room for 2,000 handovers among 100 validators.
 const MaxBytes = 32 << 20
 
@@ -33,7 +36,7 @@ var ErrFalse = errors.New("the validators are not proved")
 // A Record only grows. It is safe for concurrent use.
 type Record struct {
 	genesis   *genesis.Genesis
-	path      string
+	paths     []string
 	handovers *handover.History
 	charters  *watch.Value[charter.History]
 
@@ -47,17 +50,30 @@ type Record struct {
 
 // Open reads the file at path, which need not exist. A damaged one counts as none, since peers can replace it.
 func Open(path string, g *genesis.Genesis, logger *slog.Logger) (*Record, error) {
-	r := &Record{genesis: g, path: path, handovers: handover.Founding(g), charters: watch.New(charter.Founding(g))}
+	r := newRecord(g)
+	return r, r.Add(path, logger)
+}
+
+func newRecord(g *genesis.Genesis) *Record {
+	return &Record{genesis: g, handovers: handover.Founding(g), charters: watch.New(charter.Founding(g))}
+}
+
+// Check returns nil if the contents of a file prove themselves.
+func Check(saved []byte, g *genesis.Genesis) error { return newRecord(g).Learn(saved) }
+
+// Add reads one more file as Open does, and has the Record kept there too. It must come before any other use of r.
+func (r *Record) Add(path string, logger *slog.Logger) error {
+	r.paths = append(r.paths, path)
 	saved, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.Learn(saved); err != nil {
 		logger.Warn("the saved handovers are of no use: asking peers for them", "file", path, "err", err)
 	}
-	return r, nil
+	return nil
 }
 
 // Keep saves the Record now and whenever it grows. Until then nothing is written, so its folder need not exist.
@@ -72,7 +88,13 @@ func (r *Record) save(p *proof) error {
 	if !r.isKept || p.progress() == 0 {
 		return nil
 	}
-	return durable.WriteFile(r.path, p.Append(nil), 0o644)
+	encoded := p.Append(nil)
+	for _, path := range r.paths {
+		if err := durable.WriteFile(path, encoded, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Charters has every known change of seats. It may lack later charters that change none.
@@ -89,6 +111,16 @@ func (r *Record) Handovers() *handover.History { return r.handovers }
 
 // Reached is the first height of the newest validators that are known to have taken over.
 func (r *Record) Reached() unit.Height { return r.handovers.Newest().First }
+
+// LastHandover returns the block with which they took over, or 0 if they are the founders.
+func (r *Record) LastHandover() (height unit.Height, hash []byte) {
+	if r.handovers.Len() == 0 {
+		return 0, nil
+	}
+	height = r.Reached() - 1
+	header := r.handovers.LastHeader(height)
+	return height, header.Hash()
+}
 
 // Sitting lists every known seat, with its power after the block at head, or after a later one if that is known to have been decided.
 func (r *Record) Sitting(head unit.Height) genesis.Validators {

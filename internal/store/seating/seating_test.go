@@ -80,7 +80,7 @@ func TestANodeLearnsFromAnyPeerThatIsFurtherOnAndKeepsIt(t *testing.T) {
 			require.NoError(t, r.Learn(peer.Answer(r.Question())))
 			require.Empty(t, peer.Answer(r.Question()))
 
-			r = c.open(t, r.path)
+			r = c.open(t, r.paths[0])
 			require.Equal(t, c.SeatsAt(peers+1), r.Sitting(own))
 			require.Equal(t, handovers, r.Handovers().Len())
 			require.Equal(t, handovers < 4, r.Lacks(400))
@@ -112,7 +112,7 @@ func TestAFalseAnswerChangesNothing(t *testing.T) {
 		require.ErrorIs(t, r.Learn(p.Append(nil)), ErrFalse, name)
 		require.Empty(t, r.Charters().Seatings(), name)
 		require.Zero(t, r.Handovers().Len(), name)
-		require.NoFileExists(t, r.path, name)
+		require.NoFileExists(t, r.paths[0], name)
 	}
 }
 
@@ -123,7 +123,7 @@ func TestRetiredKeysCannotFoolANodeThatHasSeenThemRetire(t *testing.T) {
 	}
 	r := honest.follow(t, 200)
 	require.ErrorIs(t, r.Learn(forged.follow(t, 5000).Answer(r.Question())), ErrFalse)
-	require.Equal(t, honest.SeatsAt(5000), honest.open(t, r.path).Sitting(5000))
+	require.Equal(t, honest.SeatsAt(5000), honest.open(t, r.paths[0]).Sitting(5000))
 }
 
 // The answer has true news, so it is taken. But the node traces old blocks from its newest handover, and serves them all.
@@ -138,7 +138,7 @@ func TestRetiredKeysCannotSwapAHandoverThatANodeHolds(t *testing.T) {
 	}
 	err = r.Learn(p.Append(nil))
 
-	restarted, peer := c.open(t, r.path), c.follow(t, 0)
+	restarted, peer := c.open(t, r.paths[0]), c.follow(t, 0)
 	require.NoError(t, peer.Learn(r.Answer(peer.Question())))
 	for _, node := range []*Record{r, restarted, peer} {
 		require.Equal(t, held, node.Handovers().From(0))
@@ -149,7 +149,7 @@ func TestRetiredKeysCannotSwapAHandoverThatANodeHolds(t *testing.T) {
 
 func TestADamagedFileCountsAsNone(t *testing.T) {
 	c := founded(1)
-	path := c.follow(t, 100).path
+	path := c.follow(t, 100).paths[0]
 	require.NoError(t, os.Truncate(path, 500))
 	require.Empty(t, c.open(t, path).Charters().Seatings())
 }

@@ -62,6 +62,11 @@ func (w *world) runDisaster() {
 	} else {
 		w.putOutOfReach(survivor, outage)
 	}
+	w.requireRebuilding(outage)
+}
+
+// requireRebuilding follows a disaster whose survivors are out of reach for a time.
+func (w *world) requireRebuilding(outage time.Duration) {
 	w.judge.mayHalt = w.mayHaltAfterDisaster()
 	time.Sleep(outage)
 	if w.judge.mayHalt {

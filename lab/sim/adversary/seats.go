@@ -34,8 +34,7 @@ func (w *world) replaceSeats() {
 		time.AfterFunc(dice.Between(0, dice.OneOf(time.Second, 5*time.Second)), newcomer.start)
 
 		a := testkit.Replace(int(leaver.id), int(newcomer.id))
-		at := w.settings.Addresses[newcomer.String()]
-		a.Seats.Add[0].Power, a.Seats.Add[0].Contact = leaver.power, genesis.Contact{Consensus: at.Consensus, Control: at.Control, Orders: at.Orders}
+		a.Seats.Add[0].Power, a.Seats.Add[0].Contact = leaver.power, newcomer.contact()
 		w.enact(a)
 
 		w.note("%v has taken the seat of %v", newcomer, leaver)
@@ -46,6 +45,11 @@ func (w *world) replaceSeats() {
 		poll(rebuildWithin, func() bool { return !newcomer.amnesiac })
 		time.AfterFunc(rebuildWithin/2, leaver.crash)
 	}
+}
+
+func (m *machine) contact() genesis.Contact {
+	at := m.peer()
+	return genesis.Contact{Consensus: at.Consensus, Control: at.Control, Orders: at.Orders}
 }
 
 // addMachine makes that of the next seat, and tells every operator its address.

@@ -67,7 +67,7 @@ func newWorld(validators int, hasHalts bool) *world {
 	if hasHalts {
 		w.genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
 	}
-	if *extra == "decrees" || *extra == "seats" {
+	if *extra == "decrees" || *extra == "seats" || *extra == "forgotten" {
 		testkit.WithOperators(w.genesis).Rules.DecreeNotice = 16
 	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
@@ -139,7 +139,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats,
+	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
 	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
 }
 

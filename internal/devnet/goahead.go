@@ -1,0 +1,26 @@
+package devnet
+
+import (
+	"context"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+)
+
+const goAheadEvery = 500 * time.Millisecond
+
+// giveGoAheads acts as the operator of a devnet that resumes after a reboot or from a copy, until ctx ends.
+// A validator asks for that only once it has heard all the others, and no later one has shown itself.
+func (d *devnet) giveGoAheads(ctx context.Context) {
+	for watch.Sleep(ctx, goAheadEvery) == nil {
+		for i, at := range d.sites.listens {
+			if r, err := health.Fetch(ctx, at.Admin); err == nil && r.Ledger.AllInDoubt {
+				home := config.Home{Dir: config.HomeOf(d.Dir, i)}
+				_ = node.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(ctx, home.DataDir()) // If it is still needed, it is given again.
+			}
+		}
+	}
+}

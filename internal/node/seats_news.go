@@ -1,0 +1,82 @@
+package node
+
+// This file lets later validators tell a node of their seats, and says when a node can be sure that there are none.
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+)
+
+// offerSeatsEvery is how often a validator offers its proof to each peer that it cannot connect to.
+const offerSeatsEvery = time.Second
+
+// offerSeats works until ctx ends.
+func (n *node) offerSeats(ctx context.Context) error {
+	for watch.Sleep(ctx, offerSeatsEvery) == nil {
+		if len(n.seats.Charters().Seatings()) > 0 {
+			n.teller.OfferNews()
+		}
+	}
+	return ctx.Err()
+}
+
+// mayLackSeats reports whether there is a reason to ask for changes of seats, or to listen to a stranger's.
+func (n *node) mayLackSeats() bool {
+	running := n.running.Load()
+	return running == nil || running.CatchingUp() || n.seats.Lacks(n.voter.Head.Load().Height)
+}
+
+func (n *node) newsListener() mesh.Listener {
+	return mesh.Listener{
+		Question: func() []byte {
+			if !n.mayLackSeats() {
+				return nil
+			}
+			return n.seats.Question()
+		},
+		Hear: func(answer []byte) {
+			if err := n.seats.Learn(answer); errors.Is(err, seating.ErrFalse) {
+				n.Logger.Debug("a stranger sent false changes of seats", "err", err)
+			} else if err != nil {
+				n.Logger.Error("saving changes of seats", "err", err) // Nothing is adopted, and they will be offered again.
+			}
+		},
+	}
+}
+
+// listenUnseated opens the control port for news alone. Every address that a newcomer knows may be dead.
+func (n *node) listenUnseated() (*mesh.Mesh, error) {
+	port, err := n.bind("control", n.Settings.Listen.Control)
+	if err != nil {
+		return nil, err
+	}
+	cfg := n.meshIdentity("control")
+	cfg.Listener, cfg.Keys, cfg.Addresses = port, []ed25519.PublicKey{n.Key.Public().(ed25519.PublicKey)}, []string{""}
+	alone, err := mesh.Listen(cfg)
+	if err != nil {
+		return nil, err
+	}
+	alone.HandleNews(n.newsListener())
+	alone.Start()
+	return alone, nil
+}
+
+// wasBrieflyAway reports whether this validator started too soon after its newest block to have signed a handover that
+// its ledger does not announce. A decree is pending for its notice, and blocks come an interval apart. Only half of that
+// time is counted on, since liars can hurry their own turns and clocks differ. A clock that is behind the ledger proves nothing.
+func (n *node) wasBrieflyAway() bool {
+	head, rules := n.voter.Head.Load(), &n.Genesis.Rules
+	isChangePending := head.State.Charters().SeatedFrom(math.MaxInt64) > head.Height+1
+	notice := time.Duration(charter.NoticeOf(rules)) * rules.BlockInterval.Duration()
+	// The start is dated by today's clock, which may have been put right since.
+	away := time.Since(head.State.Time().Clock()) - time.Since(n.started)
+	return head.Height > 0 && !isChangePending && 0 < away && away < notice/2
+}
