@@ -111,6 +111,15 @@ type (
 		HasBook, Voting, Witnessing bool
 		Version, API                []byte
 		NewestProtocol              uint64
+		IsFetchingPast              bool
+	}
+	askVouch struct {
+		Question []byte
+		HashOnly bool
+	}
+	vouch struct {
+		Asked askVouch
+		Body  []byte
 	}
 	statements struct {
 		Height  unit.Height

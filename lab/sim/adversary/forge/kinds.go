@@ -135,6 +135,8 @@ var RecoveryKinds = []*Kind{
 	meshKind[copyOffer](Control, mesh.KindCopyOffer, 1),
 	meshKind[get](Control, mesh.KindCopyGet, 1),
 	meshKind[chunk](Orders, mesh.KindCopyChunk, 1),
+	meshKind[askVouch](Control, mesh.KindAskVouch, 1),
+	meshKind[vouch](Orders, mesh.KindVouch, 1),
 	meshKind[bulletin](Control, mesh.KindBulletin, 1),
 	meshKind[height](Control, mesh.KindAskPrecommitted, 1),
 	meshKind[precommitted](Control, mesh.KindPrecommitted, 1),
