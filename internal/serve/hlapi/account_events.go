@@ -105,7 +105,9 @@ func wasEndedByRule(o *history.Order) bool {
 func (s *describer) forcedFillNotice(f *history.Fill) string {
 	m := s.spec(f.Market)
 	what, verb := "Liquidated", "bought"
-	if !f.Taker {
+	if s.isSettlement(f) {
+		what = "Settled"
+	} else if !f.Taker {
 		what = "Auto-deleveraged"
 	}
 	if f.Side() == unit.Sell {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -96,4 +98,15 @@ func TestLimitsAndCapsCanBeAskedFor(t *testing.T) {
 	v.about(nobody, "preTransferCheck").has("userExists", false, "minAmount", 10)
 	v.info(`{"type":"marginTable","id":20}`).has("marginTiers.0.maxLeverage", 20)
 	v.info(`{"type":"marginTable","id":19}`).has("code", "bad_request")
+}
+
+func TestASettlementIsNotCalledALiquidation(t *testing.T) {
+	v := newChain(t, func(g *genesis.Genesis) { testkit.WithOperators(g) }).serve()
+	v.rest(ana, sell(1, 1000))
+	v.rest(ben, buy(1, 1000))
+	short, long := v.follow(ana, "notification"), v.follow(ben, "notification")
+	v.Enact(charter.Amendment{Settlements: charter.Settlements{{Name: "M0", Price: 1000 * unit.USD}}})
+	v.commit()
+	long.next().says("data.notification", "Settled: sold ")
+	short.next().says("data.notification", "Settled: bought ")
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -108,8 +109,17 @@ func (c *change) acknowledgement() []byte {
 	return message("subscriptionResponse", object{"method": c.method, "subscription": c.subscription})
 }
 
+// refuseChange also ends the socket soon if the refusal may pass. No stock client asks twice on one socket,
+// and all of them subscribe again on the next.
 func (k *socket) refuseChange(c *change, why error) {
-	k.complain("Invalid subscription: "+withoutBraces.Replace(k.failureOf(why).Response)+": ", c.subscription)
+	f := k.failureOf(why)
+	k.complain("Invalid subscription: "+withoutBraces.Replace(f.Response)+": ", c.subscription)
+	if f.refusal.Retryable() {
+		k.endSoon.Do(func() {
+			cause := refusal.Errorf(f.refusal, "a subscription was refused; connect again, here or elsewhere")
+			time.AfterFunc(k.times.reconnect, func() { k.end(cause) })
+		})
+	}
 }
 
 // overtakeChanges must be called before an action is admitted.
@@ -152,6 +162,7 @@ func (k *socket) queueOrHold(t topic, l letter) {
 	case !joinedAhead:
 		k.queue(l)
 	case k.waiting.charge(l.weight()):
+		l.edition = nil // It may be held for long, so this socket pays for all of it.
 		k.held[t] = append(held, l)
 	default:
 		k.end(errTooMuchHeld)

@@ -228,7 +228,7 @@ func (s *presenter) orderEvents(h *happenings, t topic) ([]any, error) {
 }
 
 // candleEvents sends the candle that the block's trades fell in. Each replaces
-// the last, so while the history trails, or has a gap in the candle, it sends none.
+// the last, so while the history trails it sends none. It fails if the history has a gap in the candle.
 func (s *presenter) candleEvents(h *happenings, t topic) ([]any, error) {
 	if indexed, _ := s.History.Height(); len(h.trades[t.market]) == 0 || indexed+s.genesis.Rules.Blocks(maxTrailingBlocks) < h.block.Height {
 		return nil, nil
@@ -237,8 +237,8 @@ func (s *presenter) candleEvents(h *happenings, t topic) ([]any, error) {
 	if err != nil || list.Height < h.block.Height {
 		return nil, nil
 	}
-	if checkCovered(list, h.block.Height) != nil { // the candle lacks the trades of blocks that this validator missed
-		return nil, nil
+	if err := checkCovered(list, h.block.Height); err != nil {
+		return nil, err
 	}
 	return each(list.Items, func(c *history.Candle) any { return s.describeCandle(t, c) }), nil
 }

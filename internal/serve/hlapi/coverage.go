@@ -159,25 +159,36 @@ func latest[S any, T event](ctx context.Context, read source[S, T], subject S, l
 	return list.Items, err
 }
 
-// inSpan lists the first events of a request's span, oldest first.
-//
-// A client goes on from the time of the last event that it got, or from the millisecond after. So beyond
-// maxListed the reply still runs to the end of a millisecond, and of a later one than it began with.
+// inSpan lists a request's span, oldest first unless it is reversed. If that has too many events,
+// it gives those next to its start, or the latest if it is reversed or names no start.
 func inSpan[S any, T event](ctx context.Context, read source[S, T], subject S, r request) ([]T, error) {
+	fromOldest := r.Start != nil && !r.Reversed
+	events, err := fromOneEnd(ctx, read, subject, r, fromOldest)
+	if !fromOldest && !r.Reversed {
+		slices.Reverse(events)
+	}
+	return events, err
+}
+
+// fromOneEnd lists events from the oldest of a request's span on, or from its newest back.
+//
+// A client goes on from the time of the last event that it got, or from the next millisecond. So beyond
+// maxListed the reply still runs to the end of a millisecond, and of another one than it began with.
+func fromOneEnd[S any, T event](ctx context.Context, read source[S, T], subject S, r request, fromOldest bool) ([]T, error) {
 	var events []T
 	millisOf := func(i int) int64 { return millis(events[i].Where().Time) }
 	mayEndBefore := func(next T) bool {
 		last := len(events) - 1
-		return len(events) >= maxListed && millisOf(0) < millisOf(last) && millisOf(last) < millis(next.Where().Time)
+		return len(events) >= maxListed && millisOf(0) != millisOf(last) && millisOf(last) != millis(next.Where().Time)
 	}
-	for page := r.page(maxListed, true); ; {
+	for page := r.page(maxListed, fromOldest); ; {
 		list, err := read(ctx, subject, page)
 		if err != nil {
 			return nil, err
 		}
 		for _, next := range list.Items {
 			if mayEndBefore(next) {
-				list.Gaps = gapsUpTo(list.Gaps, events[len(events)-1].Where().Time)
+				list.Gaps = gapsBeforeCut(list.Gaps, events[len(events)-1].Where().Time, fromOldest)
 				return events, checkCovered(list, r.confirmed)
 			}
 			events = append(events, next)

@@ -129,7 +129,7 @@ func TestAListWhoseEndHasPassedWaitsForABlockBeyondIt(t *testing.T) {
 	impatient.about(ana, "userFillsByTime", upToNow).is(http.StatusOK)
 }
 
-func TestASnapshotThatIsRefusedLeavesTheSocketOpen(t *testing.T) {
+func TestASocketServesOnUntilARefusedSnapshotEndsIt(t *testing.T) {
 	v := afterJumpingOverBlocks(t)
 	socket := v.dial().say(`{"method":"subscribe","subscription":{"type":"userFills","user":"%v"}}`, ana.Address())
 	socket.next().has("channel", "error", "data", "Invalid subscription: not_kept…")

@@ -3,10 +3,13 @@ package hlapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/base/contain"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
@@ -44,6 +47,7 @@ type feed struct {
 	// Each subscription takes one of places. One that starts an audience also takes one of
 	// topicPlaces, until the audience ends: those who join a topic later cost no more encoding.
 	places, topicPlaces *api.Bound
+	sharedBytes         *semaphore.Weighted // of letters that go to several sockets
 
 	mu            sync.Mutex
 	audiences     map[topic]*audience
@@ -66,7 +70,7 @@ type audience struct {
 func newFeed(s *Server) *feed {
 	return &feed{
 		Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{},
-		places: api.NewBound(maxSubscriptions), topicPlaces: api.NewBound(maxTopics),
+		places: api.NewBound(maxSubscriptions), topicPlaces: api.NewBound(maxTopics), sharedBytes: semaphore.NewWeighted(maxSharedBytes),
 	}
 }
 
@@ -262,7 +266,7 @@ func (f *feed) followOrEvict(ctx context.Context, height unit.Height) {
 	f.height = max(f.height, height)
 	audiences := slices.Collect(maps.Values(f.audiences))
 	f.mu.Unlock()
-	f.evict(audiences, height)
+	f.evict(height, errFeedBroken, audiences...)
 }
 
 // follow serves one block, or ends the sockets that would have a gap or old news.
@@ -273,50 +277,51 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 	record, missing := f.Archive.Block(height)
 	audiences := f.takeUp(height, err == nil)
 	if err != nil || missing != nil || time.Since(record.Time.Clock()) > f.times.silence {
-		f.evict(audiences, height)
+		f.evict(height, errFeedBroken, audiences...)
 		return
 	}
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
-	var broken []*audience
 	letters, budget := make([][]letter, len(audiences)), accountsBudget
 	for i, a := range audiences {
 		var messages []any
+		var broken error
 		c := channels[a.topic.kind]
 		switch began := time.Now(); {
 		case a.topic.kind == l4Book:
 		case c.tellsOfEnds && record.Empty() && f.Node.OwesOutcome(a.topic.user):
-			broken = append(broken, a)
+			broken = errFeedBroken
 		case c.events != nil:
-			if messages, err = f.events(a, happened); err != nil {
-				broken = append(broken, a)
-			}
+			messages, broken = f.events(a, happened)
 		case c.takes&aUser == 0:
-			messages = f.show(a, record)
+			messages, broken = f.show(a, record)
 		case budget > 0:
-			messages = f.show(a, record)
+			messages, broken = f.show(a, record)
 			budget -= time.Since(began)
 		}
+		if broken != nil {
+			f.evict(height, broken, a)
+		}
 		for _, data := range messages {
-			l := letter{text: message(c.name, data)}
+			l := f.publish(message(c.name, data), height)
 			if c.state != nil {
 				l.state = &shownState{a.topic, height, f.timeOf(record)}
 			}
 			letters[i] = append(letters[i], l)
 		}
 	}
-	f.evict(broken, height)
 	f.deliver(audiences, letters, height)
 }
 
 func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any, error) {
 	h, err := happened()
 	if err != nil {
-		return nil, err
+		return nil, errFeedBroken
 	}
 	return channels[a.topic.kind].events(f.presenter, h, a.topic)
 }
 
 // takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
+// The audiences of orders come first, since a bot drops a fill of an order that it has not heard of.
 func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -325,38 +330,47 @@ func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
 	} else if arrived {
 		f.height = height
 	}
+	var ofOrders, others []*audience
 	for _, a := range f.audiences {
 		if a.repeat { // not all were last shown the same
 			a.repeat, a.best = false, ""
 		}
+		if channels[a.topic.kind].tellsOfEnds {
+			ofOrders = append(ofOrders, a)
+		} else {
+			others = append(others, a)
+		}
 	}
-	return slices.Collect(maps.Values(f.audiences))
+	return append(ofOrders, others...)
 }
 
 // show gives a topic's present state if that is due. Each replaces the last, so one may be left out.
-func (f *feed) show(a *audience, record *archive.Record) []any {
+// It fails if later ones would be left out too.
+func (f *feed) show(a *audience, record *archive.Record) ([]any, error) {
 	c := channels[a.topic.kind]
 	slot := record.Time / max(1, c.pace)
 	if slot == a.slot && (c.takes&aUser == 0 || len(record.FillsOf(a.topic.user)) == 0) {
-		return nil
+		return nil, nil
 	}
 	p, err := f.now()
 	if err != nil || f.wasLeftLongAgo(record.Height) {
-		return nil
+		return nil, nil
 	}
 	state, err := c.state(f.presenter, p, a.topic)
-	if err != nil {
-		return nil
+	if refusal.CodeOf(err).Retryable() {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	a.slot = slot
 	if b, ok := state.(*bbo); ok {
 		best := string(encode(b.Best))
 		if a.best == best {
-			return nil
+			return nil, nil
 		}
 		a.best = best
 	}
-	return []any{state}
+	return []any{state}, nil
 }
 
 // oldestState is how long after the chain has left a block its state may still be shown.
@@ -421,13 +435,16 @@ func (f *feed) queueAll(audiences []*audience, letters [][]letter, height unit.H
 }
 
 // evict ends the sockets that are owed a block which they cannot have.
-func (f *feed) evict(audiences []*audience, height unit.Height) {
+func (f *feed) evict(height unit.Height, why error, audiences ...*audience) {
+	if _, isForClients := errors.AsType[*refusal.Error](why); !isForClients {
+		why = errFeedBroken
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, a := range audiences {
 		for k, after := range a.members {
 			if after < height {
-				k.end(errFeedBroken)
+				k.end(why)
 				for t := range k.topics {
 					f.part(k, t)
 				}

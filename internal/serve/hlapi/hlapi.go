@@ -81,11 +81,13 @@ type timeouts struct {
 	silence time.Duration // a validator whose newest block is older has lost touch
 	stall   time.Duration // how long a socket may leave a write unread
 	idle    time.Duration // a socket with nothing to say for this long is closed
+	// reconnect is how long a socket outlives a subscription that may be had later. It paces clients that come back at once.
+	reconnect time.Duration
 }
 
 var defaultTimeouts = timeouts{
 	answer: 8 * time.Second, suspect: 1500 * time.Millisecond, trail: 2 * time.Second,
-	silence: 10 * time.Second, stall: 10 * time.Second, idle: 2 * time.Minute,
+	silence: 10 * time.Second, stall: 10 * time.Second, idle: 2 * time.Minute, reconnect: time.Second,
 }
 
 // New adds the API to the port. It adds it again under /early and /early-all, with early acknowledgements,

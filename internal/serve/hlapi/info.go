@@ -21,6 +21,7 @@ type query struct {
 	Oid       json.RawMessage `json:"oid"`
 	ID        int64           `json:"id"` // of a margin table
 	Aggregate bool            `json:"aggregateByTime"`
+	Reversed  bool            `json:"reversed"` // newest first
 	// An l2 subscription has these names for a coin, nSigFigs and a mantissa.
 	C string `json:"c"`
 	S int    `json:"s"`
@@ -35,8 +36,8 @@ type query struct {
 
 // span is in milliseconds. An end of 0 means none.
 type span struct {
-	Start uint64 `json:"startTime"`
-	End   uint64 `json:"endTime"`
+	Start *uint64 `json:"startTime"`
+	End   uint64  `json:"endTime"`
 }
 
 // decode reads a stranger's JSON, and refuses in terms of the JSON rather than of Go.

@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -75,7 +76,11 @@ func TestACandleThatSpansAGapIsNotSent(t *testing.T) {
 	v.rest(ana, sell(1, 1001))
 	v.rest(ben, buy(1, 1001))
 	v.rest(ana, sell(1, 1002))
-	for range 3 {
-		socket.next().has("channel", "orderUpdates")
+	text, err := socket.read()
+	for ; err == nil; text, err = socket.read() {
+		reading{t: t, text: text}.has("channel", "orderUpdates")
+	}
+	if websocket.CloseStatus(err) != websocket.StatusTryAgainLater || !strings.Contains(err.Error(), "not_kept") {
+		t.Errorf("the socket ended with %v, and not for the gap", err)
 	}
 }

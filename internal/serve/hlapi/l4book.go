@@ -160,13 +160,14 @@ func (r *orderRelay) relayBlock() error {
 	if err != nil {
 		return errFeedBroken
 	}
-	text := mirror.Render(update, func() []byte {
-		return message(l4Book, object{"Updates": k.describeBookUpdate(r.topic.market, update, k.timeOf(record))})
+	l := mirror.Render(update, func() letter {
+		text := message(l4Book, object{"Updates": k.describeBookUpdate(r.topic.market, update, k.timeOf(record))})
+		return k.feed.publish(text, update.Height)
 	})
 	k.feed.mu.Lock()
 	defer k.feed.mu.Unlock()
 	if r.ctx.Err() == nil {
-		k.queueOrHold(r.topic, letter{text: text})
+		k.queueOrHold(r.topic, l)
 		signal(k.outbox.ready)
 	}
 	return nil

@@ -1,7 +1,9 @@
 package hlapi
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -136,4 +138,54 @@ func TestASnapshotIsAsItWouldHaveBeenAtItsBlockOrIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAListWithNoStartHasTheLatest(t *testing.T) {
+	const payments = maxListed + 500
+	read := func(_ context.Context, _ unit.Address, page history.Page) (list history.List[history.Transfer], _ error) {
+		for i := range unit.Time(payments) {
+			list.Items = append(list.Items, history.Transfer{Place: history.Place{Time: (i + 1) * unit.Millisecond}})
+		}
+		if !page.Oldest {
+			slices.Reverse(list.Items)
+		}
+		return list, nil
+	}
+	for asked, want := range map[string][2]int64{
+		`{}`:                              {501, payments},
+		`{"startTime":0}`:                 {1, maxListed},
+		`{"startTime":0,"reversed":true}`: {payments, 501},
+	} {
+		var q query
+		if err := decode([]byte(asked), &q); err != nil {
+			t.Fatal(err)
+		}
+		list := must(inSpan(t.Context(), read, ana.Address(), request{query: &q}))
+		if got := [2]int64{millis(list[0].Time), millis(list[len(list)-1].Time)}; got != want {
+			t.Errorf("%s gives the entries %v, want %v", asked, got, want)
+		}
+	}
+}
+
+func TestFillsByTimeCanBeReversed(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ben, sell(6, 1001))
+	for size := range int64(3) {
+		v.rest(ana, buy(size+1, 1001))
+	}
+	v.about(ana, "userFillsByTime", `,"startTime":0`).has("#", 3, "0.sz", 1, "2.sz", 3)
+	v.about(ana, "userFillsByTime", `,"startTime":0,"reversed":true`).has("#", 3, "0.sz", 3, "2.sz", 1)
+}
+
+func TestAStopOfTheWholePositionShowsWhatItHasFilled(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ben, sell(10, 1000), buy(4, 990))
+	v.rest(ana, buy(10, 1000))
+	stop := v.rest(ana, sell(0, 980, ioc, func(o *envelope.Order) {
+		o.Trigger, o.TriggerPrice, o.Link, o.ReduceOnly, o.Size = envelope.Stop, 99_500, envelope.PositionExit, true, envelope.WholePosition
+	}))
+	v.SetPrices(99_000)
+	v.commit()
+	v.about(ana, "userFills").has("0.oid", stop.ID(0), "0.sz", 4)
+	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, stop.ID(0))).has("order.order.origSz", 4, "order.order.sz", 0)
 }

@@ -98,9 +98,10 @@ func (s *describer) describeOrder(o *history.Order) order {
 	if o.Cut > 0 {
 		signedSz = sz(m, o.ShownSize()+o.Cut)
 	}
+	size := max(o.ShownSize(), o.Filled) // An exit of the whole position can trade before it has a size of its own.
 	return order{
 		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: px(m, o.Price),
-		Sz: sz(m, max(o.ShownSize()-o.Filled, 0)), OrigSz: sz(m, o.ShownSize()), SignedSz: signedSz,
+		Sz: sz(m, size-o.Filled), OrigSz: sz(m, size), SignedSz: signedSz,
 		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
 		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: px(m, o.TriggerPrice),
 		TriggerCondition: triggerCondition(m, o), IsPositionTpsl: o.Link == envelope.PositionExit, Children: []order{},

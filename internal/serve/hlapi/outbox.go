@@ -28,6 +28,8 @@ type letter struct {
 	state *shownState // nil unless the message is a state, which can grow old
 	// write, if set, takes the place of text for a message that is too large to be held.
 	write func(io.Writer) error
+	// edition, if set, pays for the text.
+	edition *edition
 }
 
 // A shownState says what a letter is the state of.
@@ -45,6 +47,14 @@ func (l letter) weight() int64 {
 	return int64(len(l.text)) + letterBytes
 }
 
+// ownWeight is what a socket that is sent the letter pays for it.
+func (l letter) ownWeight() int64 {
+	if l.edition != nil {
+		return letterBytes
+	}
+	return l.weight()
+}
+
 // outbox is one socket's queue. Putting never waits.
 type outbox struct {
 	budget api.Share
@@ -54,6 +64,10 @@ type outbox struct {
 	letters []letter
 	held    int64 // queued or being written
 	closed  bool
+
+	// Texts that an edition pays for count only toward how far the socket may fall behind.
+	shared, newestShared int64 // all of them, and those of the newest block
+	newest               unit.Height
 }
 
 func newOutbox(budget api.Share) *outbox {
@@ -65,10 +79,48 @@ func newOutbox(budget api.Share) *outbox {
 func (o *outbox) put(l letter) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed = o.closed || o.held+l.weight() > maxSocketBytes || !o.hold(l.weight()); !o.closed {
-		o.letters = append(o.letters, l)
+	if o.closed {
+		return false
 	}
-	return !o.closed
+	if l.edition != nil && !l.edition.hold() {
+		l.edition = nil // This socket pays in full, so slow readers take nothing from its own room.
+	}
+	own := l.ownWeight()
+	o.closed = o.held+own+o.sharedBefore(l) > maxSocketBytes || !o.hold(own)
+	o.addShared(l)
+	if o.closed {
+		o.releaseShared(l)
+		return false
+	}
+	o.letters = append(o.letters, l)
+	return true
+}
+
+// sharedBefore is how much of the editions of earlier blocks than the letter's is unwritten.
+// No one block is too much, since nothing of it is written until all is queued.
+func (o *outbox) sharedBefore(l letter) int64 {
+	if l.edition != nil && l.edition.height > o.newest {
+		return o.shared
+	}
+	return max(0, o.shared-o.newestShared)
+}
+
+func (o *outbox) addShared(l letter) {
+	if l.edition == nil {
+		return
+	}
+	if l.edition.height > o.newest {
+		o.newest, o.newestShared = l.edition.height, 0
+	}
+	o.shared += l.edition.bytes
+	o.newestShared += l.edition.bytes
+}
+
+func (o *outbox) releaseShared(l letter) {
+	if l.edition != nil {
+		o.shared -= l.edition.bytes
+		l.edition.release()
+	}
 }
 
 // take returns all that is queued. It stays charged until release.
@@ -83,7 +135,8 @@ func (o *outbox) release(letters []letter) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range letters {
-		o.hold(-l.weight())
+		o.hold(-l.ownWeight())
+		o.releaseShared(l)
 	}
 }
 
@@ -105,6 +158,9 @@ func (o *outbox) refund(n int64) {
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	for _, l := range o.letters {
+		o.releaseShared(l)
+	}
 	o.hold(-o.held)
 	o.letters, o.closed = nil, true
 }

@@ -32,7 +32,11 @@ func (p span) end() unit.Time {
 }
 
 func (p span) page(limit int, oldest bool) history.Page {
-	return history.Page{From: fromMillis(p.Start), To: p.end(), Limit: limit, Oldest: oldest}
+	page := history.Page{To: p.end(), Limit: limit, Oldest: oldest}
+	if p.Start != nil {
+		page.From = fromMillis(*p.Start)
+	}
+	return page
 }
 
 // each is never nil, which JSON would write as null.
@@ -118,12 +122,17 @@ func (s *describer) describeFill(f *history.Fill) fill {
 		described.StartPosition = sz(m, f.StartPosition)
 		described.ClosedPnl = dollars(f.ClosedPnL - haircut).String()
 	}
-	if f.Kind == block.Deleverage && s.wasSettled(f.Market, f.Height) && f.Fee == 0 {
+	if s.isSettlement(f) {
 		described.Dir, described.Haircut = "Settlement", nil
 	} else if f.Taker && f.Kind != block.Trade {
 		described.Liquidation = describeLiquidation(m, f)
 	}
 	return described
+}
+
+// isSettlement reports whether a fill closed a position because a decree had ended its market.
+func (s *describer) isSettlement(f *history.Fill) bool {
+	return f.Kind == block.Deleverage && s.wasSettled(f.Market, f.Height) && f.Fee == 0
 }
 
 func describeLiquidation(m *genesis.Market, f *history.Fill) *liquidation {

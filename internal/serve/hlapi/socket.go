@@ -60,6 +60,8 @@ type socket struct {
 	shed   *rate.Limiter
 	posts  *semaphore.Weighted
 	work   sync.WaitGroup
+	// endSoon starts the one timer that a refused subscription sets.
+	endSoon sync.Once
 	// relaying counts the orderRelays, which end only when the socket leaves their topics.
 	relaying sync.WaitGroup
 
@@ -162,10 +164,11 @@ func (k *socket) write(ctx context.Context) error {
 		}
 		letters := k.outbox.take()
 		k.cork.Gather()
-		if err := cmp.Or(k.writeAll(ctx, letters), k.cork.Release()); err != nil {
+		err := cmp.Or(k.writeAll(ctx, letters), k.cork.Release())
+		k.outbox.release(letters)
+		if err != nil {
 			return err
 		}
-		k.outbox.release(letters)
 		idle.Reset(k.times.idle)
 	}
 }
