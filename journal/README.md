@@ -331,6 +331,20 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | fixed |
 | 751 | [When one disk of four survives, the first block can take over 10 s](bug-751-slow-start-after-one-survives.md) | fixed |
 | 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |
+| 802 | [A snapshot from before a move was trusted, and the chain forked](bug-802-snapshot-from-before-a-move.md) | fixed |
+| 803 | [`upgrade agree` vouched for a restored volume, and the chain forked](bug-803-agree-vouches.md) | fixed |
+| 804 | [Two signers ran on one folder, and the key signed twice](bug-804-two-signers-on-one-folder.md) | fixed |
+| 840 | [Funding and ledger lists with no start give the oldest 2,000](bug-840-lists-give-the-oldest.md) | fixed |
+| 841 | [A stop of the whole position that has traded shows nothing filled](bug-841-stop-shows-nothing-filled.md) | fixed |
+| 843 | [Past 16,384 orders, an account's feeds freeze on a stale position](bug-843-frozen-account-feeds.md) | fixed |
+| 846 | [`config.toml` is misread if a key comes again in another letter case](bug-846-key-in-another-case.md) | fixed |
+| 849 | [`userFillsByTime` ignores `reversed`](bug-849-reversed-is-ignored.md) | fixed |
+| 850 | [A settlement is called a liquidation](bug-850-settlement-called-a-liquidation.md) | fixed |
+| 853 | [On Hyperliquid's socket a fill can come before its order](bug-853-fill-before-its-order.md) | fixed |
+| 862 | [After a short fault, Hyperliquid's stock clients never hear another fill](bug-862-deaf-after-a-fault.md) | fixed |
+| 867 | [One market order closes half of the sockets that keep pace](bug-867-one-sweep-closes-sockets.md) | fixed |
+| 872 | [A candle feed is accepted and then silent](bug-872-silent-candle-feed.md) | fixed |
+| 878 | [A TLS file with a byte order mark is refused, with a false reason](bug-878-tls-byte-order-mark.md) | fixed |
 | 879 | [A parallel make installs the screen's packages twice at once](bug-879-parallel-make-races.md) | fixed |
 | 880 | [After a power cut, a sound database is taken for damaged](bug-880-power-cut-taken-for-damage.md) | fixed |
 | 923 | [Liars or funded accounts can make blocks cancel-only](bug-923-forced-cancel-only.md) | **open** |

@@ -21,6 +21,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 )
 
 var (
@@ -55,7 +56,7 @@ func connect() (*client.Client, error) {
 	if text, err = os.ReadFile(*keyFile); err != nil {
 		return nil, fmt.Errorf("-key: %w", err)
 	}
-	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	seed, err := hex.DecodeString(strings.TrimSpace(string(textfile.Text(text))))
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, errors.New("-key: that is not a key file")
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/explain"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -82,7 +83,7 @@ func newMaker() (*maker, error) {
 	if text, err = os.ReadFile(*keyFile); err != nil {
 		return nil, fmt.Errorf("-key: %w", err)
 	}
-	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	seed, err := hex.DecodeString(strings.TrimSpace(string(textfile.Text(text))))
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, errors.New("-key: that is not a key file")
 	}

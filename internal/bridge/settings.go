@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net/url"
@@ -9,12 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/signature"
-	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -45,13 +41,7 @@ func Load(path string) (c Custodian, err error) {
 	c.Folder = filepath.Dir(path)
 	c.Listen, c.Admin = ":8090", "127.0.0.1:8091"
 	c.Turn.Duration, c.BatchEvery.Duration = 12*time.Second, time.Minute
-	err = toml.NewDecoder(bytes.NewReader(textfile.Text(text))).DisallowUnknownFields().Decode(&c.Settings)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		err = fmt.Errorf("there is no setting %v", unknown.Errors[0].Key())
-	} else if located, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := located.Position()
-		err = fmt.Errorf("line %d: %w", line, err)
-	} else if err == nil {
+	if err = config.DecodeTOML(text, &c.Settings); err == nil {
 		err = c.validate()
 	}
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -33,7 +34,7 @@ func addressOf(key ed25519.PrivateKey) unit.Address { return signature.KeyOf(key
 
 func defaultKeyName() string {
 	name, _ := os.ReadFile(defaultKeyPath()) // no file, no default
-	return strings.TrimSpace(string(name))
+	return strings.TrimSpace(string(textfile.Text(name)))
 }
 
 // loadKey reads the key with that name or in that file, or else the default.

@@ -11,7 +11,6 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -28,14 +27,12 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/prometheus/common/model"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -210,18 +207,7 @@ func Default() Config {
 // Parse reads a config file. What it leaves out keeps its default.
 func Parse(text []byte) (Config, error) {
 	c := Default()
-	err := toml.NewDecoder(bytes.NewReader(textfile.Text(text))).DisallowUnknownFields().Decode(&c)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return c, fmt.Errorf("line %d: there is no setting %s", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		if setting := strings.Join(malformed.Key(), "."); setting != "" {
-			return c, fmt.Errorf("line %d: %s: %w", line, setting, err)
-		}
-		return c, fmt.Errorf("line %d: %w", line, err)
-	}
+	err := DecodeTOML(text, &c)
 	return c, err
 }
 

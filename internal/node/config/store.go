@@ -1,18 +1,14 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/textfile"
 )
 
 // Store says where old blocks and history go.
@@ -69,7 +65,7 @@ func (s Store) Backend() (coldstore.Backend, error) {
 		Access string `toml:"access_key"`
 		Secret string `toml:"secret_key"`
 	}
-	err = toml.NewDecoder(bytes.NewReader(textfile.Text(text))).DisallowUnknownFields().Decode(&keys)
+	err = DecodeTOML(text, &keys)
 	if err != nil || keys.Access == "" || keys.Secret == "" { // The decoder's error could quote the secret.
 		return nil, fmt.Errorf("%w: %s must have the two lines access_key = '...' and secret_key = '...'", ErrInvalid, s.Credentials)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/textfile"
 )
 
 // rereadEvery is how soon a renewed certificate is served.
@@ -54,7 +55,7 @@ func (c *Certificate) reread() (renewed bool, err error) {
 	if err != nil || c.pair.Load() != nil && bytes.Equal(chain, c.chain) && bytes.Equal(key, c.key) {
 		return false, err
 	}
-	pair, err := tls.X509KeyPair(chain, key)
+	pair, err := tls.X509KeyPair(textfile.Text(chain), textfile.Text(key))
 	if err != nil {
 		return false, err
 	}

@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"syscall"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
@@ -127,7 +124,7 @@ func CheckSettings(settings []string) error { return overrule(new(config.Config)
 
 func overrule(c *config.Config, settings []string) error {
 	for _, line := range settings {
-		if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(c); err != nil {
+		if err := config.DecodeTOML([]byte(line), c); err != nil {
 			return fmt.Errorf("%s is no line of a validator's config.toml: %w", line, err)
 		}
 	}
