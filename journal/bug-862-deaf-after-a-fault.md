@@ -9,6 +9,8 @@
 **Fix.** Every retryable refusal of a subscription also closes the socket with 1013, a second later. The second paces clients that come back at once. `not_kept` is included, since a node that has jumped soon fetches its gap.
 Keeping the subscription waiting was the other option, but one client gives up at its own timeout. Refusing the socket would keep cancels out of a halted node.
 
+**A wrong guess** was that the close alone would do. With the real clients, `@nktkas/hyperliquid` was still deaf: it forgets a subscription that an error quotes. So such an error quotes it with round brackets.
+
 **Cost.** A bot that asks for a subscription which this node can never give loses its socket each second, with the reason, until it asks another node. An action in flight on that socket gets no answer.
 
 **Test.** `TestARefusalThatWillPassEndsTheSocket` fails without the fix.

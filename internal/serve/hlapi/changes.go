@@ -113,13 +113,17 @@ func (c *change) acknowledgement() []byte {
 // and all of them subscribe again on the next.
 func (k *socket) refuseChange(c *change, why error) {
 	f := k.failureOf(why)
-	k.complain("Invalid subscription: "+withoutBraces.Replace(f.Response)+": ", c.subscription)
-	if f.refusal.Retryable() {
-		k.endSoon.Do(func() {
-			cause := refusal.Errorf(f.refusal, "a subscription was refused; connect again, here or elsewhere")
-			time.AfterFunc(k.times.reconnect, func() { k.end(cause) })
-		})
+	complaint := "Invalid subscription: " + withoutBraces.Replace(f.Response) + ": "
+	if !f.refusal.Retryable() {
+		k.complain(complaint, c.subscription)
+		return
 	}
+	// nktkas forgets for good a subscription that it finds quoted.
+	k.complain(complaint+withoutBraces.Replace(string(c.subscription)), nil)
+	k.endSoon.Do(func() {
+		cause := refusal.Errorf(f.refusal, "a subscription was refused; connect again, here or elsewhere")
+		time.AfterFunc(k.times.reconnect, func() { k.end(cause) })
+	})
 }
 
 // overtakeChanges must be called before an action is admitted.
