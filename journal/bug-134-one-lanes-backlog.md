@@ -1,6 +1,6 @@
 # Bug 134: after a halt, trading resumes while one lane's cancels are still backed up
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: fixed.** The wait for one lane is still bounded, but a cancel that could outlast it is no longer called received: see the last section.
 
 ## How it showed
 
@@ -49,3 +49,9 @@ It is now charged (`TestTheWaitForOneLaneCountsInTheLongestSpell`). Reading foun
 
 A tester read the second fix, and found nothing. `TestAfterAHaltTradingWaitsForABacklogThatIsAlreadySealed` fails without it. In a halt of four real validators, one of them received 528,000 cancels ahead of six makers' own.
 No quote was taken, and orders were taken again 3.3 s after the halt. That run does not show which rule made trading wait.
+
+## The receipt
+
+The wait cannot be endless, but a validator need not call received what it cannot drain. In a halt it now [does so only within its lane's quota](assured-cancels.md), and only while f+1 validators hold the batch.
+Witnesses insist on that much in any cut that reads a later taker. The rest of a backlog is carried as before, and answered `unknown_outcome`, so that the trader spreads it or cancels all.
+`TestACancelBeyondTheQuotaIsAssuredOnlyOnceBlocksHaveMadeRoom` and `TestAdvertsAssureACancelWhileNoBlockCommits` show it.

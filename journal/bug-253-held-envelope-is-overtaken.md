@@ -1,6 +1,6 @@
 # Bug 253: a validator let an account's later envelopes overtake one that it held
 
-**Status: a stated limit.** The promise of order that could not be kept has been withdrawn: see the last section.
+**Status: open.** The case that needs no fault is fixed. Around a failover, or within 5 s of the first copies, an envelope can still be overtaken: see the last section.
 
 ## How it showed
 
@@ -66,3 +66,12 @@ Removing the code alone would have left a trap. One copy made a validator hold t
 The cost is that an account that sends copies less often than that has them all carried. And an envelope that is sent within 5 s of a failover's copies can again be overtaken, for about half a second.
 
 The three expected failures and the first fix's test gave way to the tests in `admission/order_test.go`. `TestAFailoverThatIsOverLeavesLaterEnvelopesInOrder` fails without the bound of 5 s.
+
+## The case with no fault
+
+The check of the promises had bots send copies for two seconds, and a minute later use one healthy validator. For 5 bots of 8, envelopes committed out of order. The validator still stood by. When it gave the account up,
+it carried new envelopes ahead of those that it still held. It now releases all of those first. It also checks a held envelope's signature at once, since one that waited for its check was overtaken too. That costs a check for each copy.
+`TestAnAccountThatStopsSendingCopiesKeepsItsOrder` and `TestACopyIsNotHeldUnchecked` fail without these.
+
+What is left is the trial, which holds one envelope while later ones pass, and the failover itself. To hold the later ones too would let a liar delay all of an account's orders by echoing them.
+Only an action that names its predecessor would cure the failover, and that is a new format for clients. `TestAnEnvelopeJustAfterAFailoverIsNotOvertaken` is the expected failure.

@@ -26,6 +26,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -270,6 +271,15 @@ func (o *observer) Forward(envelopes []*envelope.Envelope) (await func() []error
 	return o.forwarder.Forward(envelopes)
 }
 
+var _ gate.Assurer = (*observer)(nil)
+
+func (o *observer) Standing(f unit.Fingerprint) (admission.Standing, <-chan struct{}) {
+	return o.forwarder.Standing(f)
+}
+
+// LaneIsLate is for each upstream to say, in its verdicts.
+func (o *observer) LaneIsLate() bool { return false }
+
 func (o *observer) Txs(height unit.Height) ([][]byte, error) { return o.archivedTxs(height) }
 
 // lend answers an upstream's question about the past.
@@ -344,6 +354,10 @@ func (s observerSource) AnswerBook(ctx context.Context, kind mesh.Kind, request 
 
 func (s observerSource) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
 	return s.port.AdmitForwarded(ctx, envelopes)
+}
+
+func (s observerSource) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	return s.port.Standings(ctx, envelopes, wait)
 }
 
 func (s observerSource) Status() follow.Status {

@@ -93,13 +93,13 @@ var _ gate.Appraiser = served{}
 
 func (s served) Appraise(e *envelope.Envelope) admission.Effect { return s.gossip.Appraise(e) }
 
-var _ gate.Restarter = served{}
+var _ gate.Assurer = served{}
 
-func (s served) WaitsBehindRestarts() bool { return s.gossip.WaitsBehindRestarts() }
+func (s served) Standing(f unit.Fingerprint) (admission.Standing, <-chan struct{}) {
+	return s.gossip.Standing(f)
+}
 
-func (s served) AwaitThisRun(ctx context.Context) { s.gossip.AwaitThisRun(ctx) }
-
-var _ gate.Restarter = served{}
+func (s served) LaneIsLate() bool { return s.gossip.LaneIsLate() }
 
 func (s served) Publish(e *envelope.Envelope) error {
 	if err := s.checkLaneStaysOpen(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
@@ -104,6 +105,10 @@ func (s validatorSource) AnswerBook(ctx context.Context, kind mesh.Kind, request
 
 func (s validatorSource) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
 	return s.port.AdmitForwarded(ctx, envelopes)
+}
+
+func (s validatorSource) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	return s.port.Standings(ctx, envelopes, wait)
 }
 
 func (s validatorSource) Status() follow.Status {

@@ -134,6 +134,21 @@ func (w *Writer) Uncommitted(b *Batch) bool {
 // WithinQuota reports whether the batches that have not committed are so few that witnesses insist on them all.
 func (w *Writer) WithinQuota() bool { return w.sealedWork <= w.limits.quota }
 
+// BeyondQuota is the first batch on which witnesses do not insist because too much is uncommitted ahead of it, or nil.
+func (w *Writer) BeyondQuota() *Batch {
+	room := min(w.limits.quota, w.credit)
+	if w.sealedWork <= room {
+		return nil
+	}
+	for _, b := range w.uncommitted {
+		room -= b.Work()
+		if room < 0 {
+			return b.Batch
+		}
+	}
+	return nil
+}
+
 // envelopeWork is at least what e adds to a batch.
 func envelopeWork(e *envelope.Envelope) Work {
 	return Work(e.Weight() + (len(e.Raw)+maxLengthBytes+BytesPerWork-1)/BytesPerWork)

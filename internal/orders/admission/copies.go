@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // The table takes 16 MiB. It remembers nearly all of the last million envelopes, which
@@ -26,6 +27,9 @@ const (
 
 	onTrial   marks = 1 << 8 // it is held, to learn whether another lane gets the account's envelopes
 	keptEarly marks = 1 << 9 // its cancels are kept until their orders appear
+
+	queued  marks = 1 << 10 // its cancels have been let in, and wait for their turn unless they are carried
+	assured marks = 1 << 11 // its cancels are in a batch of this lane that is Assured
 
 	heldMarks = onStandby | onStandby<<1 | onTrial
 
@@ -53,14 +57,16 @@ type copies struct {
 func newCopies() *copies { return &copies{buckets: make([][copyWays]uint64, copyBuckets)} }
 
 // locate returns the bucket of an envelope, and what tells its entry from the others there.
-func (c *copies) locate(e *envelope.Envelope) (bucket *[copyWays]uint64, identity uint64) {
-	fingerprint := binary.LittleEndian.Uint64(e.Fingerprint[:])
+func (c *copies) locate(f unit.Fingerprint) (bucket *[copyWays]uint64, identity uint64) {
+	fingerprint := binary.LittleEndian.Uint64(f[:])
 	return &c.buckets[fingerprint&markBits], fingerprint &^ markBits
 }
 
 // marksOf returns no marks for an envelope that has not been seen, or has been forgotten.
-func (c *copies) marksOf(e *envelope.Envelope) marks {
-	bucket, identity := c.locate(e)
+func (c *copies) marksOf(e *envelope.Envelope) marks { return c.marksUnder(e.Fingerprint) }
+
+func (c *copies) marksUnder(f unit.Fingerprint) marks {
+	bucket, identity := c.locate(f)
 	for _, entry := range bucket {
 		if entry&^markBits == identity {
 			return marks(entry & markBits)
@@ -71,7 +77,7 @@ func (c *copies) marksOf(e *envelope.Envelope) marks {
 
 // mark adds marks to an envelope, and returns those that it had before.
 func (c *copies) mark(e *envelope.Envelope, m marks) (before marks) {
-	bucket, identity := c.locate(e)
+	bucket, identity := c.locate(e.Fingerprint)
 	for i, entry := range bucket {
 		if entry&^markBits == identity {
 			bucket[i] |= uint64(m)
@@ -89,7 +95,7 @@ func (c *copies) advance(e *envelope.Envelope, step marks) (before marks) {
 }
 
 func (c *copies) unmark(e *envelope.Envelope, m marks) {
-	bucket, identity := c.locate(e)
+	bucket, identity := c.locate(e.Fingerprint)
 	for i, entry := range bucket {
 		if entry&^markBits == identity {
 			bucket[i] &^= uint64(m)
@@ -101,7 +107,7 @@ func (c *copies) unmark(e *envelope.Envelope, m marks) {
 func (c *copies) fetch(envelopes []*envelope.Envelope) {
 	var sum uint64
 	for _, e := range envelopes {
-		bucket, _ := c.locate(e)
+		bucket, _ := c.locate(e.Fingerprint)
 		sum += bucket[0]
 	}
 	c.fetched = sum

@@ -15,12 +15,14 @@
 // Urgent envelopes cannot grow without bound, because each needs an open order,
 // and orders are opened only as fast as placements are admitted.
 //
-// Bots often send each envelope to several validators. An envelope that another
+// Bots often send each envelope to several validators. One without a cancel that another
 // lane carries, or is expected to carry, is held back: this validator stands by,
 // and carries it only if the other fails to (standby.go).
 //
-// Most of what is held back or kept is never carried, so its signature may be
-// left unchecked until it is (kept.go).
+// Most cancels that are kept are never carried, so their signatures may be
+// left unchecked until they are (kept.go).
+//
+// To take a cancel is not yet to call it received (standing.go).
 //
 // The package reads no clock and does no I/O. A Queue belongs to one goroutine at a time.
 package admission

@@ -1,8 +1,8 @@
 package admission
 
-// This file is about the envelopes that the Queue keeps but does not expect to carry: copies on
-// standby, and early cancels. Nearly all of them come to nothing, so their signatures need not be
-// checked when they come. One is checked if and when the lane is about to carry it.
+// This file is about the envelopes that the Queue keeps but does not expect to carry. Nearly all early cancels come to
+// nothing, so their signatures need not be checked when they come. One is checked if and when the lane is about to
+// carry it. Copies on standby are checked at once, since later envelopes would overtake one that waited for its check.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -34,7 +34,7 @@ func (s *shelf) remove(w waiting) { *s.countFor(w) -= len(w.Raw) }
 func (q *Queue) Keep(e *envelope.Envelope, now unit.Time) (kept bool, verdict error) {
 	w := waiting{Envelope: e, since: now, unchecked: true}
 	way, verdict := q.route(w, now)
-	if way != held && way != early {
+	if way != early {
 		return false, nil
 	}
 	q.enter(w, way, now)
@@ -66,9 +66,6 @@ func (q *Queue) takeUp(w waiting, now unit.Time) {
 	if w.unchecked && way.entersTheLane() {
 		q.due = append(q.due, Due{w})
 		return
-	}
-	if w.letDown && way.entersTheLane() && q.isUseful(w.Envelope) {
-		q.standby.giveUp(w.Account, now)
 	}
 	q.enter(w, way, now)
 }

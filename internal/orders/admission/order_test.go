@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -66,6 +67,37 @@ func TestAFailoverThatIsOverLeavesLaterEnvelopesInOrder(t *testing.T) {
 			sent = slices.Concat(sent, resent, r.sendEvery(pause, 10))
 		}
 		r.requireCarriedInOrder(sent)
+	}
+}
+
+func TestAnEnvelopeJustAfterAFailoverIsNotOvertaken(t *testing.T) {
+	if knownbug.Open(t, 253, "were carried in the order") {
+		return
+	}
+	r := newRig(t)
+	r.total = 60 * rate
+	r.wait(tick)
+	resent := r.sendEvery(tick, 3)
+	r.Heard(higherLane(), r.now, resent, r.now)
+	r.requireCarriedInOrder(append(resent, r.sendEvery(tick, 10)...))
+}
+
+func TestAnAccountThatStopsSendingCopiesKeepsItsOrder(t *testing.T) {
+	for _, silence := range []unit.Time{0, patience - unit.Second, 60 * unit.Second} {
+		r := newRig(t)
+		r.standBy()
+		r.wait(silence)
+		r.carried = nil
+		r.requireCarriedInOrder(r.sendEvery(tick, 40))
+	}
+}
+
+// It would wait for its check once it was to be carried, and the account's later envelopes would not.
+func TestACopyIsNotHeldUnchecked(t *testing.T) {
+	r := newRig(t)
+	r.standBy()
+	if kept, _ := r.Keep(r.envelope(1, place), r.now); kept {
+		t.Error("it was kept")
 	}
 }
 

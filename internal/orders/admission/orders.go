@@ -262,16 +262,6 @@ func (o *openOrders) claim(e *envelope.Envelope, now unit.Time) {
 	}
 }
 
-func (o *openOrders) unclaim(e *envelope.Envelope) {
-	for t := range o.targetsOf(e) {
-		o.keys.remove(t.claim)
-		if t.isWide() {
-			o.keys.remove(t.scope)
-			o.giveBack(t.account, 1)
-		}
-	}
-}
-
 // hearFrom is hear for another validator's lane, which may be a liar's. The orders count as heard at most
 // lateOrderTime after their batch's stamp, or a clock that is an hour ahead would keep an hour of orders in memory.
 func (o *openOrders) hearFrom(origin unit.Validator, stamp unit.Time, envelopes []*envelope.Envelope, now unit.Time) {

@@ -30,10 +30,6 @@ func (q *Queue) Outstanding() (cancels []Outstanding) {
 		add(d.waiting)
 	}
 	add(q.ordinary.items...)
-	for _, h := range q.standby.unheard {
-		add(h.waiting)
-	}
-	add(q.standby.uncommitted.items...)
 	for i, c := range q.early.cancels {
 		beginsEnvelope := i == 0 || c.in != q.early.cancels[i-1].in
 		if beginsEnvelope && c.in.Envelope != nil {

@@ -31,14 +31,6 @@ func TestACancelOutlivesAStateSyncWhereverItWaits(t *testing.T) {
 			_ = r.offer(e)
 			r.wait(unit.Second)
 		},
-		"for another lane to carry it": func(r *rig, e *envelope.Envelope) {
-			r.standBy()
-			_ = r.offer(e)
-		},
-		"for another lane's copy to commit": func(r *rig, e *envelope.Envelope) {
-			r.hear(e)
-			_ = r.offer(e)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -61,9 +53,9 @@ func TestACancelOutlivesAStateSyncWhereverItWaits(t *testing.T) {
 func TestAnUncheckedCancelIsStillUncheckedAfterAStateSync(t *testing.T) {
 	r := newRig(t)
 	e := r.envelope(1, cancel(7))
-	r.hear(e)
+	r.terms.CancelOnly = true
 	if kept, _ := r.Keep(e, r.now); !kept {
-		t.Fatal("a copy was not kept")
+		t.Fatal("a cancel of an unseen order was not kept")
 	}
 	r.jump()
 	r.jump() // while it is due

@@ -108,7 +108,7 @@ type waiting struct {
 	unchecked bool      // Its signature has not been checked, so it may only be kept.
 	isTrial   bool      // It was held to learn whether another lane gets the account's envelopes.
 	letDown   bool      // It was held, and the other lane failed, so it is not held again.
-	isOwed    bool      // It was called received while an order that it cancels was open, and then held.
+	isOwed    bool      // An earlier Queue took it, and may have had it called received.
 }
 
 // New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
@@ -147,14 +147,11 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	if way.entersTheLane() && q.Appraise(e) != EndsNothing {
 		q.trouble.noteUsefulCancel(e, now)
 	}
-	if !q.isFitForTrial(w, way, now) {
+	if q.isFitForTrial(w, way, now) {
+		q.beginTrial(w)
+	} else {
 		q.enter(w, way, now)
-		return verdict
 	}
-	if way == urgentCancelsOnly {
-		w.Envelope = e.WithoutPlacements()
-	}
-	q.beginTrial(w)
 	return verdict
 }
 
@@ -189,6 +186,7 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	}
 	if w.HasCancel() {
 		q.demand.cancels += costOf(w.Envelope)
+		q.copies.mark(w.Envelope, queued)
 	}
 	q.orders.hear(now, w.Envelope)
 	if !way.isUrgent() {
@@ -235,6 +233,7 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	if isStale && !protectsAccount(w.Envelope) {
 		w.Envelope = w.WithoutPlacements()
 		if !q.isUseful(w.Envelope) {
+			q.copies.unmark(w.Envelope, queued)
 			q.keepEarly(w, now)
 			return nil
 		}
@@ -244,7 +243,6 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 		return nil
 	}
 	if known.any(heard.of(w.Envelope)) && !w.letDown && q.mayHold(w) {
-		q.orders.unclaim(w.Envelope)
 		q.hold(w)
 		return nil
 	}
@@ -260,7 +258,6 @@ func (q *Queue) Tick(now unit.Time) {
 	q.pace.update(q.terms, now)
 	q.noteTrouble(now)
 	q.standby.sweep(now)
-	q.reviewByFetched(now)
 	q.reviewHeld(now)
 	q.reviewEarly(now)
 }

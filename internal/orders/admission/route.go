@@ -3,8 +3,6 @@ package admission
 // This file decides what becomes of an envelope. It changes nothing but the lane's clocks.
 
 import (
-	"math"
-
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -49,9 +47,7 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 	case known.any((carried | onStandby).of(w.Envelope)):
 		return redundant, errHasIt
 	}
-	// A cancel that can lapse is not held on a guess. It might lapse meanwhile.
-	canWait := !w.HasCancel() || !w.Lapsed(math.MaxInt64)
-	othersCarryIt := known.any(heard.of(w.Envelope)) || canWait && q.standby.standsBy(w.Account)
+	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
 	if othersCarryIt && q.mayHold(w) {
 		return held, nil
 	}
@@ -139,7 +135,7 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 		return refused, reason
 	}
 	known := q.copies.marksOf(w.Envelope)
-	isOnItsWay, isShelved := known.any(carried|committed|onStandby), known.any(keptEarly)
+	isOnItsWay, isShelved := known.any(carried|committed), known.any(keptEarly)
 	// The sender is not told to rely on a cancel that stays on the shelf while its order may be open.
 	isNeeded := !isOnItsWay && q.isUseful(w.Envelope)
 	hasTheCancels := isOnItsWay || isShelved

@@ -1,14 +1,15 @@
 package admission
 
-// This file has each envelope carried once, although its trader sends it to several validators.
+// This file has each envelope carried once, although its trader sends it to several validators. That does not go for
+// one with a cancel, which is never held: by the time that the other lane is seen to have failed, a taker may have passed it.
 //
 // For each account the lanes have a rank, on which all validators agree. A validator that finds that
 // it and a higher lane have carried the same envelope holds back one more of the account's, on trial.
 // If another lane carries that one too, the trader evidently sends there, and this validator becomes
 // the account's standby. A liar who only echoes this lane cannot pass the trial.
 //
-// A held envelope can be overtaken by its account's later ones. So an account's envelopes are sure to keep their
-// order only while no other lane carries any of them.
+// An envelope that is on trial, or that another lane has shown and not committed, can be overtaken by its account's
+// later ones. So an account's envelopes are sure to keep their order only while no other lane carries any of them.
 //
 // Who stands by does not depend on who was first, or on how fast the network is. And a standby waits for as
 // long as the other lane's batches are taking to get here. So a slow network does not make more copies.
@@ -34,8 +35,7 @@ const (
 	// every hold, whatever the other lane does.
 	commitWait = 750 * unit.Millisecond
 
-	// An honest lane sheds placements too. So a standby gives an account up at the first useful cancel that
-	// the other lane misses, but for a placement only if that lane has carried nothing for patience.
+	// An honest lane sheds placements too. So a standby gives an account up only if that lane has carried nothing for patience.
 	patience = 5 * unit.Second
 
 	// After an account has been given up, its next trial waits for a pause that doubles each time, within
@@ -46,11 +46,6 @@ const (
 	// An account is forgotten after accountMemory with no news. Beyond maxSharedAccounts, copies are carried.
 	accountMemory     = 300 * unit.Second
 	maxSharedAccounts = 1 << 17
-
-	// Every owed envelope becomes urgent if the other lane fails, so open orders must bound those too. An account may have
-	// spareOwed of them on hold, and owedPerOrder more for each open order, which covers a quote that moves in every block.
-	owedPerOrder = 4
-	spareOwed    = 8
 )
 
 // standby holds the envelopes that another lane is relied on to carry.
@@ -58,8 +53,6 @@ type standby struct {
 	shelf
 	unheard     []hold
 	uncommitted fifo[waiting] // those that have been heard in another lane
-	// owed counts each account's held envelopes that have isOwed.
-	owed map[unit.Address]int32
 
 	accounts map[unit.Address]*sharedAccount
 	sweptAt  unit.Time
@@ -73,8 +66,6 @@ type standby struct {
 type hold struct {
 	waiting
 	by unit.Validator
-	// isCleared says that fetched outcomes have shown that none of its cancels is still needed.
-	isCleared bool
 }
 
 // A sharedAccount is one whose envelopes another lane seems to get too.
@@ -100,7 +91,6 @@ const (
 
 func newStandby() standby {
 	return standby{
-		owed:     map[unit.Address]int32{},
 		accounts: map[unit.Address]*sharedAccount{},
 		lags:     map[unit.Validator]unit.Time{},
 	}
@@ -161,22 +151,13 @@ func (s *standby) giveUp(account unit.Address, now unit.Time) {
 }
 
 // isFitForTrial reports whether to hold an envelope that would otherwise go that way.
-//
-// A trial that fails delays its envelope, so it is made with one that has no cancel. But when the network
-// is full, a useful cancel is the only thing that an honest lane is sure to carry.
 func (q *Queue) isFitForTrial(w waiting, way route, now unit.Time) bool {
 	a := q.standby.accounts[w.Account]
 	if a == nil || a.role != awaitingTrial || now < a.nextTrial || !q.mayHold(w) {
 		return false
 	}
 	copyingHasStopped := now-a.seenAt > patience // as it does after a failover
-	if copyingHasStopped || q.copies.marksOf(w.Envelope).any(heard) {
-		return false
-	}
-	if q.pace.networkIsFull(q.terms) || q.closed(now) != nil {
-		return way.isUrgent()
-	}
-	return way == ordinary && !w.HasCancel()
+	return way == ordinary && !copyingHasStopped && !q.copies.marksOf(w.Envelope).any(heard)
 }
 
 func (q *Queue) beginTrial(w waiting) {
@@ -186,21 +167,10 @@ func (q *Queue) beginTrial(w waiting) {
 	q.hold(w)
 }
 
-// mayHold reports whether the standby has room for w, and could make its cancels urgent if the other lane failed.
-func (q *Queue) mayHold(w waiting) bool {
-	if !q.standby.hasRoom(w) {
-		return false
-	}
-	open := q.orders.counts[q.orders.accountKey(w.Account)]
-	return q.standby.owed[w.Account] < spareOwed+owedPerOrder*open || !q.isUseful(w.Envelope)
-}
+func (q *Queue) mayHold(w waiting) bool { return !w.HasCancel() && q.standby.hasRoom(w) }
 
 func (q *Queue) hold(w waiting) {
 	s := &q.standby
-	w.isOwed = q.isUseful(w.Envelope)
-	if w.isOwed {
-		s.owed[w.Account]++
-	}
 	s.add(w)
 	before := q.copies.advance(w.Envelope, onStandby)
 	if before.any(heard.of(w.Envelope)) {
@@ -264,18 +234,9 @@ func (q *Queue) reviewHeld(now unit.Time) {
 	// If no lane at all is heard, the fault is more likely this validator's.
 	silence := now - s.lastHeard
 
-	var due []waiting
-	s.unheard = slices.DeleteFunc(s.unheard, func(h hold) bool {
-		waited := now - h.since
-		isDue := h.since < overdueBefore || (waited > hearWait && waited > hearWait+max(s.lags[h.by], silence))
-		if isDue {
-			due = append(due, h.waiting)
-		}
-		return isDue
+	q.reviewUnheardIf(now, func(h hold) bool {
+		return h.since < overdueBefore || now-h.since > hearWait+max(s.lags[h.by], silence, 0)
 	})
-	for _, w := range due {
-		q.reviewUnheard(w, now)
-	}
 
 	for !s.uncommitted.empty() {
 		w := s.uncommitted.front()
@@ -289,30 +250,21 @@ func (q *Queue) reviewHeld(now unit.Time) {
 			q.takeOver(w, now)
 		}
 	}
+
+	// The next envelope of an account that has been given up enters the lane at once, and must not overtake these.
+	q.reviewUnheardIf(now, func(h hold) bool { return !h.isTrial && !s.standsBy(h.Account) })
 }
 
-// reviewByFetched takes over the held cancels whose orders are still open, although blocks have taken what came
-// later. A validator whose gossip is late would otherwise hold them for as long as it takes to hear the other lane.
-func (q *Queue) reviewByFetched(now unit.Time) {
-	s := &q.standby
-	if q.orders.fetchedTime <= q.orders.bookTime {
-		return
-	}
-	overdueBefore := q.orders.fetchedTime - q.terms.leftBehind() - commitWait
+// reviewUnheardIf decides, in their order, on the held envelopes for which the wait to be heard is over.
+func (q *Queue) reviewUnheardIf(now unit.Time, isOver func(hold) bool) {
 	var due []waiting
-	stillHeld := s.unheard[:0]
-	for _, h := range s.unheard {
-		if h.since < overdueBefore && !h.isCleared {
-			if q.isUseful(h.Envelope) {
-				due = append(due, h.waiting)
-				continue
-			}
-			h.isCleared = true
+	q.standby.unheard = slices.DeleteFunc(q.standby.unheard, func(h hold) bool {
+		isDue := isOver(h)
+		if isDue {
+			due = append(due, h.waiting)
 		}
-		stillHeld = append(stillHeld, h)
-	}
-	clear(s.unheard[len(stillHeld):])
-	s.unheard = stillHeld
+		return isDue
+	})
 	for _, w := range due {
 		q.reviewUnheard(w, now)
 	}
@@ -321,27 +273,19 @@ func (q *Queue) reviewByFetched(now unit.Time) {
 // reviewUnheard decides on a held envelope that the other lane should have carried by now.
 func (q *Queue) reviewUnheard(w waiting, now unit.Time) {
 	s := &q.standby
-	known := q.copies.marksOf(w.Envelope)
-	if known.any((heard | committed).of(w.Envelope)) {
+	if q.copies.marksOf(w.Envelope).any((heard | committed).of(w.Envelope)) {
 		q.awaitCommit(w, now)
 		return
-	}
-	// When the network is full, the other lane has most likely shed the placements, as this one would.
-	if q.pace.networkIsFull(q.terms) && !protectsAccount(w.Envelope) {
-		w.Envelope = w.WithoutPlacements()
-		if known.any(heard | committed) {
-			q.awaitCommit(w, now)
-			return
-		}
 	}
 	q.endHold(w)
 	a := s.accounts[w.Account]
 	if a != nil && (w.isTrial || (a.role == standingBy && now-a.seenAt > patience)) {
 		s.giveUp(w.Account, now)
 	}
-	if known.any(heard) {
-		q.takeUp(w, now) // Only the placements are missing, so the other lane has let nobody down.
-	} else if w.HasCancel() || !w.CancelsOnly {
+	// When the network is full, the other lane has most likely shed the envelope, as this one would.
+	// But this lane had room for one that it put on trial.
+	wasShed := q.pace.networkIsFull(q.terms) && !protectsAccount(w.Envelope) && !w.isTrial
+	if !wasShed {
 		q.takeOver(w, now)
 	}
 }
@@ -356,14 +300,7 @@ func (q *Queue) awaitCommit(w waiting, now unit.Time) {
 }
 
 func (q *Queue) endHold(w waiting) {
-	s := &q.standby
-	s.remove(w)
-	if w.isOwed {
-		s.owed[w.Account]--
-		if s.owed[w.Account] == 0 {
-			delete(s.owed, w.Account)
-		}
-	}
+	q.standby.remove(w)
 	q.copies.unmark(w.Envelope, heldMarks)
 }
 
@@ -374,11 +311,11 @@ func (q *Queue) takeOver(w waiting, now unit.Time) {
 }
 
 // forgetSkipped follows the adoption of a book with that time. The Queue will not hear which envelopes the blocks
-// before that took. So of those that other lanes carried, it goes on holding only the cancels that are still useful.
+// before that took. So it stops holding those that other lanes carried before then.
 func (q *Queue) forgetSkipped(cutTime unit.Time) {
 	s := &q.standby
 	s.uncommitted.items = slices.DeleteFunc(s.uncommitted.items, func(w waiting) bool {
-		isDone := w.since < cutTime && !q.isUseful(w.Envelope)
+		isDone := w.since < cutTime
 		if isDone {
 			q.endHold(w)
 		}

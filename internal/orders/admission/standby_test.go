@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,8 +45,8 @@ func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
 	} {
 		r := newRig(t)
 		r.standBy()
-		r.rest(1, 7)
-		e := r.envelope(1, cancel(7))
+		r.wait(patience)
+		e := r.envelope(1, place)
 		if err := r.offer(e); err != nil || r.hasCarried(e) {
 			t.Fatalf("a copy got %v, and was carried: %t", err, r.hasCarried(e))
 		}
@@ -67,39 +66,50 @@ func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
 	}
 }
 
-// While blocks are cancel-only, a trial is made with a cancel. It must leave most of the 1.25 s that a cancel is promised.
-func TestACancelOnTrialIsSoonCarriedIfNoOtherLaneHasIt(t *testing.T) {
-	r := newRig(t)
-	r.terms.CancelOnly = true
-	r.rest(1, 7)
-	r.rest(1, 8)
-	sentToBoth, sentHere := r.envelope(1, cancel(7)), r.envelope(1, cancel(8))
-	_ = r.offer(sentToBoth)
-	r.hearHigherLane(sentToBoth)
-	if err := r.offer(sentHere); err != nil || r.hasCarried(sentHere) {
-		t.Fatalf("the cancel got %v, and was carried at once: %t", err, r.hasCarried(sentHere))
-	}
-	for range 600 * unit.Millisecond / tick {
-		r.hearHigherLane(r.envelope(2, place))
-		r.wait(tick)
-	}
-	if !r.hasCarried(sentHere) {
-		t.Error("the cancel is still held")
+func TestACancelIsNeverHeldForAnotherLane(t *testing.T) {
+	for name, prepare := range map[string]func(*rig, *envelope.Envelope){
+		"the validator stands by": func(r *rig, _ *envelope.Envelope) { r.standBy() },
+		"the other lane pretends to be slow": func(r *rig, _ *envelope.Envelope) {
+			r.standBy()
+			r.Heard(higherLane(), r.now-3600*unit.Second, nil, r.now)
+		},
+		"the book cannot follow the blocks": func(r *rig, _ *envelope.Envelope) {
+			r.standBy()
+			r.halted = true
+			r.wait(2 * unit.Second)
+		},
+		"another lane has shown it": (*rig).hearHigherLane,
+		"a trial is due while blocks are cancel-only": func(r *rig, _ *envelope.Envelope) {
+			r.terms.CancelOnly = true
+			r.rest(1, 8)
+			sentToBoth := r.envelope(1, cancel(8))
+			_ = r.offer(sentToBoth)
+			r.hearHigherLane(sentToBoth)
+		},
+	} {
+		for _, actions := range [][]envelope.Action{{cancel(7)}, {cancel(7), place}} {
+			r := newRig(t)
+			r.rest(1, 7)
+			e := r.envelope(1, actions...)
+			prepare(r, e)
+			if verdict := r.offer(e); !r.hasCarried(e) {
+				t.Errorf("%s: an envelope of %d actions got %v, and was not carried at once", name, len(actions), verdict)
+			}
+		}
 	}
 }
 
-func TestALaneThatPretendsToBeSlowCannotHoldACancelForLong(t *testing.T) {
+func TestALaneThatPretendsToBeSlowCannotHoldAnOrderForLong(t *testing.T) {
 	r := newRig(t)
 	r.standBy()
-	r.rest(1, 7)
-	e := r.envelope(1, cancel(7))
+	e := r.envelope(1, place)
 	_ = r.offer(e)
 	for range (commitWait + 2*tick) / tick {
 		r.Heard(higherLane(), r.now-3600*unit.Second, nil, r.now)
 		r.wait(tick)
 	}
 	if !r.hasCarried(e) {
-		t.Error("blocks have passed the cancel by, and it is still held")
+		t.Error("blocks have passed the order by, and it is still held")
 	}
 }
 
@@ -156,7 +166,7 @@ func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 			}
 			counts := elapsed > end/2
 			for range 10 {
-				e := rigs[0].envelope(random.IntN(accounts), []envelope.Action{place, cancel(7)}[random.IntN(2)])
+				e := rigs[0].envelope(random.IntN(accounts), place)
 				for _, r := range rigs {
 					_ = r.offer(e)
 				}
@@ -194,28 +204,6 @@ func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 		}
 		if carried != sent {
 			t.Errorf("slow from the start: %t; %d envelopes were carried for %d sent", slowFromTheStart, carried, sent)
-		}
-	}
-}
-
-func TestAStandbyThatHearsNoGossipGoesByFetchedOutcomes(t *testing.T) {
-	for _, otherLaneCarriesIt := range []bool{true, false} {
-		r := newRig(t)
-		r.standBy()
-		r.rest(1, 7)
-		r.halted = true // Blocks go on, but the book cannot follow them.
-		r.wait(2 * unit.Second)
-		e := r.envelope(1, cancel(7))
-		_ = r.offer(e)
-		r.wait(commitWait + tick)
-		var statements []block.Statement
-		if otherLaneCarriesIt {
-			statements = []block.Statement{{Account: account(1), Outcomes: []block.Outcome{{ID: 7, Status: block.Cancelled}}}}
-		}
-		r.Fetched(r.now, statements, r.now)
-		r.wait(tick)
-		if r.hasCarried(e) == otherLaneCarriesIt {
-			t.Errorf("the other lane carried the cancel: %t; this one did: %t", otherLaneCarriesIt, r.hasCarried(e))
 		}
 	}
 }

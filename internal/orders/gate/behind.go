@@ -1,14 +1,9 @@
 package gate
 
 // This file is what the gate does while its node is not current. It takes cancels, which are safe on any ledger,
-// and nothing else. It refuses nothing on the word of a ledger that may be old. It also says that cancels are in
-// doubt while its node's lane is behind.
+// and nothing else. It refuses nothing on the word of a ledger that may be old.
 
 import (
-	"context"
-	"slices"
-	"time"
-
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -16,22 +11,6 @@ import (
 
 var errCancelsInDoubt = refusal.Errorf(refusal.UnknownOutcome,
 	"this node is behind the chain; it has taken the cancels, but may be unable to pass them on, so send them to another too")
-
-var errCancelsMayBeLate = refusal.Errorf(refusal.UnknownOutcome,
-	"no block has read this validator's lane since it started; it has taken the cancels, but they may commit late, so send them to another too")
-
-// A Restarter is a Node that knows when its earlier runs may hold up its lane.
-type Restarter interface {
-	// WaitsBehindRestarts reports whether what is published now may wait a block for each of several restarts.
-	WaitsBehindRestarts() bool
-	// AwaitThisRun returns once that is no longer so, or ctx has ended.
-	AwaitThisRun(ctx context.Context)
-}
-
-// startGrace is how long after a validator's first cancel the answers to cancels may wait for a block to read its lane.
-// After an ordinary start that takes a block or two, and no trader sees a doubt. It is less than
-// the 1.25 s after which no taker may pass a cancel that was called received.
-const startGrace = time.Second
 
 // A haltedNode can tell a halt of the chain from being behind it, though it cannot prove which it is.
 type haltedNode interface {
@@ -61,7 +40,7 @@ type view struct {
 func (g *Gate) view() view {
 	v := view{current: !g.node.CatchingUp()}
 	v.closed = !v.current && g.Closed()
-	v.laneIsLate = g.restarter != nil && g.restarter.WaitsBehindRestarts()
+	v.laneIsLate = g.assurer != nil && g.assurer.LaneIsLate()
 	v.state, v.height = g.node.Ledger()
 	return v
 }
@@ -96,22 +75,6 @@ func (v view) qualify(verdict error) error {
 		return errCancelsInDoubt
 	}
 	return verdict
-}
-
-// doubtLateCancels changes the verdicts that would tell traders to rely on this lane for their cancels.
-func (g *Gate) doubtLateCancels(ctx context.Context, candidates []candidate) {
-	taken := slices.DeleteFunc(candidates, func(c candidate) bool { return !c.HasCancel() || !nodeHasCancels(*c.verdict) })
-	if len(taken) == 0 {
-		return
-	}
-	grace, cancel := context.WithDeadline(ctx, g.endOfGrace())
-	defer cancel()
-	g.restarter.AwaitThisRun(grace)
-	if g.restarter.WaitsBehindRestarts() {
-		for _, c := range taken {
-			*c.verdict = errCancelsMayBeLate
-		}
-	}
 }
 
 // nodeHasCancels reports whether the node has the cancels of an envelope with that verdict, from this copy or an earlier one.

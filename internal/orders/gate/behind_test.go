@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"context"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
@@ -63,35 +62,4 @@ func TestCopiesOfAShedEnvelopeDoNotSpendAnAccountsAllowance(t *testing.T) {
 		admit(from, g, seen.Raw)
 	}
 	equal(t, "the owner's own cancels", admit(connection(t), g, signManyFor(v, "poor", cancels).Raw), "received")
-}
-
-// A restartedValidator is current, but its lane may wait behind its earlier runs.
-type restartedValidator struct {
-	*validator
-	waits      bool
-	isReadSoon bool // a block reads the lane while the gate waits
-}
-
-func (v *restartedValidator) AwaitThisRun(context.Context) { v.waits = !v.isReadSoon }
-
-func (v *restartedValidator) WaitsBehindRestarts() bool { return v.waits }
-
-func TestCancelsThatWaitBehindRestartsAreCarriedButNotCalledReceived(t *testing.T) {
-	v := &restartedValidator{validator: newValidator(traders()), waits: true}
-	g, from := New(v), connection(t)
-	cancel := v.sign("ana", cancelAll).Raw
-	mixed := signManyFor(v.validator, "ana", []envelope.Action{cancelAll, buy}).Raw
-	equal(t, "a cancel", admit(from, g, cancel), "unknown_outcome")
-	equal(t, "a copy of it", admit(from, g, cancel), "unknown_outcome")
-	equal(t, "a cancel with an order", admit(from, g, mixed), "unknown_outcome")
-	equal(t, "an order", admit(from, g, v.sign("ana", buy).Raw), "received")
-	equal(t, "envelopes in the lane", len(v.lane), 3)
-
-	v.waits = false
-	equal(t, "a cancel once the wait is over", admit(from, g, v.sign("ana", cancelAll).Raw), "received")
-}
-
-func TestACancelJustAfterAnOrdinaryStartIsReceived(t *testing.T) {
-	v := &restartedValidator{validator: newValidator(traders()), waits: true, isReadSoon: true}
-	equal(t, "a cancel", admit(connection(t), New(v), v.sign("ana", cancelAll).Raw), "received")
 }

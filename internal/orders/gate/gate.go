@@ -64,9 +64,7 @@ type Gate struct {
 	forwarder  Forwarder // nil on a validator
 	keeper     Keeper    // nil on an observer
 	appraiser  Appraiser // nil on an observer
-	restarter  Restarter // nil on an observer
-
-	endOfGrace func() time.Time // startGrace after it is first called
+	assurer    Assurer
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -83,14 +81,12 @@ func New(node Node) *Gate {
 	forwarder, _ := node.(Forwarder)
 	keeper, _ := node.(Keeper)
 	appraiser, _ := node.(Appraiser)
-	restarter, _ := node.(Restarter)
+	assurer, _ := node.(Assurer)
 	return &Gate{
 		forwarder: forwarder,
 		keeper:    keeper,
 		appraiser: appraiser,
-		restarter: restarter,
-
-		endOfGrace: sync.OnceValue(func() time.Time { return time.Now().Add(startGrace) }),
+		assurer:   assurer,
 
 		node: node, verifier: newVerifier(), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
@@ -108,6 +104,7 @@ type candidate struct {
 	onlyCloses  bool // it has nothing but orders that would reduce positions at once
 	doubted     bool // its caller had no credit for it
 	verdict     *error
+	index       int // among the envelopes of its turn
 
 	cancelsPaid, othersPaid bool // by an earlier copy
 	isNewDeposit            bool // it has nothing but one deposit, which no earlier envelope has brought
@@ -174,11 +171,13 @@ func (c candidate) isAttested() bool {
 	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind.AnyoneMaySend() })
 }
 
-// Admit publishes what it can, in order, on the credit of ctx's connection. For
-// each envelope it returns nil or the reason why not, and it gives the height of
-// the ledger that it judged by. A refusal may be provisional: see Review.
-func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) {
-	return g.AdmitForwarded(ctx, asWhole(raws))
+// Admit publishes what it can, in order, on the credit of ctx's connection. For each envelope it returns nil or the
+// reason why not, and what that verdict must wait for. It gives the height of the ledger that it judged by.
+// A refusal may be provisional: see Review.
+func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, []Assurance, unit.Height) {
+	v := g.view()
+	verdicts, assurances := g.admitInTurns(ctx, asWhole(raws), v)
+	return verdicts, assurances, v.height
 }
 
 // AdmitCancels takes only the cancels, as a node that is behind does, even if this one has just caught up.
@@ -198,21 +197,23 @@ func asWhole(raws [][]byte) []Forwarded {
 }
 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
-func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, unit.Height) {
-	v := g.view()
-	return g.admitInTurns(ctx, raws, v), v.height
+// The observer's next envelopes wait for these verdicts, so it asks for the Standings of the cancels apart.
+func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) []error {
+	verdicts, _ := g.admitInTurns(ctx, raws, g.view())
+	return verdicts
 }
 
-func (g *Gate) admitInTurns(ctx context.Context, raws []Forwarded, v view) []error {
-	verdicts := make([]error, 0, len(raws))
+func (g *Gate) admitInTurns(ctx context.Context, raws []Forwarded, v view) ([]error, []Assurance) {
+	verdicts, assurances := make([]error, 0, len(raws)), make([]Assurance, 0, len(raws))
 	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
-		verdicts = append(verdicts, g.admit(ctx, turn, v)...)
+		ruled, awaited := g.admit(ctx, turn, v)
+		verdicts, assurances = append(verdicts, ruled...), append(assurances, awaited...)
 	}
 	for i := range verdicts {
 		verdicts[i] = v.qualify(verdicts[i])
 	}
 	countVerdicts(verdicts...)
-	return verdicts
+	return verdicts, assurances
 }
 
 // TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
@@ -225,7 +226,7 @@ func keptCancels(verdict error) bool {
 	return TookCancels(verdict) || errors.Is(verdict, admission.ErrCancelsShelved)
 }
 
-func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
+func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) ([]error, []Assurance) {
 	state := v.state
 	from := callerOf(ctx)
 	now := unit.TimeOf(time.Now())
@@ -241,12 +242,10 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 			verdicts[i] = err
 			continue
 		}
+		c.index = i
 		candidates = append(candidates, c)
 	}
-	var late []candidate
-	if v.laneIsLate && !v.closed { // A closed gate doubts every cancel, and at once.
-		late = slices.Clone(candidates)
-	}
+	all := slices.Clone(candidates)
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
 	candidates = g.siftLocked(candidates, g.checkNew)
@@ -276,8 +275,11 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
 	}
 	awaitUpstreams := g.forward(staked)
 	awaitUpstreams()
-	g.doubtLateCancels(ctx, late)
-	return verdicts
+	assurances := make([]Assurance, len(raws))
+	for _, c := range all {
+		assurances[c.index] = g.assuranceOf(c, v)
+	}
+	return verdicts, assurances
 }
 
 // checkRoom refuses what publish would, were the signature good, and so spares

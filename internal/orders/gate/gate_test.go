@@ -83,7 +83,7 @@ func trusted(t testing.TB) context.Context {
 
 // admit gives each envelope's refusal code, or "received".
 func admit(from context.Context, g *Gate, raws ...[]byte) string {
-	verdicts, _ := g.Admit(from, raws)
+	verdicts, _, _ := g.Admit(from, raws)
 	codes := make([]string, len(verdicts))
 	for i, err := range verdicts {
 		if codes[i] = refusal.CodeOf(err).String(); err == nil {

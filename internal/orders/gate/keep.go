@@ -16,8 +16,8 @@ const (
 	spotCheck = 8
 )
 
-// A Keeper is a Node that keeps some envelopes without expecting to carry them: copies that another validator
-// has too, and cancels of orders that are nowhere to be seen. In an overload those are most of what comes.
+// A Keeper is a Node that keeps some envelopes without expecting to carry them:
+// cancels of orders that are nowhere to be seen. In an overload those are most of what comes.
 type Keeper interface {
 	// Keep takes such an envelope before its signature has been checked, and gives the verdict that Publish
 	// would. It checks the signature itself if it ever carries the envelope. It leaves any other envelope alone.

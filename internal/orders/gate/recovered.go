@@ -39,6 +39,9 @@ type Ruling struct {
 	Own error // the verdict of this node alone
 	// Await returns the final verdict. At an observer that can take seconds. It must be called exactly once.
 	Await func() error
+	// IsAssured waits for the envelope's cancels, if it has any, and reports whether its sender may be told to rely on
+	// them before a block has. It may be called once Await has returned nil.
+	IsAssured func(context.Context) bool
 }
 
 // AdmitRecovered is Admit with the signature first. No cheap check can come
@@ -59,12 +62,19 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 		callerOf(ctx).settle(c)
 	}
 	awaitUpstream := g.forward([]candidate{c})
-	return Ruling{Own: v.qualify(verdict), Await: func() error {
-		awaitUpstream()
-		final := v.qualify(verdict)
-		countVerdicts(final)
-		return final
-	}}
+	return Ruling{
+		Own: v.qualify(verdict),
+		Await: func() error {
+			awaitUpstream()
+			final := v.qualify(verdict)
+			countVerdicts(final)
+			return final
+		},
+		IsAssured: func(ctx context.Context) bool {
+			assurance := g.assuranceOf(c, v)
+			return assurance.Qualify(ctx, verdict) == nil
+		},
+	}
 }
 
 // recoverCandidate opens an envelope on its caller's credit, and leaves of it what the node can take.

@@ -83,6 +83,9 @@ func (g *Gossip) advertise(tick int) {
 }
 
 func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
+	if int(g.cfg.Self) < len(a.heads) {
+		g.heldBy(from, a.heads[g.cfg.Self])
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a.fit(len(g.cfg.Genesis.Founding().Validators), len(g.peers))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,13 +27,22 @@ func TestAKeptForgeryNeverEntersTheLane(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	// The other lane shows both to this validator, and then blocks pass without them.
-	g.write(func(now unit.Time) { g.queue.Heard(1, now, []*envelope.Envelope{forged, good}, now) })
+	// While blocks are cancel-only, cancels are kept until their orders appear.
+	g.write(func(now unit.Time) {
+		g.terms.CancelOnly = true
+		g.updateTerms()
+		g.queue.Adopt(admission.NewBook(), now+10*unit.Second, now)
+	})
 	for _, e := range []*envelope.Envelope{forged, good} {
 		if kept, _ := g.Keep(e); !kept {
-			t.Fatal("a copy was not kept")
+			t.Fatal("a cancel of an unseen order was not kept")
 		}
 	}
-	g.Took(unit.TimeOf(time.Now().Add(time.Second)), nil, nil, nil)
+	g.write(func(unit.Time) {
+		for _, e := range []*envelope.Envelope{forged, good} {
+			resting := []block.Outcome{{ID: e.Actions[0].Target, Status: block.Resting}}
+			g.queue.Followed([]block.Statement{{Account: e.Account, Outcomes: resting}}, nil)
+		}
+	})
 	net.choose(1, good.Nonce)
 }

@@ -27,7 +27,7 @@ type Publisher struct {
 
 	charters     atomic.Pointer[knownCharters]   // see followCharter
 	seating      atomic.Pointer[genesis.Genesis] // see seats.go
-	runIsReached *watch.Value[bool]              // see restarts.go
+	runIsReached atomic.Bool                     // see restarts.go
 
 	sealWake signal
 	dueWake  signal        // admission has signatures to be checked
@@ -45,12 +45,14 @@ type Publisher struct {
 	budget  budget.Budget
 	window  budget.Window
 	relayed []*lane.Batch // those that may not have committed, and have gone only through relays
+
+	assurance assurance
 }
 
 func newPublisher(cfg *Config, now time.Time) *Publisher {
 	p := &Publisher{
 		cfg:          cfg,
-		runIsReached: watch.New(false),
+		assurance:    assurance{heads: map[unit.Validator]place{}, news: watch.New(struct{}{})},
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
 		bookNews:     make(chan func(), maxBookNews),
@@ -155,6 +157,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.followCharter(state.Charters(), height+1)
 		p.writer.Committed(tip, share.Credit)
 		p.reviewRestarts(tip)
+		p.reviewAwaited()
 		p.budget = state.Budget()
 		p.window.Committed(state.Time(), work, fills, state.CancelOnly())
 		p.terms.Rate, p.terms.Total = share.Rate, state.Budget().Total
@@ -176,6 +179,7 @@ func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
 		p.updateTerms()
 		p.queue.HeardQuorum(quorumHeard, now)
 		p.queue.Tick(now)
+		p.assurance.news.Store(struct{}{}) // A cancel may have been shelved, or have committed in another lane.
 	})
 }
 
@@ -205,6 +209,10 @@ func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures 
 	for some, full := p.writer.Waiting(); full || (some && flush); some, full = p.writer.Waiting() {
 		batch := p.writer.Seal(unit.TimeOf(time.Now()))
 		p.queue.Sealed(batch)
+		if hasCancel(batch) {
+			p.assurance.awaited = append(p.assurance.awaited, awaitedBatch{batch, time.Now()})
+			p.reviewAwaited()
+		}
 		batches = append(batches, batch)
 		departures = append(departures, p.dispatch(batch)...)
 	}

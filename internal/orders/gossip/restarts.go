@@ -5,8 +5,6 @@ package gossip
 // Nothing on the validator's disk can rule that out, since the disk may have been wiped or put back from a copy.
 
 import (
-	"context"
-
 	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
@@ -14,14 +12,7 @@ import (
 // That is so from every start until a block has read this run's incarnation.
 func (p *Publisher) WaitsBehindRestarts() bool { return !p.runIsReached.Load() }
 
-// AwaitThisRun returns once WaitsBehindRestarts is false, or ctx has ended.
-func (p *Publisher) AwaitThisRun(ctx context.Context) {
-	_, _ = p.runIsReached.Await(ctx, func(isReached bool) bool { return isReached }) // the caller asks which it was
-}
-
 // reviewRestarts is given the ledger's tip in this validator's lane. It needs the lock.
 func (p *Publisher) reviewRestarts(committed block.Tip) {
-	if committed.Incarnation == p.writer.Incarnation() {
-		p.runIsReached.Store(true)
-	}
+	p.runIsReached.Store(committed.Incarnation == p.writer.Incarnation())
 }

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -86,6 +88,10 @@ func (p *Port) Review(verdict error) error { return p.exchange.gate.Review(verdi
 // Its refusals are not reviewed, since an observer gives no upstream's refusal to a trader as final.
 func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Forwarded) []error {
 	p.exchange.awaitCurrent(ctx) // if it is not, the gate says so
-	verdicts, _ := p.exchange.gate.AdmitForwarded(ctx, envelopes)
-	return verdicts
+	return p.exchange.gate.AdmitForwarded(ctx, envelopes)
+}
+
+// Standings is that of the gate.
+func (p *Port) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	return p.exchange.gate.Standings(ctx, envelopes, wait)
 }

@@ -45,6 +45,7 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	if r.isProvisional() {
 		x.review(&r, x.confirmLedger(ctx))
 	}
+	r.assure(ctx)
 	return connect.NewResponse(r.response()), nil
 }
 
@@ -99,8 +100,13 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	start(func() error {
 		var refused streak
 		owed := owedReceipts{exchange: x}
-		sendFinal := func() error { return from.sendReceipts(owed.takeFinal(ctx), room) }
-		for arrivals := queue; arrivals != nil || owed.confirmed != nil; {
+		var unassured unassuredReceipts
+		sendFinal := func() error {
+			final := owed.takeFinal(ctx)
+			defer from.free(final, room)
+			return from.sendReceipts(unassured.add(ctx, final))
+		}
+		for arrivals := queue; arrivals != nil || owed.confirmed != nil || unassured.ready != nil; {
 			var first submission
 			var isOpen bool
 			var readerIsHeldUp <-chan struct{} // by nothing but the confirmation
@@ -120,6 +126,11 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 					return err
 				}
 				continue
+			case <-unassured.ready:
+				if err := from.sendReceipts(unassured.takeFirst(ctx)); err != nil {
+					return err
+				}
+				continue
 			case first, isOpen = <-arrivals:
 			}
 			if !isOpen {
@@ -135,6 +146,7 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 				x.gate.AdmitCancels(ctx, envelopesOf(takeAll(queue)))
 				owed.giveUp()
 				_ = sendFinal() // the stream ends with catching_up either way
+				_ = from.sendReceipts(unassured.giveUp(ctx))
 				turnedAway = true
 				from.stopReading()
 				return gate.ErrCatchingUp
@@ -166,8 +178,7 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	return err
 }
 
-// sendReceipts replies, and then frees the room that the submissions took.
-func (from submitter) sendReceipts(rulings []ruling, room *semaphore.Weighted) error {
+func (from submitter) sendReceipts(rulings []ruling) error {
 	if len(rulings) == 0 {
 		return nil
 	}
@@ -175,14 +186,15 @@ func (from submitter) sendReceipts(rulings []ruling, room *semaphore.Weighted) e
 	for i, r := range rulings {
 		responses[i] = r.response()
 	}
-	if err := from.reply(responses); err != nil {
-		return err
-	}
+	return from.reply(responses)
+}
+
+// free gives back the room that submissions took.
+func (from submitter) free(rulings []ruling, room *semaphore.Weighted) {
 	for _, r := range rulings {
 		room.Release(r.weight)
 		from.release(r.metered)
 	}
-	return nil
 }
 
 // takeAll takes what is in the queue now.
@@ -303,9 +315,10 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 // A ruling is the gate's verdicts on one submission, and the height that it judged by.
 type ruling struct {
 	submission
-	verdicts []error
-	height   unit.Height
-	isSlow   bool // the node was, then
+	verdicts   []error
+	assurances []gate.Assurance // one for each verdict
+	height     unit.Height
+	isSlow     bool // the node was, then
 }
 
 func envelopesOf(submissions []submission) (all [][]byte) {
@@ -317,12 +330,13 @@ func envelopesOf(submissions []submission) (all [][]byte) {
 
 // answer admits the submissions together.
 func (x *exchange) answer(ctx context.Context, submissions ...submission) []ruling {
-	verdicts, height := x.gate.Admit(ctx, envelopesOf(submissions))
+	verdicts, assurances, height := x.gate.Admit(ctx, envelopesOf(submissions))
 	rulings := make([]ruling, len(submissions))
 	isSlow := x.isSlow()
 	for i, s := range submissions {
 		n := len(s.envelopes)
-		rulings[i], verdicts = ruling{s, verdicts[:n], height, isSlow}, verdicts[n:]
+		rulings[i] = ruling{s, verdicts[:n], assurances[:n], height, isSlow}
+		verdicts, assurances = verdicts[n:], assurances[n:]
 	}
 	return rulings
 }

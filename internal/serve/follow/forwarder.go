@@ -49,6 +49,8 @@ type Forwarder struct {
 	queues  []*queue // by upstream
 	tracker *tracker
 
+	assurances *assurances
+
 	// mu is held while parcels are put in line behind their accounts' earlier ones, or moved to another upstream.
 	mu     sync.Mutex
 	newest map[unit.Address]*parcel // each account's last parcel without a cancel, while its verdict is awaited
@@ -108,6 +110,7 @@ func hasIt(verdict error) bool {
 // NewForwarder sends nothing until Run.
 func NewForwarder(ups *Upstreams) *Forwarder {
 	f := &Forwarder{ups: ups, seed: maphash.MakeSeed(), tracker: newTracker(ups), newest: map[unit.Address]*parcel{}}
+	f.assurances = newAssurances(len(ups.all))
 	for range ups.all {
 		f.queues = append(f.queues, &queue{wake: make(chan struct{}, 1)})
 	}
@@ -270,6 +273,7 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	var sending sync.WaitGroup
 	for _, u := range f.ups.all {
 		sending.Go(func() { f.sendTo(ctx, u) })
+		sending.Go(func() { f.assurances.inquire(ctx, u) })
 	}
 	for watch.Sleep(ctx, sweepEvery) == nil {
 		f.route(f.tracker.sweep(time.Now()))
@@ -325,6 +329,7 @@ func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error 
 		return errBehind
 	}
 	f.tracker.sent(u, lot, all, time.Now())
+	f.assurances.sent(u, lot, all)
 	for i, p := range lot {
 		p.settle(all[i])
 	}
@@ -352,6 +357,7 @@ func askVerdicts(ctx context.Context, u *upstream, lot []*parcel) (verdicts, err
 
 // Took says that the book has followed a block with that time, which took those envelopes.
 func (f *Forwarder) Took(cutTime unit.Time, envelopes []*envelope.Envelope) {
+	f.assurances.took(envelopes)
 	f.route(f.tracker.took(cutTime, envelopes))
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -210,6 +211,45 @@ func (m *verdicts) Read(r *wire.Reader) {
 		}
 		detail := bytes.ToValidUTF8(r.Bytes(maxDetailBytes), nil) // it goes on into a protobuf string
 		(*m)[i] = &refusal.Error{Code: code, Detail: string(detail)}
+	}
+}
+
+// maxStandingsBytes bounds both fingerprints and cancelStandings.
+const maxStandingsBytes = (1+gate.MaxEnvelopes)*len(unit.Fingerprint{}) + wire.MaxGrowth
+
+// fingerprints asks what has become of the cancels in those envelopes.
+type fingerprints []unit.Fingerprint
+
+func (m *fingerprints) Append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(len(*m)))
+	for _, f := range *m {
+		b = append(b, f[:]...)
+	}
+	return b
+}
+
+func (m *fingerprints) Read(r *wire.Reader) {
+	*m = make(fingerprints, r.Count(gate.MaxEnvelopes))
+	for i := range *m {
+		r.Fill((*m)[i][:])
+	}
+}
+
+// cancelStandings answers fingerprints.
+type cancelStandings []admission.Standing
+
+func (m *cancelStandings) Append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(len(*m)))
+	for _, standing := range *m {
+		b = wire.AppendUint(b, standing)
+	}
+	return b
+}
+
+func (m *cancelStandings) Read(r *wire.Reader) {
+	*m = make(cancelStandings, r.Count(gate.MaxEnvelopes))
+	for i := range *m {
+		(*m)[i] = wire.UpTo(r, admission.Assured)
 	}
 }
 

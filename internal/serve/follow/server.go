@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -55,6 +56,8 @@ type Source interface {
 	AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte
 	// Admit passes envelopes through the node's gate.
 	Admit(context.Context, []gate.Forwarded) []error
+	// Standings is that of the node's gate.
+	Standings(context.Context, []unit.Fingerprint, time.Duration) []admission.Standing
 	// Confirm returns a read index that was taken after the call began.
 	Confirm(context.Context) (unit.Height, error)
 	Status() Status
@@ -140,6 +143,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /seats", s.handle(maxAskBytes, s.serveSeats))
 	mux.Handle("POST /commit", s.handle(maxCommitBytes, s.takeCommit))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
+	mux.Handle("POST /standings", s.handle(maxStandingsBytes, s.serveStandings))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
 	mux.Handle("POST /lend", s.handle(backfill.MaxAnswerBytes, s.borrow))
 	mux.Handle("POST /index", s.handle(0, s.serveIndex))

@@ -37,9 +37,12 @@ func (e earliness) covers(t eip712.Type) bool {
 
 // mayAcknowledge reports whether the client wants t answered early, and all of t would succeed on the last committed book.
 // A request that shares an ID with one that waits is likely to lose it, so only its block can answer it.
-func (s *Server) mayAcknowledge(ctx context.Context, t *ticket, wanted earliness) bool {
+func (s *Server) mayAcknowledge(ctx context.Context, t *ticket, wanted earliness, isAssured func(context.Context) bool) bool {
 	kind := t.Request.Type
 	if !wanted.covers(kind) || t.hasRival || time.Since(t.Nonce.Time().Clock()) > earlyAge {
+		return false
+	}
+	if !isAssured(ctx) {
 		return false
 	}
 	if kind.Places() && !s.wouldRest(t) {

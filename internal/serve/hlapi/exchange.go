@@ -101,7 +101,7 @@ func (s *Server) act(ctx context.Context, body []byte, early earliness, noRoom e
 			return byItem(e, s.explainRefusal(ctx, e, err))
 		case t == nil:
 			return nil, unknown(e, "the cancel was sent on, but too many requests wait here for this one to wait too")
-		case s.mayAcknowledge(ctx, t, early):
+		case s.mayAcknowledge(ctx, t, early, ruling.IsAssured):
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then a rival is not acknowledged too
 			return s.acknowledge(e)
 		}
@@ -159,7 +159,7 @@ func (s *Server) admit(
 		}
 		return e.WithoutPlacements(), nil
 	})
-	return e, t, gate.Ruling{Own: ruling.Own, Await: func() error {
+	return e, t, gate.Ruling{Own: ruling.Own, IsAssured: ruling.IsAssured, Await: func() error {
 		err := ruling.Await()
 		if err != nil && !inDoubt(err) && t != nil {
 			s.answers.withdraw(t)

@@ -1,0 +1,42 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// AssuranceWait is how long a receipt waits for its cancels to be Assured. It covers the sealing of a batch, the way
+// round the world and back, and the wait for adverts. The shipped clients wait 2 s for an answer.
+const AssuranceWait = 1250 * time.Millisecond
+
+// A Standing says whether a trader may rely on a node for the cancels of an envelope. Observers are sent these numbers.
+type Standing uint8
+
+const (
+	// Doubtful cancels are not known to be on their way to a block.
+	Doubtful Standing = iota
+	// Pending cancels are on their way, but a fault of one node could lose them, or let a taker pass them.
+	Pending
+	// Assured cancels have committed, or else f+1 validators hold them in a batch on which witnesses insist.
+	Assured
+)
+
+// Standing is that of the envelope with a fingerprint.
+func (q *Queue) Standing(f unit.Fingerprint) Standing {
+	switch known := q.copies.marksUnder(f); {
+	case known.any(assured | committed):
+		return Assured
+	case known.any(queued | carried):
+		return Pending
+	}
+	return Doubtful
+}
+
+// Assure tells the Queue of envelopes in its lane whose cancels have become Assured.
+func (q *Queue) Assure(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		q.copies.mark(e, assured)
+	}
+}

@@ -1,0 +1,85 @@
+package gate
+
+// This file keeps a cancel from being called received on the word of one process.
+
+import (
+	"context"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+var errNotAssured = refusal.Errorf(refusal.UnknownOutcome,
+	"this node has taken the cancels, but cannot tell that enough validators hold them for a block to take them in time, so send them to another too")
+
+// An Assurer is a Node that finds out what becomes of the cancels that it has taken.
+type Assurer interface {
+	// Standing is that of the cancels in an envelope. The channel is closed when it may have changed.
+	Standing(unit.Fingerprint) (admission.Standing, <-chan struct{})
+	// LaneIsLate reports whether a wait for new cancels to be assured would most likely be in vain.
+	LaneIsLate() bool
+}
+
+// An Assurance is what a verdict must wait for before a trader is given it. The zero Assurance waits for nothing.
+type Assurance struct {
+	from     Assurer
+	envelope unit.Fingerprint
+	until    time.Time
+}
+
+// IsNeeded reports whether the verdict says that cancels were taken.
+func (a Assurance) IsNeeded() bool { return a.from != nil }
+
+// Qualify returns the verdict to give the trader: the gate's own once its cancels are assured, and otherwise a doubt.
+// It waits until admission.AssuranceWait after they were taken, or until ctx ends. They are carried in either case.
+func (a Assurance) Qualify(ctx context.Context, verdict error) error {
+	if !a.IsNeeded() || awaitStanding(ctx, a.from, a.envelope, a.until) == admission.Assured {
+		return verdict
+	}
+	return errNotAssured
+}
+
+// awaitStanding returns an envelope's standing once that is not Pending, or the time is up.
+func awaitStanding(ctx context.Context, from Assurer, envelope unit.Fingerprint, until time.Time) admission.Standing {
+	for {
+		standing, changed := from.Standing(envelope)
+		left := time.Until(until)
+		if standing != admission.Pending || left <= 0 || ctx.Err() != nil {
+			return standing
+		}
+		select {
+		case <-changed:
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// assuranceOf returns what a candidate's verdict must wait for. If that would be in vain, it changes the verdict instead.
+func (g *Gate) assuranceOf(c candidate, v view) Assurance {
+	if g.assurer == nil || v.closed || !c.HasCancel() || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
+		return Assurance{}
+	}
+	if v.laneIsLate {
+		if standing, _ := g.assurer.Standing(c.Fingerprint); standing != admission.Assured {
+			*c.verdict = errNotAssured
+		}
+		return Assurance{}
+	}
+	return Assurance{from: g.assurer, envelope: c.Fingerprint, until: time.Now().Add(admission.AssuranceWait)}
+}
+
+// Standings tells an observer of the cancels that it has forwarded. It waits up to that long while the first is Pending.
+func (g *Gate) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	standings := make([]admission.Standing, len(envelopes))
+	if g.assurer == nil || len(envelopes) == 0 {
+		return standings
+	}
+	awaitStanding(ctx, g.assurer, envelopes[0], time.Now().Add(wait))
+	for i, envelope := range envelopes {
+		standings[i], _ = g.assurer.Standing(envelope)
+	}
+	return standings
+}

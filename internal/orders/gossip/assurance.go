@@ -1,0 +1,94 @@
+package gossip
+
+// This file finds out when the cancels in this validator's lane may be called received.
+//
+// That takes f+1 validators that hold their batch, so that it outlives any f faults. The adverts say who does, at no
+// further cost. And witnesses must insist on the batch, or a proposer could leave it out while it read later takers.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// assurance is guarded by the Publisher's lock.
+type assurance struct {
+	awaited []awaitedBatch           // oldest first
+	heads   map[unit.Validator]place // how far each peer last said that it holds this lane
+	news    *watch.Value[struct{}]   // is replaced when a Standing may have changed
+}
+
+// An awaitedBatch has cancels that are not yet assured.
+type awaitedBatch struct {
+	lane.Checked
+	sealed time.Time
+}
+
+// Standing is that of the cancels in an envelope. The channel is closed when it may have changed.
+func (p *Publisher) Standing(f unit.Fingerprint) (admission.Standing, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, changed := p.assurance.news.Watch()
+	return p.queue.Standing(f), changed
+}
+
+// LaneIsLate reports whether an earlier cancel has waited in vain to be assured, and still waits.
+func (p *Publisher) LaneIsLate() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	awaited := p.assurance.awaited
+	return len(awaited) > 0 && time.Since(awaited[0].sealed) > admission.AssuranceWait
+}
+
+// heldBy follows a peer's advert. It replaces the peer's last, since a peer that restarts loses what it held.
+func (p *Publisher) heldBy(peer unit.Validator, head place) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.assurance.heads[peer] = head
+	p.reviewAwaited()
+}
+
+// reviewAwaited must follow every batch, advert and block. It needs the lock.
+func (p *Publisher) reviewAwaited() {
+	a, incarnation := &p.assurance, p.writer.Incarnation()
+	if len(a.awaited) > 0 && a.awaited[0].Incarnation != incarnation {
+		a.awaited = nil // They cannot commit, and the Writer seals their cancels again.
+	}
+	if len(a.awaited) == 0 || p.WaitsBehindRestarts() {
+		return
+	}
+	heldTo, beyondQuota := p.heldByOneHonest(incarnation), p.writer.BeyondQuota()
+	count := 0
+	for _, b := range a.awaited {
+		isInsistedOn := beyondQuota == nil || b.Number < beyondQuota.Number
+		isSafe := b.Number <= heldTo && isInsistedOn
+		if !isSafe && p.writer.Uncommitted(b.Batch) {
+			break
+		}
+		p.queue.Assure(b.Contents.Envelopes)
+		count++
+	}
+	if count > 0 {
+		a.awaited = slices.Delete(a.awaited, 0, count)
+		a.news.Store(struct{}{})
+	}
+}
+
+// heldByOneHonest is the number up to which f+1 validators, this one among them, hold an incarnation of this lane.
+func (p *Publisher) heldByOneHonest(incarnation uint64) uint64 {
+	validators := p.seats()
+	return reachedBy(validators.OneHonest(), validators, func(v int) uint64 {
+		if v == int(p.cfg.Self) {
+			return math.MaxUint64
+		}
+		if head := p.assurance.heads[unit.Validator(v)]; head.incarnation == incarnation {
+			return head.number
+		}
+		return 0
+	})
+}

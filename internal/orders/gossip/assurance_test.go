@@ -1,0 +1,149 @@
+package gossip
+
+import (
+	"crypto/ed25519"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A lonePublisher is validator 0 of 60. The test plays its peers and its blocks.
+type lonePublisher struct {
+	*Publisher
+	t     *testing.T
+	nonce unit.ID
+}
+
+const loneAmong, loneFaulty = 60, 19
+
+func newLonePublisher(t *testing.T) *lonePublisher {
+	keys := make([]ed25519.PrivateKey, loneAmong)
+	for i := range keys {
+		keys[i] = testkit.Key(strconv.Itoa(i))
+	}
+	cfg := &Config{Genesis: lanetest.Genesis(keys), Key: keys[0], DirectRate: DefaultDirectRate}
+	p := &lonePublisher{Publisher: newPublisher(cfg, time.Now()), t: t, nonce: unit.ID(unit.TimeOf(time.Now()))}
+	p.commit(block.Tip{})
+	return p
+}
+
+func (p *lonePublisher) commit(tip block.Tip) {
+	ledger := ampleLedger(loneAmong)
+	ledger.cut[0] = tip
+	p.committed(1, ledger, nil, 0, 0)
+}
+
+// cancel seals an envelope of so many cancels into a batch of its own.
+func (p *lonePublisher) cancel(count int) (*envelope.Envelope, block.Tip) {
+	e := lanetest.Cancels(p.nonce, count)
+	p.nonce += unit.ID(count)
+	require.NoError(p.t, p.Publish(e))
+	batches, _ := p.sealWaiting(true)
+	require.Len(p.t, batches, 1)
+	return e, batches[0].Tip()
+}
+
+// spread has peers 1 to last advertise the lane up to tip.
+func (p *lonePublisher) spread(last unit.Validator, tip block.Tip) {
+	for peer := range last {
+		p.heldBy(peer+1, place{tip.Incarnation, tip.Number})
+	}
+}
+
+func (p *lonePublisher) require(want admission.Standing, e *envelope.Envelope, when string) {
+	p.t.Helper()
+	got, _ := p.Standing(e.Fingerprint)
+	require.Equal(p.t, want, got, when)
+}
+
+// pastItsStart has a block read the first batch of this run.
+func (p *lonePublisher) pastItsStart() *lonePublisher {
+	_, tip := p.cancel(1)
+	p.commit(tip)
+	return p
+}
+
+func TestACancelIsAssuredOnceMoreHoldItThanCanFail(t *testing.T) {
+	p := newLonePublisher(t).pastItsStart()
+	first, tip := p.cancel(1)
+	second, _ := p.cancel(1)
+	p.spread(loneFaulty-1, tip)
+	p.require(admission.Pending, first, "f hold it")
+
+	p.heldBy(1, place{})
+	p.heldBy(loneFaulty, place{tip.Incarnation, tip.Number})
+	p.heldBy(loneFaulty+1, place{tip.Incarnation - 1, tip.Number})
+	p.require(admission.Pending, first, "one more holds it, one has lost it, and one has only an earlier run")
+
+	_, changed := p.Standing(first.Fingerprint)
+	p.spread(loneFaulty, tip)
+	p.require(admission.Assured, first, "f+1 hold it")
+	p.require(admission.Pending, second, "they hold only the batch before")
+	<-changed
+}
+
+func TestACancelBeyondTheQuotaIsAssuredOnlyOnceBlocksHaveMadeRoom(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newLonePublisher(t).pastItsStart()
+		first, firstTip := p.cancel(100)
+		last, tip := p.cancel(100)
+		for p.writer.WithinQuota() {
+			time.Sleep(time.Millisecond)
+			last, tip = p.cancel(100)
+		}
+		p.spread(loneAmong-1, tip)
+		p.require(admission.Assured, first, "within the quota")
+		p.require(admission.Pending, last, "beyond it")
+		p.commit(firstTip)
+		p.require(admission.Assured, last, "a block has read the first batch")
+	})
+}
+
+func TestNoCancelIsAssuredUntilABlockHasReadThisRun(t *testing.T) {
+	p := newLonePublisher(t)
+	first, firstTip := p.cancel(1)
+	second, tip := p.cancel(1)
+	p.spread(loneAmong-1, tip)
+	p.require(admission.Pending, first, "batches of earlier runs may come first")
+	p.commit(firstTip)
+	p.require(admission.Assured, second, "a block has read this run")
+}
+
+func TestALaneIsLateWhileACancelHasWaitedInVain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newLonePublisher(t).pastItsStart()
+		e, tip := p.cancel(1)
+		time.Sleep(admission.AssuranceWait)
+		require.False(t, p.LaneIsLate())
+		time.Sleep(time.Millisecond)
+		require.True(t, p.LaneIsLate())
+		p.commit(tip)
+		require.False(t, p.LaneIsLate())
+		p.require(admission.Assured, e, "it has committed, though no advert came")
+	})
+}
+
+func TestAdvertsAssureACancelWhileNoBlockCommits(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 4, nil)
+	net.block(1, 0)
+	net.nodes[2].stop()
+	net.nodes[3].stop()
+	e := lanetest.Cancels(net.nonce+1, 1)
+	require.NoError(t, net.nodes[0].Publish(e))
+	meshtest.Eventually(t, "the cancel is assured", func() bool {
+		standing, _ := net.nodes[0].Standing(e.Fingerprint)
+		return standing == admission.Assured
+	})
+}
