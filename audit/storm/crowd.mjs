@@ -3,6 +3,7 @@ import { execFile } from "node:child_process";
 import crypto from "node:crypto";
 import fs from "node:fs";
 import path from "node:path";
+import { CANCEL_LEAD_MS } from "./checks/limits.mjs";
 import { sleep } from "./network.mjs";
 import { openSocket, request, walletFromSeed } from "./wallet.mjs";
 import {
@@ -52,6 +53,7 @@ export function makeCrowd() {
     Array.from({ length: count }, () => ({ ...make(crypto.randomBytes(32)), dollars, nonce: 0, quotes: [] }));
   const groups = {
     makers: some(3, 5e6, keyFromSeed),
+    racers: some(6, 5e6, keyFromSeed),
     takers: some(2, 5e6, keyFromSeed),
     sessions: some(2, 5e6, keyFromSeed),
     stoppers: some(2, 5e6, keyFromSeed),
@@ -159,9 +161,8 @@ export class Crowd {
   }
 
   // deliver makes one attempt. Its `code` stays undefined if no answer came.
-  async deliver(r, socket) {
-    const node = socket?.node ?? this.node(),
-      attempt = { node: node.index, sentAt: Date.now(), via: socket ? "socket" : "call" };
+  async deliver(r, socket, node = socket?.node ?? this.node()) {
+    const attempt = { node: node.index, sentAt: Date.now(), via: socket ? "socket" : "call" };
     r.attempts.push(attempt);
     try {
       if (r.body) {
@@ -249,6 +250,22 @@ export class Crowd {
         pick([1, 10, 25]),
       ),
     ]);
+  }
+
+  // A racer quotes the best ask and cancels it, and a taker comes just too late to be allowed to pass that cancel.
+  race(racer) {
+    const route = this.nodes.filter((node) => this.record.raceRoute.includes(node.index));
+    if (!route.length) return;
+    const send = (action) => {
+      const r = this.sign(racer, [action]);
+      return Promise.race(route.map((node) => this.deliver(r, null, node)));
+    };
+    const quote = this.order(PLAIN, 1, POST_ONLY, -0.0001, 10_000, 20);
+    send(quote);
+    this.later(3000, async () => {
+      await send({ kind: "cancel", target: quote.id });
+      this.later(CANCEL_LEAD_MS + 50, () => this.send(pick(this.accounts.takers), [this.order(PLAIN, 0, IOC, 0.0001, 50, 10)]));
+    });
   }
 
   protect(trader) {
@@ -700,6 +717,7 @@ export class Crowd {
     every(50, () => this.quote(pick(a.makers)));
     every(200, () => (chance(0.6) ? this.quote(pick(a.sessions)) : this.take(pick(a.sessions))));
     every(80, () => this.take(pick(a.takers)));
+    every(150, () => this.race(pick(a.racers)));
     every(600, () => this.protect(pick(a.stoppers)));
     every(700, () => this.guard(pick(a.switches)));
     every(6000, () => this.lend(a.lenders[0]));

@@ -87,6 +87,7 @@ function newRecord(flags, genesis, nodes, accounts) {
     decrees: [],
     // Faults and lies.
     spells: [],
+    raceRoute: [],
     stops: [],
     outdated: [],
     bytesLost: [],

@@ -2,10 +2,42 @@ import { MONEY, isCancel } from "../wire.mjs";
 import { CANCEL_LEAD_MS } from "./limits.mjs";
 import { replies } from "./replies.mjs";
 
+// A node has had this long to recover from a fault before it must call cancels received.
+const RECOVERY_MS = 20_000;
+// A stall of the machine can keep a healthy node from knowing in time, so this share of its answers may be doubts.
+const MOST_DOUBTS = 0.05;
+
+// fewFailed is whether at most f validators in all were faulty between two times.
+const fewFailed = (j, from, to) => 3 * j.validators.filter((v) => j.faulty(v, from, to)).length < j.validators.length;
+
+// reliedOn lists a node and the validators whose word it passes on.
+const reliedOn = (j, node) => [node, ...(j.record.nodes[node].followed ?? [])];
+
+// isBinding is whether a cancel's receipt holds until a time, whatever has become of the node that gave it.
+const isBinding = (j, attempt, until) =>
+  fewFailed(j, attempt.sentAt, until) && !reliedOn(j, attempt.node).some((v) => j.record.nodes[v].liar);
+
+// healthyReceipts requires that healthy nodes do call cancels of open orders received, or else P51 would be kept by doubting all.
+function healthyReceipts(j, attempts) {
+  for (const node of j.record.nodes.keys()) {
+    const isHealthy = (from, to) => fewFailed(j, from, to) && !reliedOn(j, node).some((v) => j.faulty(v, from, to));
+    const owed = attempts.filter((t) => t.node === node && isHealthy(t.sentAt - RECOVERY_MS, t.doneAt));
+    const doubts = owed.filter((t) => t.code === "unknown_outcome");
+    if (owed.length * MOST_DOUBTS < 1) continue;
+    j.check(
+      51,
+      doubts.length <= MOST_DOUBTS * owed.length,
+      "a healthy node does not call cancels received",
+      () => `${doubts.length} of ${owed.length}, first ${j.about(node, doubts[0].sentAt)}: ${doubts[0].detail}`,
+    );
+  }
+}
+
 // effects holds each request's fate against what its sender was told.
 export function effects(j) {
   const { record, check } = j,
-    SENT_ON = ["received", "ok", "replayed", "unknown_outcome", undefined];
+    SENT_ON = ["received", "ok", "replayed", "unknown_outcome", undefined],
+    usefulCancels = [];
   for (const r of record.requests) {
     const tell = () =>
       `${r.actions.map((a) => a.kind)} ${r.id}: ${r.attempts.map((t) => `${j.about(t.node, t.sentAt)} by ${t.via} said ${t.code ?? t.error} after ${t.doneAt - t.sentAt} ms`).join("; ")}; ` +
@@ -77,8 +109,10 @@ export function effects(j) {
       !target.gone
     ) {
       check(50, !["overloaded", "rate_limited"].includes(first.code), "a cancel of an open order was shed", tell);
+      if (!r.body) usefulCancels.push(first);
     }
-    // A cancel that a node received, and that node was never killed, must end its order within 12 blocks in which that node is well.
+    // A cancel that a node received must end its order within 12 blocks in which that node is well. It may be lost with that node
+    // only if more than f validators failed.
     // Where 12 blocks take less than the promised time, it has that time while they are cancel-only, and nobody can take the order.
     const receipt = r.attempts.find((t) => t.code === "received");
     if (target?.since && receipt) {
@@ -93,7 +127,8 @@ export function effects(j) {
         last &&
         !last.dark &&
         !(target.gone <= last.height) &&
-        !j.spells.some((s) => relied.includes(s.node) && s.kind === "down" && s.from < last.seenAt && s.to > receipt.sentAt)
+        (isBinding(j, receipt, last.seenAt) ||
+          !j.spells.some((s) => relied.includes(s.node) && s.kind === "down" && s.from < last.seenAt && s.to > receipt.sentAt))
       ) {
         check(
           observer ? 81 : 51,
@@ -141,7 +176,8 @@ export function effects(j) {
         .flatMap((c) => record.requests[c.request].attempts)
         .filter((t) => t.sentAt < takerAt - CANCEL_LEAD_MS);
       const taken = early.filter((t) => t.code === "received" && t.doneAt < takerAt - CANCEL_LEAD_MS),
-        kept = taken.find((t) => !record.nodes[t.node].observer && !j.faulty(t.node, t.sentAt - 4000, block.seenAt));
+        stayedWell = (t) => !record.nodes[t.node].observer && !j.faulty(t.node, t.sentAt - 4000, block.seenAt),
+        kept = taken.find((t) => isBinding(j, t, block.seenAt) || stayedWell(t));
       if (early.length) j.figure("fills of a quote whose cancel was sent 1.25 s before the taker");
       if (taken.length) j.figure("of those, with a cancel that was received");
       if (j.cancelsOf(maker).length)

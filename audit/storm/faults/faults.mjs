@@ -216,6 +216,20 @@ export class Faults {
     });
   }
 
+  // withLongLinks makes no node faulty.
+  async withLongLinks(delayMs, act) {
+    this.links({ delayMs });
+    await act();
+    this.links({ delayMs: Number(this.record.flags.delay) });
+  }
+
+  // withRaces has the crowd's racers send all their envelopes to each of some nodes.
+  async withRaces(some, act) {
+    this.record.raceRoute = indexes(some);
+    await act();
+    this.record.raceRoute = [];
+  }
+
   flap(some, times, rest) {
     return this.during("links", some, "flapping links", async () => {
       for (let i = 0; i < times; i++) {

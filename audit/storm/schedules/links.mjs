@@ -45,6 +45,30 @@ export const LINKS = {
     await recover(n, r);
   },
 
+  // Over links of 150 ms, makers race takers through a validator whose cancels might not get out: it lags while they send copies
+  // to a healthy one, or loses its links for orders, or is cut off for too short a time to notice.
+  async races(n, r) {
+    const [struck, healthy] = r.draw(n.validators, 2);
+    const troubles = [
+      [[struck, healthy], () => n.withSlowLinks([struck], 3000, () => r.rest(14, 18))],
+      [[struck], () => n.withPortCut([struck], "orders", () => r.rest(8, 12))],
+      [
+        [struck],
+        async () => {
+          n.cut([struck]);
+          await r.rest(1.8, 2.4);
+          n.join(true);
+        },
+      ],
+    ];
+    await n.withLongLinks(150, async () => {
+      for (const [route, trouble] of r.draw(troubles, troubles.length)) {
+        await n.withRaces(route, () => r.rest(5, 6).then(trouble));
+        await recover(n, r);
+      }
+    });
+  },
+
   // The links of f or f+1 validators come and go.
   async flap(n, r) {
     const longest = r.pick([0.3, 1, 2]);
