@@ -42,8 +42,10 @@ func (m marks) of(e *envelope.Envelope) marks {
 	if e.CancelsOnly {
 		return m
 	}
-	return m << 1
+	return m.ofWhole()
 }
+
+func (m marks) ofWhole() marks { return m << 1 }
 
 // any reports whether m has any of the wanted marks.
 func (m marks) any(wanted marks) bool { return m&wanted != 0 }

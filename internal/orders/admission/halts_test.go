@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -387,5 +388,20 @@ func TestACancelThatIsOnlyKeptIsDoubtfulUntilItIsCarried(t *testing.T) {
 	r.rest(1, 7)
 	if r.wait(unit.Second); r.Standing(e.Fingerprint) != Pending {
 		t.Errorf("once its order has appeared it has the standing %d", r.Standing(e.Fingerprint))
+	}
+}
+
+// The gate leaves out the placements while the validator is not current, or the account is past its rate.
+func TestAnEnvelopeIsNoReplayWhileOnlyItsCancelsAreCarried(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	whole := r.envelope(1, cancel(7), place)
+	_ = r.offer(whole.WithoutPlacements())
+	if verdict := r.offer(whole.WithoutPlacements()); !errors.Is(verdict, ErrPlacementsShed) {
+		t.Errorf("sent again, it gets %v", verdict)
+	}
+	_ = r.offer(whole)
+	if verdict := r.offer(whole.WithoutPlacements()); refusal.CodeOf(verdict) != refusal.Replayed {
+		t.Errorf("once all of it is carried, it gets %v", verdict)
 	}
 }

@@ -41,7 +41,10 @@ func (r route) entersTheLane() bool { return r == ordinary || r == ordinaryCance
 // route decides on an envelope that has just come, and gives the answer for its sender.
 func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 	known := q.copies.marksOf(w.Envelope)
+	hasOnlyTheCancels := known.any(carried|committed) && !known.any((carried | committed).ofWhole())
 	switch {
+	case w.CancelsOnly && hasOnlyTheCancels: // Its sender would take a replay to mean that the rest was received too.
+		return redundant, ErrPlacementsShed
 	case known.any(committed.of(w.Envelope)):
 		return redundant, errCommitted
 	case known.any((carried | onStandby).of(w.Envelope)):
