@@ -29,4 +29,5 @@ The bounds for liars stay: one honest witness whose gossip is late lets them hid
 No message between validators. An observer makes up to 50 more small calls a second to each upstream, and remembers 131,072 fingerprints.
 A lane that has more than its quota uncommitted, as the busiest has at the peak, answers only as blocks commit, and says `unknown_outcome` if they take over 1.25 s. That was not measured at the peak.
 
-LATENCY
+In one storm on loopback, with four validators and an observer, a cancel's receipt took 114 ms at the median and 367 ms at the 99th percentile. An order's, which is what a cancel's used to take, took 6 and 101 ms.
+At the observer they took 118 and 310 ms, against 12 and 148 ms. Long links add their round trip. Among 60, where a peer advertises every 600 ms, arithmetic gives about 0.25 s and a round trip, or 0.65 s and a round trip with 19 down and 20 lagging.
