@@ -44,11 +44,12 @@ type Run struct {
 	batches []*entry
 	through []Work // the work of each batch and those before it
 	quota   Work
+	lead    unit.Time // see SetLead
 }
 
 // RunAfter returns the batches of a lane that follow from. The Run is good until the store changes.
 func (s *Store) RunAfter(origin unit.Validator, from block.Tip) Run {
-	l, run := s.lanes[origin], Run{quota: s.limits.quota}
+	l, run := s.lanes[origin], Run{quota: s.limits.quota, lead: s.lanes[origin].lead}
 	for e := l.successor(from); e != nil; e = l.byParent[e.Tip()] {
 		run.through = append(run.through, run.Work()+e.Work())
 		run.batches = append(run.batches, e)
@@ -82,7 +83,7 @@ func (r Run) WorkThrough(tip block.Tip) Work {
 // WorkBefore is the work of the batches that were all here before that time.
 func (r Run) WorkBefore(until unit.Time) Work {
 	count := 0
-	for count < len(r.batches) && r.batches[count].linked < until {
+	for count < len(r.batches) && r.cameAt(count) < until {
 		count++
 	}
 	return r.workOfFirst(count)
@@ -98,5 +99,8 @@ func (r Run) HeldBy(head block.Tip) (held Work, lackedSince unit.Time) {
 	if count == len(r.batches) {
 		return r.Work(), never
 	}
-	return r.workOfFirst(count), r.batches[count].linked
+	return r.workOfFirst(count), r.cameAt(count)
 }
+
+// cameAt is when the batch at an index counts as having come.
+func (r Run) cameAt(index int) unit.Time { return min(r.batches[index].linked, never-r.lead) + r.lead }

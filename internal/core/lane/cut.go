@@ -75,7 +75,10 @@ func (s *Store) choose(from block.Cut, credits Credits, room, soundLimit, forked
 	room = min(max(room, MaxBatchWork), MaxBlockWork)
 	var cursors []*cursor
 	for i, l := range s.lanes[:min(len(s.lanes), len(from))] {
-		c := &cursor{lane: l, limit: min(soundLimit, credits.of(i))}
+		c := &cursor{lane: l, limit: min(soundLimit, credits.of(i)), until: never}
+		if l.lead > 0 {
+			c.until = s.clock
+		}
 		if l.forkedAfter(from[i]) {
 			c.limit = min(forkedLimit, credits.of(i))
 			c.last = true
@@ -113,23 +116,24 @@ func (s *Store) promoteOneFork(cursors []*cursor) {
 // A cursor is at the batch that choose would read next in one lane.
 type cursor struct {
 	lane  *lane
-	limit Work // the most to read of the lane
-	last  bool // the lane has forked, and is read after the others
+	limit Work      // the most to read of the lane
+	until unit.Time // no batch is read that is due later
+	last  bool      // the lane has forked, and is read after the others
 
 	entry *entry
 	work  Work      // of the entry and all before it
 	due   unit.Time // when those had all arrived
 }
 
-// moveTo steps to e, and reports whether there is such a batch within the limit.
+// moveTo steps to e, and reports whether there is such a batch within the limits.
 func (c *cursor) moveTo(e *entry) bool {
 	if e == nil {
 		return false
 	}
 	c.entry = e
 	c.work += e.Work()
-	c.due = max(c.due, e.arrived)
-	return c.work <= c.limit
+	c.due = max(c.due, e.arrived+c.lane.lead)
+	return c.work <= c.limit && c.due <= c.until
 }
 
 // compare puts the oldest batch first, and forked lanes after all others.
@@ -221,7 +225,7 @@ func (s *Store) Omissions(from, to block.Cut, credits Credits, tolerance unit.Ti
 		// Adverts tell only of a lane's latest incarnation, and only of its gapless
 		// chain. So a batch that came before its parent is old only from when it was linked.
 		// And one that was on a liar's branch is old only from when a block picked that.
-		age := freshest - max(left.linked-left.Waited, l.singleSince())
+		age := freshest - max(left.linked-left.Waited+l.lead, l.singleSince())
 		if left.Incarnation < l.head.Incarnation || age <= tolerance {
 			continue
 		}

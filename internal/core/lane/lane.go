@@ -57,6 +57,8 @@ type lane struct {
 	front     block.Tip
 	frontWork Work
 
+	lead unit.Time // see SetLead
+
 	fork      *Fork     // the furthest that is known, or nil
 	lieClosed unit.Time // when a block last picked one of two batches for one place, or 0
 }

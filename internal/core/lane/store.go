@@ -72,6 +72,10 @@ func (s *Store) AtPace(pace int) *Store {
 	return s
 }
 
+// SetLead says that a lane's batches get here so much sooner than those of the others, as a validator's own do while
+// its gossip is late. Cuts are then chosen and judged as if they had come that much later.
+func (s *Store) SetLead(origin unit.Validator, lead unit.Time) { s.lanes[origin].lead = lead }
+
 // Holds reports whether b is in the store.
 func (s *Store) Holds(b *Batch) bool {
 	return int(b.Origin) < len(s.lanes) && s.lanes[b.Origin].byTip[b.Tip()] != nil

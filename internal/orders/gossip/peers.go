@@ -37,6 +37,8 @@ type peer struct {
 	complainedUntil unit.Time // it was told of a batch of its lane that had to be pulled
 
 	supply supply
+	// transit is how long after its stamp the newest batch of its lane was stored here.
+	transit unit.Time
 
 	allowance   *rate.Limiter // of bytes served to it
 	forkChecks  *rate.Limiter // of its proofs of forks that are verified

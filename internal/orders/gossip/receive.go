@@ -327,6 +327,7 @@ func (g *intake) accept(d *delivery, now unit.Time) {
 	}
 	if d.route == lane.Own {
 		g.store.Add(d.checked, lane.Own, now)
+		g.noteTransit(d.checked.Batch)
 		return
 	}
 	switch d.checked.Verdict {
@@ -354,6 +355,7 @@ func (g *intake) accept(d *delivery, now unit.Time) {
 		g.complain(d.checked.Batch, now)
 		g.noteSupplied(d.from, d.checked.Batch)
 	}
+	g.noteTransit(d.checked.Batch)
 	d.kept = true
 	g.stats.Kept++
 	g.stats.KeptBytes += uint64(len(d.checked.Raw))
