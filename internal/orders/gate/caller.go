@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -16,6 +17,9 @@ const (
 	// all connections together: about a tenth of a core if all are forged.
 	doubtedRate  = 1000
 	doubtedBurst = 2 * MaxEnvelopes
+
+	// A connection that has lost all its credit is given one more pardonAfter after it last had any.
+	pardonAfter = time.Second
 )
 
 var errDoubted = refusal.Errorf(refusal.Overloaded,
@@ -26,7 +30,8 @@ var errDoubted = refusal.Errorf(refusal.Overloaded,
 // check takes one credit, which a forgery loses and a received envelope doubles.
 // A flood of forgeries therefore shuts out only those who send it.
 type caller struct {
-	earned atomic.Int64 // its credit, less the one that it starts with
+	earned atomic.Int64              // its credit, less the one that it starts with
+	staked atomic.Pointer[time.Time] // when it staked its last credit
 
 	good      atomic.Int64 // how many of its envelopes have been checked and received
 	hasForged atomic.Bool
@@ -53,6 +58,8 @@ func ForCancels(ctx context.Context) context.Context {
 	return context.WithValue(ctx, callerKey{}, ctx.Value(cancellerKey{}))
 }
 
+func isForCancels(ctx context.Context) bool { return ctx.Value(cancellerKey{}) == callerOf(ctx) }
+
 func callerOf(ctx context.Context) *caller {
 	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
 		return c
@@ -62,11 +69,18 @@ func callerOf(ctx context.Context) *caller {
 
 // stake takes a credit, if there is one.
 func (c *caller) stake() bool {
-	if c.earned.Add(-1) < -1 {
-		c.earned.Add(1)
-		return false
+	left := c.earned.Add(-1) + 1
+	if left > 0 {
+		return true
 	}
-	return true
+	now := time.Now()
+	if left == 0 {
+		c.staked.Store(&now)
+		return true
+	}
+	c.earned.Add(1)
+	last := c.staked.Load()
+	return last != nil && now.Sub(*last) >= pardonAfter && c.staked.CompareAndSwap(last, &now)
 }
 
 // settle follows the verdict on a candidate whose signature was to be checked.

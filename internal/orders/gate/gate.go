@@ -59,6 +59,7 @@ type Gate struct {
 	node     Node
 	verifier *verifier
 	doubt    *rate.Limiter // of signatures that no caller's credit covers
+	reserve  *reserve
 
 	recoveries recoveryCores
 	forwarder  Forwarder // nil on a validator
@@ -90,7 +91,7 @@ func New(node Node) *Gate {
 
 		node: node, verifier: newVerifier(), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
-		limiter: newLimiter(), recoveries: newRecoveryCores(),
+		reserve: newReserve(), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 }
 
@@ -266,7 +267,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) ([]error, []
 	candidates = g.siftLocked(candidates, g.checkRoom)
 
 	// From here on an envelope costs signature checks, and a deposit or a decree its custodians' or operators' too.
-	staked := g.stake(from, candidates)
+	staked := g.stake(ctx, from, candidates)
 	candidates = g.verifier.sift(slices.Clone(staked))
 	candidates = sift(candidates, ledgerCheck(true))
 	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, v) })
@@ -295,10 +296,10 @@ func (g *Gate) checkRoom(c candidate) error {
 }
 
 // stake returns the candidates whose signatures are to be checked.
-func (g *Gate) stake(from *caller, candidates []candidate) []candidate {
+func (g *Gate) stake(ctx context.Context, from *caller, candidates []candidate) []candidate {
 	for i := range candidates {
 		c := &candidates[i]
-		if c.doubted = !from.stake(); c.doubted && !g.doubt.Allow() {
+		if c.doubted = !from.stake(); c.doubted && !g.checksOnDoubt(ctx, 1, c.HasCancel()) {
 			*c.verdict = errDoubted
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -101,6 +102,10 @@ func equal[T comparable](t testing.TB, what string, got, want T) {
 }
 
 func TestForgeriesShutOutOnlyTheirOwnConnection(t *testing.T) {
+	bubble.Test(t, testForgeriesShutOutOnlyTheirOwnConnection)
+}
+
+func testForgeriesShutOutOnlyTheirOwnConnection(t *testing.T) {
 	const inSignature = 60
 	v := newValidator(traders())
 	g := New(v)

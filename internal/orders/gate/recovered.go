@@ -17,20 +17,29 @@ const (
 	recoveryWait = time.Second
 )
 
-// recoveryCores holds a token for each recovery under way. Half the cores are left to consensus.
-type recoveryCores chan struct{}
+// recoveryCores holds a token for each recovery under way. Half the cores are left to consensus, but cancels
+// may use one more, so that they do not wait in line with placements.
+type recoveryCores struct{ shared, forCancels chan struct{} }
 
-func newRecoveryCores() recoveryCores { return make(recoveryCores, max(1, cores.Count()/2)) }
+func newRecoveryCores() recoveryCores {
+	return recoveryCores{shared: make(chan struct{}, max(1, cores.Count()/2)), forCancels: make(chan struct{}, 1)}
+}
 
 func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envelope, error)) (*envelope.Envelope, error) {
+	var extra chan struct{}
+	if isForCancels(ctx) {
+		extra = cores.forCancels
+	}
 	select {
-	case cores <- struct{}{}:
+	case cores.shared <- struct{}{}:
+		defer func() { <-cores.shared }()
+	case extra <- struct{}{}:
+		defer func() { <-extra }()
 	case <-time.After(recoveryWait):
 		return nil, errUnverified
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	defer func() { <-cores }()
 	return open()
 }
 
@@ -82,7 +91,7 @@ func (g *Gate) recoverCandidate(
 	ctx context.Context, v view, open func() (*envelope.Envelope, error), verdict *error,
 ) (candidate, error) {
 	doubted := !callerOf(ctx).stake()
-	if doubted && !g.doubt.AllowN(time.Now(), recoveryDoubt) {
+	if doubted && !g.checksOnDoubt(ctx, recoveryDoubt, isForCancels(ctx)) {
 		return candidate{}, errDoubted
 	}
 	e, err := g.recoveries.run(ctx, open)

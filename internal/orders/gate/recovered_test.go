@@ -6,11 +6,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
 func TestOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
+	bubble.Test(t, testOnlyAConnectionWithCreditCanForceARecovery)
+}
+
+func testOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
 	v := newValidator(traders())
 	gate := New(v)
 	gate.doubt = rate.NewLimiter(0, recoveryDoubt)

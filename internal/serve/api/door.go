@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
@@ -143,7 +144,7 @@ func (d *Door) Handler(next http.Handler) http.Handler {
 			return
 		}
 		defer d.locked(func() { leave(who, d.calls) })
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitorKey{}, who)))
+		next.ServeHTTP(w, r.WithContext(context.WithValue(gate.FromAddress(r.Context(), who), visitorKey{}, who)))
 	})
 }
 
