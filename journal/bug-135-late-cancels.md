@@ -1,6 +1,6 @@
 # Bug 135: Cancels of open orders were refused once they had grown old on the way
 
-**Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
+**Status: open.** It is fixed for a current validator, and for plain use of an observer: see the last section. A validator with no book still refuses most old cancels, and replays can have them refused at an observer or by a book that trails.
 
 ## How it showed
 
@@ -64,3 +64,12 @@ Replays of wide cancels also counted as a backlog, which is [bug 142](bug-142-re
 
 A tester sent a real validator that had restarted 3,000 cancels of one account's market or of everything, all 33 s old and reaching no order. It refused 965. The true cancel behind them, as old, was received.
 It ended the order from before it, and spared the one from after. With the appraisal of wide cancels and the third allowance taken out, five tests of the gate fail. A trailing book was not tried on real validators.
+
+## Observers
+
+The check of the promises sent a current observer 5,000 cancels of open orders that were 32 s old. It refused about 2,900, since it had only the shared allowance, and those orders stayed open.
+An observer now charges such cancels to the account's third allowance, which covers all its orders, and leaves it to the upstream to tell which end anything. `TestAnObserverPassesOnAsManyLateCancelsAsAnAccountCanNeed` fails without that.
+The cost is that replays of old cancels can now use an observer's room for cancels, at each account's rate, as replays of fresh ones could already.
+
+Two more steps were weighed and not built. A summary of the book at observers would tell replays apart, for a validator's memory and work. And `catching_up` in place of `rate_limited` would have the client move on sooner,
+but an observer takes an upstream that says so for down, so a stranger's replays could cost it its upstreams.

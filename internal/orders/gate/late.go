@@ -31,7 +31,7 @@ type lateAllowances struct {
 	// useful is for cancels that reach an open order. A replay reaches none, since its first copy has ended them.
 	// There is a limit all the same, or an owner could escape its rate by backdating its cancels.
 	useful *allowance
-	// unseen is as large, and is for cancels of orders that a trailing book cannot know. Replays can spend it.
+	// unseen is as large, and is for cancels of orders that a trailing book cannot know, and for all at an observer. Replays can spend it.
 	unseen *allowance
 	// unsure is for other cancels that may end orders, and may be replays.
 	unsure *allowance
@@ -43,10 +43,14 @@ func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) *al
 		return g.limiter.allowance(state, c.Account, now)
 	}
 	shared := g.limiter.latecomers
-	if _, err := shared.fit(c, now); err == nil || g.appraiser == nil {
+	if _, err := shared.fit(c, now); err == nil {
 		return shared
 	}
-	switch g.appraiser.Appraise(c.Envelope) {
+	effect := admission.MayEndUnseenOrders // An observer leaves it to its upstream to tell.
+	if g.appraiser != nil {
+		effect = g.appraiser.Appraise(c.Envelope)
+	}
+	switch effect {
 	case admission.EndsAnOrder:
 		return g.limiter.lateAllowances(state, c, now).useful
 	case admission.MayEndUnseenOrders:

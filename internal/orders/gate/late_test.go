@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -215,5 +216,29 @@ func TestATrailingValidatorTakesARefusedLateCancelOnceItIsSignedAgain(t *testing
 		equal(t, "the late cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "rate_limited")
 		r.nonce = unit.ID(unit.TimeOf(time.Now()))
 		equal(t, "the cancel, signed again", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
+	})
+}
+
+func TestAnObserverPassesOnAsManyLateCancelsAsAnAccountCanNeed(t *testing.T) {
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		r.gate.appraiser = nil
+		burst := r.burstOf("poor")
+		equal(t, "one account's", r.received(r.signMany("poor", burst+10, cancelOf(1))...), burst)
+		equal(t, "another's", r.send(r.sign("ana", cancelOf(1)).Raw), "received")
+		r.nonce = unit.ID(time.Now().UnixMicro())
+		equal(t, "a fresh one of the first", r.send(r.sign("poor", cancelOf(1)).Raw), "received")
+	})
+}
+
+func TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks(t *testing.T) {
+	if knownbug.Open(t, 135, "the late cancel: got rate_limited") {
+		return
+	}
+	withLateRig(t, func(t *testing.T, r *lateRig) {
+		r.trail()
+		r.nonce++
+		open := r.nonce
+		r.replayUnseen("poor")
+		equal(t, "the late cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
 	})
 }
