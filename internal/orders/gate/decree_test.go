@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -14,6 +15,10 @@ import (
 
 // Anyone may send a decree, with no account, and each can cost a signature check for every seat.
 func TestForgedDecreesUseUpTheirConnectionsCredit(t *testing.T) {
+	bubble.Test(t, testForgedDecreesUseUpTheirConnectionsCredit)
+}
+
+func testForgedDecreesUseUpTheirConnectionsCredit(t *testing.T) {
 	network := testkit.WithOperators(traders())
 	v := newValidator(network)
 	g := New(v)
