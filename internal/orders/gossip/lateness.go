@@ -2,7 +2,7 @@ package gossip
 
 // A validator has its own batches at once. If all the others reach it seconds late, its lane is that far ahead of
 // theirs in its store, and in no other. By the times of arrival it would then find no other's cut level, and no other
-// would find its own so. This file measures that lead, so that the store can allow for it.
+// would find its own so. The lanes of a few neighbours may lead likewise. This file measures those leads for the store.
 
 import (
 	"math"
@@ -22,16 +22,16 @@ func (g *holdings) noteTransit(b *lane.Batch) {
 	}
 }
 
-// reviewOwnLead needs the lock.
-func (g *holdings) reviewOwnLead() {
-	if int(g.cfg.Self) >= len(g.peers) {
-		return // The ledger has yet to hear of its seat.
+// reviewLeads needs the lock.
+func (g *holdings) reviewLeads() {
+	lateness := g.lateness()
+	for origin := range g.peers {
+		lead := lateness - g.peers[origin].transit
+		if lead <= leastLead {
+			lead = 0
+		}
+		g.store.SetLead(unit.Validator(origin), lead)
 	}
-	lead := g.lateness() - g.peers[g.cfg.Self].transit
-	if lead <= leastLead {
-		lead = 0
-	}
-	g.store.SetLead(g.cfg.Self, lead)
 }
 
 // lateness is the time within which the lanes of f+1 running peers get here, or 0 if so many are not heard.

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -40,7 +41,7 @@ func (m lateMesh) Handle(kind mesh.Kind, handle func(int, []byte)) {
 }
 
 // runLate runs seven validators, of which some are down. Each key of lateFrom gets the orders of those peers late.
-func runLate(t *testing.T, down []int, lateFrom map[int][]int) *farNetwork {
+func runLate(t *testing.T, down []int, lateFrom map[int][]int, configure func(*Config)) *farNetwork {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	nodes := runFar(t, relayedSize, time.Millisecond, func(cfg *Config, link *farMesh) {
@@ -50,6 +51,7 @@ func runLate(t *testing.T, down []int, lateFrom map[int][]int) *farNetwork {
 		late := lateMesh{link, lateFrom[int(cfg.Self)], make(chan func(), 10_000)}
 		running.Go(func() { (&instantMesh{inbox: late.waiting}).deliver(t.Context()) })
 		cfg.Orders = late
+		configure(cfg)
 	})
 	return &farNetwork{T: t, nodes: nodes, from: make(block.Cut, relayedSize)}
 }
@@ -78,16 +80,51 @@ func (net *farNetwork) judge(witness, proposer int, cut block.Cut) error {
 }
 
 func TestLaggardsAndTimelyValidatorsFindEachOthersCutsLevel(t *testing.T) {
+	up := []int{0, 1, 2, 3, 4}
+	for name, lateFrom := range map[string]map[int][]int{
+		"each gets every lane late":         {2: up, 3: up, 4: up},
+		"two get each other's lane in time": {2: up, 3: {0, 1, 2}, 4: {0, 1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				net := runLate(t, []int{5, 6}, lateFrom, func(*Config) {})
+				net.trade(3 * lateBy)
+				for _, proposer := range up {
+					cut := net.cutOf(proposer)
+					require.NotZero(t, cut[0].Number, "the cut of %d reads nothing", proposer)
+					for _, witness := range up {
+						require.NoError(t, net.judge(witness, proposer, cut), "witness %d, of the cut of %d", witness, proposer)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Two of seven lie and three lag, so one of a block's three witnesses must be a laggard.
+// A liar gets its batches to the laggards at once, and dates them as if they had come as late as the others.
+func TestALiarsLaneCannotHaveLaggardsRefuseAnHonestCut(t *testing.T) {
+	if knownbug.Open(t, 933, "not level: it leaves out batch [0-9]+ of lane 6") {
+		return
+	}
 	bubble.Test(t, func(t *testing.T) {
-		up := []int{0, 1, 2, 3, 4}
-		net := runLate(t, []int{5, 6}, map[int][]int{2: up, 3: up, 4: up})
-		net.trade(3 * lateBy)
-		for _, proposer := range up {
-			cut := net.cutOf(proposer)
-			require.NotZero(t, cut[0].Number, "the cut of %d reads nothing", proposer)
-			for _, witness := range up {
-				require.NoError(t, net.judge(witness, proposer, cut), "witness %d, of the cut of %d", witness, proposer)
+		const liar = 6
+		honest := []int{0, 1, 2, 3, 4}
+		net := runLate(t, []int{5}, map[int][]int{2: honest, 3: honest, 4: honest}, func(cfg *Config) {
+			if cfg.Self != liar {
+				return
 			}
+			cfg.Control.(*farMesh).drops = []mesh.Kind{mesh.KindRelay}
+			cfg.Seal = func(h lane.Header, c *lane.Contents) lane.Checked {
+				h.Stamp -= span(lateBy)
+				return lane.Checked{Batch: lane.Seal(cfg.Genesis.ChainID, cfg.Key, h, c), Verdict: lane.Sound, Contents: c}
+			}
+		})
+		net.trade(3 * lateBy)
+		cut := net.cutOf(0)
+		verdicts := []error{net.judge(2, 0, cut), net.judge(3, 0, cut), net.judge(4, 0, cut)}
+		if !slices.Contains(verdicts, nil) {
+			t.Errorf("every laggard refuses: %v", verdicts)
 		}
 	})
 }
@@ -95,7 +132,7 @@ func TestLaggardsAndTimelyValidatorsFindEachOthersCutsLevel(t *testing.T) {
 // Otherwise liars could have an honest validator witness a cut that leaves out its own traders' cancels.
 func TestLateLanesOfLiarsAndOneMoreDoNotMakeAValidatorExcuseItsOwn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		net := runLate(t, nil, map[int][]int{0: {4, 5, 6}})
+		net := runLate(t, nil, map[int][]int{0: {4, 5, 6}}, func(*Config) {})
 		net.trade(2 * lateBy)
 		stale := net.nodes[0].Choose(net.from, nil, lane.MaxBlockWork)
 		net.trade(lane.LongestHiding.Duration())

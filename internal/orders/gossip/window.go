@@ -32,7 +32,7 @@ func (g *Gossip) totalBacklog() (total lane.Work) {
 func (g *Gossip) tickQueue() {
 	heard := g.quorumHeard()
 	g.mu.Lock()
-	g.reviewOwnLead()
+	g.reviewLeads()
 	backlog := g.totalBacklog()
 	g.mu.Unlock()
 	g.tick(backlog, heard)
