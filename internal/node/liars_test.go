@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -220,6 +221,22 @@ func reportPrice(ctx context.Context, parts Parts, price unit.Ticks) {
 	}
 }
 
+// sendToEach sends an envelope to some validators at once, and waits until each says that it has it.
+func sendToEach(t *testing.T, apis map[int]halyardv1connect.ExchangeClient, e *envelope.Envelope, validators ...int) {
+	t.Helper()
+	request := &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}}
+	var sending sync.WaitGroup
+	for _, v := range validators {
+		sending.Go(func() { _, _ = apis[v].Submit(t.Context(), connect.NewRequest(request)) }) // each is asked again below
+	}
+	sending.Wait()
+	for _, v := range validators {
+		await(t, "a receipt", apis[v].Submit, request, func(r *pb.SubmitResponse) bool {
+			return r.Receipts[0].Received || r.Receipts[0].Refusal.Code == "replayed"
+		})
+	}
+}
+
 // Two liars among seven. A cancel that every honest validator took 20 s ago must not lose to a new order.
 func TestLiarsCannotHideACancelForLong(t *testing.T) {
 	t.Parallel()
@@ -244,9 +261,7 @@ func TestLiarsCannotHideACancelForLong(t *testing.T) {
 	})
 	send := func(trader string, action envelope.Action, validators ...int) unit.ID {
 		e := testkit.Sign(testkit.Key(trader), unit.ID(unit.TimeOf(time.Now())), action)
-		for _, v := range validators {
-			await(t, "a receipt", w.all[v].Submit, &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}}, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
-		}
+		sendToEach(t, maps.Collect(slices.All(w.all)), e, validators...)
 		return e.Nonce
 	}
 	quote := send("ana", testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 100, Expiry: 10_000}), 0)

@@ -199,12 +199,7 @@ func TestLiarsCannotCommitACutLongAfterItWasWitnessed(t *testing.T) {
 		w.configs[v].Taps.App = func(app engine.App, _ Parts) engine.App { return cutKeeperApp{app, k, v == first} }
 	}
 	w.run(idlers)
-	send := func(e *envelope.Envelope, validators ...int) {
-		for _, v := range validators {
-			request := &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}}
-			await(t, "a receipt", w.apis[v].Submit, request, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
-		}
-	}
+	send := func(e *envelope.Envelope, validators ...int) { sendToEach(t, w.apis, e, validators...) }
 	quote := sign("ana", testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 10_000, Expiry: 10_000}))
 	send(quote, w.turns[0])
 	w.status(func(s *pb.GetStatusResponse) bool { return s.BookOrders == 1 })
