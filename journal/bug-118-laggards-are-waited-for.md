@@ -2,6 +2,8 @@
 
 **Status: a stated limit.** [A later review](stated-limits.md) upheld the argument, and replaced the expected failure by a test of the bound.
 
+The argument explains a slower pace. That trading stopped altogether was [bug 925](bug-925-laggards-stop-fills.md), which is fixed.
+
 ## How it showed
 
 It was found by our developers or reviewers, while they worked on earlier fixes.

@@ -29,14 +29,14 @@ func (c *checker) checkProgress() {
 	}
 	blocks, cuts := c.sightings()
 	n, f := c.validators(), (c.validators()-1)/3
-	canCommit := func(faulty, _ int) bool { return faulty <= f }
-	// A cut needs f+1 witnesses, and a validator that lags cannot be one.
-	canCut := func(faulty, lagging int) bool { return faulty <= f && n-faulty-lagging > f }
+	canCommit := func(s struck) bool { return s.faulty <= f }
+	// A cut needs f+1 witnesses. A validator whose gossip is late can be one, of a cut that waits for it.
+	canCut := func(s struck) bool { return s.faulty <= f && n-s.faulty-s.unserved > f }
 	trading := c.withoutCancelOnly(cuts)
 	c.checkStalls(Live, "none", blocks, maxStall, canCommit)
 	c.checkStalls(Trading, "none", cuts, maxStall, canCut)
 	// P39 counts a validator that lags among the f.
-	withinF := func(faulty, lagging int) bool { return faulty+lagging <= f }
+	withinF := func(s struck) bool { return s.faulty+s.late+s.unserved <= f }
 	c.checkGaps(blocks, withinF)
 	c.checkShortFaults(cuts, withinF)
 	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCut)
@@ -100,7 +100,7 @@ func (c *checker) waits(sightings []sighting) (waits []wait) {
 }
 
 // checkStalls looks in each wait for a long stretch in which progress was owed.
-func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limit unit.Time, owed func(faulty, lagging int) bool) {
+func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limit unit.Time, owed func(struck) bool) {
 	for _, w := range c.waits(sightings) {
 		stall := c.longestOwed(w.from, w.to, owed)
 		c.expect(p, stall <= limit, w.after, "%s followed from %v to %v of the run, though for %v of that the faults were tolerable",
@@ -108,19 +108,19 @@ func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limi
 	}
 }
 
-func (c *checker) tolerableWaits(sightings []sighting, owed func(faulty, lagging int) bool) []wait {
+func (c *checker) tolerableWaits(sightings []sighting, owed func(struck) bool) []wait {
 	return slices.DeleteFunc(c.waits(sightings), func(w wait) bool { return !c.isTolerable(w, owed) })
 }
 
 // isTolerable reports whether progress was owed throughout a wait. Validators take time to come back, so that
 // must also have been so for maxStall before.
-func (c *checker) isTolerable(w wait, owed func(faulty, lagging int) bool) bool {
+func (c *checker) isTolerable(w wait, owed func(struck) bool) bool {
 	from := w.from - maxStall
 	return c.longestOwed(from, w.to, owed) >= w.to-from
 }
 
 // checkGaps holds a network that is not recovering from too many faults to maxGap.
-func (c *checker) checkGaps(blocks []sighting, owed func(faulty, lagging int) bool) {
+func (c *checker) checkGaps(blocks []sighting, owed func(struck) bool) {
 	var longest unit.Time
 	for _, w := range c.tolerableWaits(blocks, owed) {
 		longest = max(longest, w.length())
@@ -132,7 +132,7 @@ func (c *checker) checkGaps(blocks []sighting, owed func(faulty, lagging int) bo
 
 // checkShortFaults finds a stall that is over maxGap, and lasts as long as a tolerable fault. It
 // would have lasted for ever if the fault had, so the fault's shortness must not excuse it.
-func (c *checker) checkShortFaults(cuts []sighting, owed func(faulty, lagging int) bool) {
+func (c *checker) checkShortFaults(cuts []sighting, owed func(struck) bool) {
 	const inFlight = 2 * unit.Second // Blocks that were under way may still come so long into a fault.
 	for _, w := range c.tolerableWaits(cuts, owed) {
 		if w.length() <= maxGap {
@@ -147,7 +147,7 @@ func (c *checker) checkShortFaults(cuts []sighting, owed func(faulty, lagging in
 	}
 }
 
-func (c *checker) longestOwed(from, to unit.Time, owed func(faulty, lagging int) bool) (longest unit.Time) {
+func (c *checker) longestOwed(from, to unit.Time, owed func(struck) bool) (longest unit.Time) {
 	changes := []unit.Time{to}
 	for _, f := range c.network.Faults {
 		changes = append(changes, f.Began, f.Ended)
@@ -165,30 +165,38 @@ func (c *checker) longestOwed(from, to unit.Time, owed func(faulty, lagging int)
 	return longest
 }
 
-// faultsAt counts the validators that are down, cut off or lying, and the others whose gossip lags.
-func (c *checker) faultsAt(t unit.Time) (faulty, lagging int) {
+// struck counts validators by their worst fault.
+type struck struct {
+	faulty   int // down, cut off or lying
+	unserved int // they get no gossip
+	late     int // they get it late
+}
+
+func (c *checker) faultsAt(t unit.Time) (s struck) {
 	n := c.validators()
-	isFaulty, lags := make([]bool, n), make([]bool, n)
-	for _, f := range c.network.Faults {
-		if f.Began == 0 || t < f.Began || f.Ended != 0 && f.Ended <= t {
-			continue
-		}
-		for v := range n {
-			if f.Kind == workload.GossipCut || f.Kind == workload.GossipDelay {
-				lags[v] = lags[v] || strikes(f, v, n)
-			} else {
-				isFaulty[v] = isFaulty[v] || strikes(f, v, n)
+	for v := range n {
+		var isFaulty, isUnserved, isLate bool
+		for _, f := range c.network.Faults {
+			switch {
+			case f.Began == 0 || t < f.Began || f.Ended != 0 && f.Ended <= t || !strikes(f, v, n):
+			case f.Kind == workload.GossipCut:
+				isUnserved = true
+			case f.Kind == workload.GossipDelay:
+				isLate = true
+			default:
+				isFaulty = true
 			}
 		}
-	}
-	for v := range n {
-		if isFaulty[v] {
-			faulty++
-		} else if lags[v] {
-			lagging++
+		switch {
+		case isFaulty:
+			s.faulty++
+		case isUnserved:
+			s.unserved++
+		case isLate:
+			s.late++
 		}
 	}
-	return faulty, lagging
+	return s
 }
 
 // strikes reports whether validator v of n suffers f. In a partition it is the smaller side that does.

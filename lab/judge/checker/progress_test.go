@@ -83,12 +83,19 @@ func TestTradingTakesFillsThatClientsReallyGet(t *testing.T) {
 	repeat := strings.Repeat
 	downAndLagging := []record.Fault{faultOfOne(workload.Crash, 1, 60), faultOfOne(workload.GossipDelay, 1, 60)}
 	downAndLagging[1].Validators = []int{1}
+	downAndTwo := func(kind workload.FaultKind) []record.Fault {
+		two := faultOfOne(kind, 1, 60)
+		two.Validators = []int{1, 2}
+		return []record.Fault{downAndLagging[0], two}
+	}
 	twoDown := faultOfOne(workload.Crash, 1, 5)
 	twoDown.Validators = []int{0, 1}
 	judgeTimelines(t, Trading, map[string]timelineCase{
 		"15 s without a fill":                 {"o" + repeat("n", 14) + "o", nil, true},
 		"16 s without a fill":                 {"o" + repeat("n", 15) + "o", nil, false},
 		"the same with one down and one late": {"o" + repeat("n", 15) + "o", downAndLagging, false},
+		"with one down and two late":          {"o" + repeat("n", 15) + "o", downAndTwo(workload.GossipDelay), false},
+		"with one down and two unserved":      {"o" + repeat("n", 15) + "o", downAndTwo(workload.GossipCut), true},
 		"no fill to the end":                  {"o" + repeat("n", 16), nil, false},
 		"nobody sends a crossing order":       {"o" + repeat("q", 40) + "no", nil, true},
 		"25 s after too many were down":       {"o----" + repeat("n", 24) + "o", []record.Fault{twoDown}, true},

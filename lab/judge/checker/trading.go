@@ -45,7 +45,7 @@ func (t *trades) noteDelivery(d *record.Delivery) {
 
 // checkFills checks each wait for a fill. One that follows too many faults may last maxClosed, since
 // validators must first come back, and blocks are then cancel-only for a while.
-func (c *checker) checkFills(owed func(faulty, lagging int) bool) {
+func (c *checker) checkFills(owed func(struck) bool) {
 	var fills []sighting
 	for height, at := range c.trades.firstFill {
 		fills = append(fills, sighting{at, height})
