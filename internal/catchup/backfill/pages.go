@@ -174,7 +174,7 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 func locate(a *archive.Archive, txs archive.TxsSource, g *getPage) uint64 {
 	hasLostSome := a.HasStore() && a.Usage().Lost > 0
 	for top, began := g.To, time.Now(); ; {
-		held, _ := a.LastHeld(g.Part, top) // What cannot be read is not here.
+		held, _ := a.LastExported(g.Part, top) // What cannot be read is not here.
 		if held == 0 || !hasLostSome || time.Since(began) > pieceWait/2 {
 			return held
 		}

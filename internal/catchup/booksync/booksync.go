@@ -36,6 +36,8 @@ type Config struct {
 
 	SavedSteps SavedSteps // may be nil
 
+	// KeepAfter, if set, is archive.Archive.KeepAfter.
+	KeepAfter  func(unit.Height)
 	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
 
 	lastResort *lastResort // New sets it, for all of a Service's parts to share.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -167,6 +169,7 @@ func (s *copySeeker) weighLastResort(head voter.Head, onlyResetIsLeft bool) (awa
 // beginTries reports whether some copy that cannot be fetched yet is to be waited for.
 func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited bool) {
 	offers := s.recent(head.State.Root())
+	s.keepBlocksFor(offers)
 	for _, i := range rand.Perm(len(s.Sitting())) {
 		v := unit.Validator(i)
 		switch o := offers[v]; {
@@ -180,6 +183,20 @@ func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited b
 		}
 	}
 	return awaited
+}
+
+// keepBlocksFor has the blocks since those offers' anchors fetched, though this validator is set to keep fewer.
+func (s *copySeeker) keepBlocksFor(offers map[unit.Validator]*copyOffer) {
+	if s.KeepAfter == nil {
+		return
+	}
+	oldest := unit.Height(math.MaxUint64)
+	for _, o := range offers {
+		if o.Anchor+s.Genesis.Rules.Blocks(archive.KeptSteps) >= s.Head.Load().Height { // A liar's older one must not hide the others.
+			oldest = min(oldest, o.Anchor)
+		}
+	}
+	s.KeepAfter(oldest)
 }
 
 // hasBlocksAfter reports whether this validator can check a copy with that anchor. A block's record is enough for that.

@@ -99,6 +99,7 @@ func (s *seeker) stillNeeded() bool {
 func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 	defer s.lastResort.forget()
 	defer s.copies.stop()
+	defer s.copies.keepBlocksFor(nil)
 	for waiting := (despair{}); s.stillNeeded(); {
 		if !syncing() {
 			s.ask()

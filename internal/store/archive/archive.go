@@ -112,11 +112,13 @@ type Archive struct {
 
 	fills     atomic.Uint64 // see Fills
 	sweeping  sync.Mutex
-	gathered  atomic.Uint64 // see Gathered
-	sealedAt  unit.Height   // when Offload last sealed volumes
-	heldUntil atomic.Uint64 // see HoldBlocks
+	gathered  atomic.Uint64               // see Gathered
+	sealedAt  unit.Height                 // when Offload last sealed volumes
+	keptAfter atomic.Pointer[unit.Height] // see KeepAfter
+	heldUntil atomic.Uint64               // see HoldBlocks
 	// withdrewAt is the newest saved height that may have a withdrawal. It belongs to whoever saves.
 	withdrewAt unit.Height
+	prunedTo   unit.Height // likewise; see prunedKey
 	// loadedWithdrawals is how many the ledger had at the start. All later ones have come with their blocks.
 	loadedWithdrawals atomic.Uint64
 
@@ -152,6 +154,7 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 	if err != nil {
 		return nil, err
 	}
+	a.ledgerStore.keepsSpares = a.Prunes() && a.keepBlocks < a.spareBlocks()
 	if a.bookStore, err = openStore(filepath.Join(dir, "outcomes"), kv.Options{FS: options.FS, Logger: a.logger}); err != nil {
 		return nil, errors.Join(err, a.ledgerStore.close())
 	}
@@ -201,6 +204,7 @@ const (
 	blockSpace        = 'b' // + height
 	notesSpace        = 'n' // + height
 	txsSpace          = 't' // + height
+	spareSpace        = 'p' // + height
 	stepSpace         = 'c' // + height
 	gapSpace          = 'g' // + first height: the last
 	receiptSpace      = 'r' // + height; never pruned

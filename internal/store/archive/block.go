@@ -147,6 +147,7 @@ func (r *Record) put(b *batch) {
 	}
 	r.putTxs(b)
 	r.putStep(b)
+	r.putSpare(b)
 	if r.notes != nil {
 		b.put(numbered(notesSpace, r.Height), r.notes)
 	}

@@ -186,5 +186,9 @@ func (a *Archive) keptFrom(head unit.Height) unit.Height {
 	if a.keepBlocks == 0 || head < a.keepBlocks {
 		return 1
 	}
-	return head - a.keepBlocks + 1
+	kept := a.keepBlocks
+	if after := a.keptAfter.Load(); after != nil && *after < head && head-*after <= a.spareBlocks() {
+		kept = max(kept, head-*after)
+	}
+	return head - kept + 1
 }

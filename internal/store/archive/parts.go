@@ -64,6 +64,9 @@ func (a *Archive) Export(part Part, number uint64, txsOf TxsSource) ([]byte, err
 
 func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte, error) {
 	encoded, err := a.Encoded(h)
+	if err == nil && encoded == nil && part == Records {
+		return a.spare(h)
+	}
 	if err != nil || encoded == nil {
 		return nil, err
 	}
@@ -71,15 +74,14 @@ func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	item := wire.AppendBytes(nil, encoded)
 	if record.Empty() {
-		return item, nil
+		return recordItem(encoded, nil), nil
 	}
 	notes, err := a.provenNotes(h)
 	if err != nil || notes == nil {
 		return nil, err
 	}
-	item = wire.AppendBytes(item, notes)
+	item := recordItem(encoded, notes)
 	if part == Records {
 		return item, nil
 	}
@@ -88,6 +90,15 @@ func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte
 		return nil, err
 	}
 	return wire.AppendBytes(wire.AppendBytes(item, txs[1]), txs[2]), nil
+}
+
+// recordItem is an item of Records. An empty block has no notes.
+func recordItem(encoded, notes []byte) []byte {
+	item := wire.AppendBytes(nil, encoded)
+	if notes == nil {
+		return item
+	}
+	return wire.AppendBytes(item, notes)
 }
 
 // DecodeBlock reads an item of Blocks or Records, and checks its transactions and notes against its record.

@@ -57,7 +57,9 @@ func (a *Archive) pruneBlocks(b *batch, head unit.Height) {
 	for _, space := range []byte{blockSpace, txsSpace, notesSpace} {
 		b.deleteRange([]byte{space}, numbered(space, from))
 	}
-	b.put(prunedKey, binary.AppendUvarint(nil, uint64(from-1)))
+	a.pruneSpares(b, head)
+	a.prunedTo = max(a.prunedTo, from-1) // KeepAfter can lower from.
+	b.put(prunedKey, binary.AppendUvarint(nil, uint64(a.prunedTo)))
 }
 
 // reviewRetention lets the backfill see what this start is to keep and the disk no longer has.

@@ -59,7 +59,7 @@ func (r *Record) putStep(b *batch) {
 // Step returns the step of a block whose record is here, or nil if that block is empty.
 // It fails for a block that this archive got from a peer, until FillStep, and for one whose step is too old to be kept.
 func (a *Archive) Step(h unit.Height) (*Step, error) {
-	record, err := a.Block(h)
+	record, err := a.blockOrSpare(h)
 	if err != nil {
 		return nil, err
 	}

@@ -16,10 +16,11 @@ import (
 // store is a Pebble database that answers ErrClosed once closed, where Pebble
 // would panic. A client's request may well outlive the node.
 type store struct {
-	db      *kv.DB
-	classes []*class     // see volumes.go
-	isCopy  bool         // see OpenCopy
-	writes  sync.RWMutex // Each write holds it for reading.
+	db          *kv.DB
+	classes     []*class     // see volumes.go
+	isCopy      bool         // see OpenCopy
+	keepsSpares bool         // see spare.go
+	writes      sync.RWMutex // Each write holds it for reading.
 
 	mu     sync.RWMutex
 	closed bool
