@@ -1,6 +1,6 @@
 # Bug 734: retired keys could give a validator a false book
 
-**Status: a stated limit.** It is fixed but for the last resort. Found by reading with [bug 733](bug-733-a-book-on-retired-keys.md), and reproduced by `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn`.
+**Status: fixed.** The first fix left a last resort, which [the second](#the-second-fix) removed. Found by reading with [bug 733](bug-733-a-book-on-retired-keys.md), and reproduced by `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn`.
 
 **The cause.** A validator gets a book in three ways. The usual offers are weighed by the present seats. A checkpoint that one peer passes on, and a copy's anchor, were weighed only by the seats of their own height.
 The first may be 64 blocks old, and the second 16,384. Both were tried as soon as they were offered, however many honest books there were. One leaver and f sitting liars are enough.
@@ -26,6 +26,16 @@ By reading: another header stops the validator with `ErrDrift` if the true block
 **The cost.** In virtual time, a last copy that a leaver signed is taken after 5 s where it took 1 s, and after about 40 s if a liar promises another. Its holder must last that long.
 Added seats can also leave an anchor with under a third of the present power, and it is put off alike. Without a change of seats nothing differs.
 
-**What is left.** In the last resort the false copy and the true one bear the same proof, and the false one was still taken when it alone was offered. Only a digest that cannot be forged would tell them apart, and that is a change of protocol.
+**What that left.** In the last resort the false copy and the true one bear the same proof, and the false one was still taken when it alone was offered. Only a digest that cannot be forged would tell them apart, and that is a change of protocol.
 
 **A wrong turn.** The first form of the test passed with the rule switched off, because its forgery was malformed.
+
+## The second fix
+
+The review of the design saw that the first row's objection could be removed instead. An anchor now goes on gathering signatures after the first f+1, and a book that needs a retired key's is refused for good.
+With 41 honest signers, 22 of them would have to retire between two anchors. The last resort and its waits are gone.
+
+**The cost.** A validator checks 59 signatures for each anchor where it checked 19, and writes the certificate a few times. The anchor of a fetched book, or one from the last release, has few signatures until the next.
+If it is the last book and its signers have just retired, the book is reset, which traders are told. That was chosen over a book that may be false.
+
+**The tests.** `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` and `TestAnAnchorOutlivesItsFirstSigners`. The three tests of the last resort went with it.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -43,6 +44,8 @@ const (
 	anchorPeriods = 32
 	// maxMisses is how many later anchors may fail to be signed before the old one is given up, to bound the batches kept.
 	maxMisses = 2
+	// resaveAfter lets more signatures gather before a certificate is written again.
+	resaveAfter = 500 * time.Millisecond
 	// repeatSignatureEvery is how often a validator repeats its signature, for those who were slower or away.
 	repeatSignatureEvery = 5 * time.Second
 
@@ -197,7 +200,7 @@ type anchorer struct {
 	mu      sync.Mutex
 	own     *attestation // of the newest that it has written
 	signers []*signedBy  // by validator: the last that each has sent
-	signed  bool         // f+1 have signed own
+	saved   int          // how many signatures of own have been sent to be saved
 }
 
 type signedBy struct {
@@ -273,7 +276,7 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 // begin stops gathering signatures for the last anchor.
 func (a *anchorer) begin(height unit.Height) error {
 	a.mu.Lock()
-	a.own, a.signed = nil, false
+	a.own, a.saved = nil, 0
 	a.mu.Unlock()
 	return a.Anchors.expect(height)
 }
@@ -299,18 +302,19 @@ func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
 	if !judged {
 		a.signers[from] = &signedBy{attestation: *m}
 	}
-	if a.own == nil || a.signed {
+	if a.own == nil {
 		return
 	}
 	c := a.certificate()
-	if c == nil {
+	if c == nil || len(c.Signers) <= a.saved { // It goes on after f+1, since any of those may retire.
 		return
 	}
 	select {
-	case a.certificates <- c:
-		a.signed = true
-	default: // The last is still being saved. The next signature to come will try again.
+	case <-a.certificates: // This one takes its place. Nobody else sends while the lock is held.
+	default:
 	}
+	a.certificates <- c
+	a.saved = len(c.Signers)
 }
 
 // certificate is nil unless f+1 have signed this validator's newest anchor. It needs the lock.
@@ -349,6 +353,7 @@ func (a *anchorer) gather(ctx context.Context) error {
 			if err := a.Anchors.adoptSigned(c); err != nil {
 				a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
 			}
+			_ = watch.Sleep(ctx, resaveAfter) // The loop ends if ctx has.
 		case <-repeat.C:
 			a.mu.Lock()
 			own := a.own

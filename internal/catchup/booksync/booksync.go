@@ -39,8 +39,6 @@ type Config struct {
 	// KeepAfter, if set, is archive.Archive.KeepAfter.
 	KeepAfter  func(unit.Height)
 	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
-
-	lastResort *lastResort // New sets it, for all of a Service's parts to share.
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
@@ -55,7 +53,6 @@ type Service struct {
 
 // New registers recovery's messages with the meshes, which must not have started.
 func New(cfg Config) *Service {
-	cfg.lastResort = new(lastResort)
 	resets := reset.New(cfg.Node)
 	s := &Service{Consents: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
 	s.agent = newAgent(s.donor)

@@ -65,7 +65,7 @@ func (o *certifiedOffers) newest(usual transfer.Survey, usable func(unit.Height)
 		for _, c := range offer.all {
 			switch {
 			case c.Height <= best.Height || !usable(c.Height) || !c.valid(o.cfg.TermsAt(c.Height)):
-			case o.cfg.putOff(&c):
+			case o.cfg.restsOnRetired(&c):
 			case o.tried[v] && time.Now().Before(o.restsUntil):
 				o.lastPutOff = time.Now()
 			default:

@@ -123,11 +123,7 @@ func (d *copyDonor) prepare(head voter.Head) {
 	d.Logger.Info("wrote a copy of the book, since too few can vouch for a checkpoint", "anchor", anchor.Height, "chunks", item.Chunks.Count, "took", time.Since(began))
 	d.Restock(item)
 	d.written = copyOffer{anchor.Height, o.Ledger, item.Checkpoint}
-	triedFrom := time.Now()
-	if putOffUntil := d.promised.Add(lastResortWait); d.restsOnRetired(anchor) && triedFrom.Before(putOffUntil) {
-		triedFrom = putOffUntil
-	}
-	d.triedBy = triedFrom.Add(copyTries * (copySlack + copyPace*time.Duration(item.Chunks.Count)))
+	d.triedBy = time.Now().Add(copyTries * (copySlack + copyPace*time.Duration(item.Chunks.Count)))
 }
 
 // mayBeFetching reports whether an honest peer may still be fetching the copy for the ledger with that root.

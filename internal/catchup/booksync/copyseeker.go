@@ -35,11 +35,8 @@ type copySeeker struct {
 	ended chan *copyTry // It has room for a try of every donor.
 	spool *spool
 
-	resorted time.Time // when it last turned to the books that were put off
-
 	// These begin afresh whenever a block changes the ledger.
 	ledger    unit.Hash
-	stood     time.Time // when that ledger was first seen
 	since     time.Time // when a reset was last not due
 	allAtOnce time.Time // when the first try ended, or zero
 	tried     map[unit.Validator]int
@@ -126,8 +123,6 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 		s.stop()
 		s.ledger, s.since, s.allAtOnce = head.State.Root(), time.Time{}, time.Time{}
 		s.tried, s.retryBy = map[unit.Validator]int{}, map[unit.Validator]time.Time{}
-		s.stood = time.Now()
-		s.lastResort.hasCome.Store(false)
 	}
 	if s.since.IsZero() || !resetDue {
 		s.since = time.Now()
@@ -136,7 +131,6 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 	for _, try := range s.running {
 		hope = hope || try.timely
 	}
-	hope = s.weighLastResort(head, resetDue && !hope) || hope
 	if !s.isFetching() {
 		return hope
 	}
@@ -151,19 +145,6 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 		s.finish(ctx, <-s.ended, ask)
 	}
 	return hope
-}
-
-// weighLastResort lets retired keys count once trading has stopped, and either nothing but a reset is left or
-// lastResortWait has passed. It reports whether a reset must wait for a book that was put off.
-func (s *copySeeker) weighLastResort(head voter.Head, onlyResetIsLeft bool) (awaited bool) {
-	isDue := head.Idle >= stalledAfter && (onlyResetIsLeft || time.Since(s.stood) >= lastResortWait)
-	if isDue && !s.lastResort.hasCome.Swap(true) && s.lastResort.isOffered.Load() {
-		// Every donor gets its tries and its time again, and a signed checkpoint gets the time to be offered again.
-		clear(s.tried)
-		s.since, s.resorted = time.Now(), time.Now()
-	}
-	isPutOff := s.lastResort.isOffered.Load() && !s.lastResort.hasCome.Load()
-	return isPutOff || time.Since(s.resorted) < transfer.OfferLife
 }
 
 // beginTries reports whether some copy that cannot be fetched yet is to be waited for.

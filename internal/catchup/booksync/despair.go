@@ -144,7 +144,7 @@ func isCurrent(book replica.Position, head voter.Head) bool {
 }
 
 // passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether any is of use.
-// Liars may sign only those that are too old for the askers, and askers put off those that rest on retired keys.
+// Liars may sign only those that are too old for the askers, and askers refuse those that rest on retired keys.
 func (h *holder) passOnSignatures() bool {
 	all := h.agent.certify(&transfer.Want{From: h.seeker.Replica.AdoptsFrom()})
 	if len(all) > 0 {

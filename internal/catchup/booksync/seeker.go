@@ -97,7 +97,6 @@ func (s *seeker) stillNeeded() bool {
 // seek returns once there is a recent book, however that came about. The
 // ledger goes first: votes need it, and a checkpoint would only age meanwhile.
 func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
-	defer s.lastResort.forget()
 	defer s.copies.stop()
 	defer s.copies.keepBlocksFor(nil)
 	for waiting := (despair{}); s.stillNeeded(); {

@@ -161,7 +161,7 @@ func takeAnchor(r *copyReader, own *scratch, head voter.Head, expect func(bytes 
 	if err != nil {
 		return nil, err
 	}
-	if r.cfg.putOff(anchor) {
+	if r.cfg.restsOnRetired(anchor) {
 		return nil, errRetiredSigners
 	}
 	encoded := anchor.Append(nil)

@@ -115,7 +115,7 @@ func TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, trueBook, falseBook := newSiegeAfterRetirement(t, 0)
 		s.offer(0, s.copyOf(falseBook, nil, nil, nil))
-		s.offer(2*lastResortWait, s.copySignedFrom(siegeLiars+1, trueBook, nil, nil, nil))
+		s.offer(2*unprovenWait, s.copySignedFrom(siegeLiars+1, trueBook, nil, nil, nil))
 		s.run()
 		s.requireTrueBook()
 	})
@@ -131,21 +131,6 @@ func TestASlowCopyThatSittingValidatorsSignedGoesBeforeThatOfRetiredKeys(t *test
 	})
 }
 
-func TestTheLastCopyIsTakenThoughALeaverSignedIt(t *testing.T) {
-	for liarPromisesAnother, within := range map[bool]time.Duration{false: noBooksWait, true: lastResortWait} {
-		bubble.Test(t, func(t *testing.T) {
-			s, trueBook, _ := newSiegeAfterRetirement(t, stalledAfter)
-			last := s.copyOf(trueBook, nil, nil, nil)
-			s.offer(0, last)
-			if liarPromisesAnother {
-				s.offer(0, last).anchor = 0
-			}
-			require.Less(t, s.run(), within+longestTry(1))
-			s.requireTrueBook()
-		})
-	}
-}
-
 func TestRetiredKeysCannotBlockAReset(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, _, _ := newSiegeAfterRetirement(t, stalledAfter)
@@ -153,7 +138,7 @@ func TestRetiredKeysCannotBlockAReset(t *testing.T) {
 		for range siegeLiars {
 			s.offer(0, junk)
 		}
-		require.Less(t, s.run(), lastResortWait)
+		require.Less(t, s.run(), unprovenWait)
 		require.True(t, s.consented.Load())
 	})
 }
@@ -165,38 +150,6 @@ func signedByFirstTwo(c transfer.Checkpoint) certified {
 		signed.Signers = append(signed.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: endorsement})
 	}
 	return signed
-}
-
-func TestACheckpointThatALeaverSignedIsOnlyALastResort(t *testing.T) {
-	cfg := Config{Node: newSiege(t).cfg.Node, lastResort: new(lastResort)}
-	cfg.Seats = seatsWithout(t, 4, 0)
-	offers := newCertifiedOffers(cfg)
-	signed := signedByFirstTwo(transfer.Checkpoint{Height: siegeAnchor, Chunks: block.List{Count: 1}})
-	for _, hasCome := range []bool{false, true} {
-		cfg.lastResort.hasCome.Store(hasCome)
-		offers.onCertified(1, wire.AppendList(nil, []certified{signed}))
-		_, donors := offers.newest(transfer.Survey{}, func(unit.Height) bool { return true })
-		require.Equal(t, hasCome, donors != nil)
-		require.True(t, cfg.lastResort.isOffered.Load(), "a reset would not wait for it")
-	}
-}
-
-func TestAHolderWaitsForThoseWhoPutOffItsCopy(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		d, head := newHolder(t, func(unit.Height) ([][]byte, error) { return nil, nil })
-		d.Seats, d.Head = seatsWithout(t, 4, 0), watch.New(head)
-		anchor := signedByFirstTwo(transfer.Checkpoint{Height: siegeAnchor, Chunks: block.List{Count: 1}})
-		kept, err := d.Anchors.inherit(&anchor)
-		require.NoError(t, err)
-		defer kept.close()
-		require.NoError(t, kept.commit(head.State))
-
-		d.prepare(head)
-		time.Sleep(lastResortWait + copyTries*copySlack)
-		require.True(t, d.mayBeFetching(head.State.Root()))
-		time.Sleep(longestTry(1))
-		require.False(t, d.mayBeFetching(head.State.Root()))
-	})
 }
 
 func TestAHolderIsNotSatisfiedWithALeaversSignature(t *testing.T) {
@@ -213,4 +166,35 @@ func TestAHolderIsNotSatisfiedWithALeaversSignature(t *testing.T) {
 		h.agent.heard[0] = attestations{{item.Checkpoint, signedByFirstTwo(item.Checkpoint).Signers[0].Signature}}
 		require.Equal(t, isSatisfied, h.passOnSignatures(), "with validator %d retired", leaver)
 	}
+}
+
+func TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, _, falseBook := newSiegeAfterRetirement(t, stalledAfter)
+		s.offer(0, s.copyOf(falseBook, nil, nil, nil))
+		s.run()
+		require.False(t, s.hasBook(), "it has taken the false book")
+	})
+}
+
+func TestACheckpointThatNeedsALeaversSignatureIsRefused(t *testing.T) {
+	cfg := Config{Node: newSiege(t).cfg.Node}
+	cfg.Seats = seatsWithout(t, 4, 0)
+	offers := newCertifiedOffers(cfg)
+	signed := signedByFirstTwo(transfer.Checkpoint{Height: siegeAnchor, Chunks: block.List{Count: 1}})
+	offers.onCertified(1, wire.AppendList(nil, []certified{signed}))
+	_, donors := offers.newest(transfer.Survey{}, func(unit.Height) bool { return true })
+	require.Empty(t, donors)
+}
+
+func TestAnAnchorOutlivesItsFirstSigners(t *testing.T) {
+	d, head := newHolder(t, nil)
+	a := newAnchorer(d.Config)
+	a.Seats, a.Head = seatsWithout(t, 4, 0), watch.New(head)
+	c := transfer.Checkpoint{Height: siegeAnchor, Chunks: block.List{Count: 1}}
+	a.own = &attestation{Checkpoint: c}
+	for v := range 3 {
+		a.onAnchor(unit.Validator(v), &attestation{c, signature.Sign(testkit.ValidatorKey(v), anchorMessage(testkit.ChainID, c))})
+	}
+	require.False(t, a.restsOnRetired(<-a.certificates), "the last true copy would be refused")
 }
