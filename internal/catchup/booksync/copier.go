@@ -57,6 +57,7 @@ func (m *copyOffer) Read(r *wire.Reader) {
 type copyDonor struct {
 	Config
 	*transfer.Shelf
+	isRebuilding func() bool // This validator is making a book of its own anchor.
 
 	mu      sync.Mutex
 	written copyOffer
@@ -69,7 +70,7 @@ type copyDonor struct {
 }
 
 func newCopyDonor(cfg Config) *copyDonor {
-	return &copyDonor{Config: cfg, Shelf: transfer.NewShelfOf(cfg.Node, mesh.KindCopyChunk, 1, copyChunkBurst)}
+	return &copyDonor{Config: cfg, Shelf: transfer.NewShelfOf(cfg.Node, mesh.KindCopyChunk, 1, copyChunkBurst), isRebuilding: func() bool { return false }}
 }
 
 // offer is nil if this validator has no copy to give for that head.
@@ -81,7 +82,7 @@ func (d *copyDonor) offer(head voter.Head) *copyOffer {
 	case d.written.Ledger == root && d.Has(d.written.Copy.Height):
 		written := d.written
 		return &written
-	case anchor == nil || (!book.HasBook && !book.Restoring):
+	case anchor == nil || (!book.HasBook && !book.Restoring && !d.isRebuilding()):
 		return nil
 	}
 	promise := copyOffer{Anchor: anchor.Height, Ledger: root}

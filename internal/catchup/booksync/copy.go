@@ -59,6 +59,11 @@ func (c Config) rootAfter(height unit.Height, head voter.Head) (unit.Hash, error
 
 // writeCopy writes the book as it is after the head.
 func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) error {
+	return writeSections(w, w, cfg, anchor, head)
+}
+
+// writeSections is writeCopy with a writer of their own for the steps.
+func writeSections(w, steps io.Writer, cfg Config, anchor *certified, head voter.Head) error {
 	encodedLedger, err := os.ReadFile(cfg.Anchors.path(anchor.Height, ledgerSuffix))
 	if err != nil {
 		return err
@@ -75,7 +80,7 @@ func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) erro
 			return err
 		}
 	}
-	if err := cfg.writeSteps(w, anchor.Height, head.Height); err != nil {
+	if err := cfg.writeSteps(steps, anchor.Height, head.Height); err != nil {
 		return err
 	}
 	from := state.Cut()

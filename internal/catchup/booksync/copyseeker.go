@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -31,9 +32,12 @@ type copySeeker struct {
 	heard   map[unit.Validator]heardCopy
 	running map[unit.Validator]*copyTry // Only the seeker's goroutine changes it.
 
+	isTryingOwn atomic.Bool // see owncopy.go
+
 	// The rest belongs to the seeker's goroutine.
-	ended chan *copyTry // It has room for a try of every donor.
-	spool *spool
+	ended    chan *copyTry // It has room for a try of every donor.
+	spool    *spool
+	triedOwn unit.Hash // the root of the last ledger for which tryOwn has tried
 
 	// These begin afresh whenever a block changes the ledger.
 	ledger    unit.Hash

@@ -60,7 +60,7 @@ func (d *despair) enough(s transfer.Survey, now time.Time) bool {
 	with, without := booksIn(s)
 	inTouch := with+without >= s.Validators.Quorum()
 	noBooks := lasted(&d.noBooks, isHopeless(s), noBooksWait)
-	fewBooks := lasted(&d.fewBooks, inTouch && with < s.Validators.OneHonest(), fewBooksWait)
+	fewBooks := lasted(&d.fewBooks, hasTooFewBooks(s), fewBooksWait)
 	unproven := lasted(&d.unproven, inTouch && without >= s.Validators.OneHonest(), unprovenWait)
 	return noBooks || fewBooks || unproven
 }
@@ -126,9 +126,7 @@ func (h *holder) giveOrGiveUp(head voter.Head, now time.Time) {
 	offers := s.Survey()
 	offers.Offers[s.Self] = &transfer.Offer{HasBook: true}
 	s.ask()
-	with, without := booksIn(offers)
-	tooFew := with < s.Sitting().OneHonest() && with+without >= s.Sitting().Quorum()
-	if tooFew || now.Sub(h.unsure) >= signaturesWait {
+	if hasTooFewBooks(offers) || now.Sub(h.unsure) >= signaturesWait {
 		h.copies.prepare(head)
 	}
 	overdue := h.waiting.enough(offers, now)
@@ -160,6 +158,12 @@ func (h *holder) passOnSignatures() bool {
 func isHopeless(s transfer.Survey) bool {
 	_, without := booksIn(s)
 	return without >= s.Validators.Quorum()
+}
+
+// hasTooFewBooks reports whether a quorum is in touch, of which too few claim a book to vouch for one.
+func hasTooFewBooks(s transfer.Survey) bool {
+	with, without := booksIn(s)
+	return with+without >= s.Validators.Quorum() && with < s.Validators.OneHonest()
 }
 
 // booksIn is the power of those who say that they have a book, and of those who say that they have none.

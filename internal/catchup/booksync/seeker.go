@@ -111,6 +111,9 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 			waiting = despair{}
 			continue
 		}
+		if at := s.Replica.Position.Load(); !at.HasBook && !at.Restoring && hasTooFewBooks(offers) {
+			s.copies.tryOwn(ctx, s.keepAsking)
+		}
 		state := s.Head.Load().State
 		overdue := waiting.enough(offers, time.Now()) && !s.certified.hasPutOff()
 		mayGetCopy := s.copies.seek(ctx, overdue, s.keepAsking)

@@ -1,0 +1,63 @@
+package booksync
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// keepOwnAnchor leaves the besieged validator an anchor, as a copy of its disk would whose checkpoint is of no use.
+func (s *siege) keepOwnAnchor() {
+	r := &copyReader{bufio.NewReader(s.copyOf(s.anchorBook.Bytes()).Offered()[0].Contents()), s.cfg}
+	anchor, err := r.certificate(s.cfg.Head.Load())
+	s.check(err)
+	state, err := statesync.LoadLedger(s.anchorLedger.Bytes(), s.cfg.Genesis)
+	s.check(err)
+	kept, err := s.cfg.Anchors.inherit(anchor)
+	s.check(err)
+	defer kept.close()
+	_, err = bytes.NewReader(s.anchorBook.Bytes()).WriteTo(kept.book)
+	s.check(errors.Join(err, kept.commit(state)))
+}
+
+func TestTheLastBookIsRebuiltFromItsOwnAnchor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t)
+		s.keepOwnAnchor()
+		s.run()
+		require.True(t, s.hasBook() && !s.consented.Load())
+	})
+}
+
+// earlyCuts were copied before the last block was made.
+type earlyCuts struct{ Cuts }
+
+func (c earlyCuts) LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error) {
+	if height == siegeHead {
+		return nil, lane.ErrNotHeld
+	}
+	return c.Cuts.LoadBetween(height, from, to)
+}
+
+func TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders(t *testing.T) {
+	if knownbug.Open(t, 808, "every resting order is dropped") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t)
+		s.keepOwnAnchor()
+		s.cfg.Anchors.cuts = earlyCuts{s.cfg.Anchors.cuts}
+		s.run()
+		require.False(t, s.consented.Load(), "every resting order is dropped")
+	})
+}
