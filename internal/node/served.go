@@ -210,10 +210,11 @@ func (s shared) Network() census.View { return s.census.View(time.Now()) }
 
 func (s served) bulletin() census.Bulletin {
 	status := s.Status()
+	wholeFrom, _ := s.archive.WholeFrom(false) // The archive reports its own damage.
 	return census.Bulletin{
 		Height: status.Height, BookHeight: status.BookHeight, Book: status.Book,
 		HasBook: status.HasBook, Voting: status.Voting, Witnessing: status.Witnessing,
 		Version: s.Version, API: s.Settings.API.PublicURL, NewestProtocol: genesis.Newest,
-		IsFetchingPast: s.describeBackfill().Unfinished,
+		IsFetchingPast: s.describeBackfill().Unfinished, WholeFrom: wholeFrom,
 	}
 }

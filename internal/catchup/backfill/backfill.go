@@ -54,6 +54,8 @@ type Backfill struct {
 	HasCopies  func() bool
 	OpenCopies func() []Copy
 	Followers  func() []Follower
+	// ScarceUpTo, if set, is the height up to which few peers say that they have the blocks, or 0. It only changes the order of fetching.
+	ScarceUpTo func() unit.Height
 
 	peers    int
 	loaded   voter.Head // the ledger that was on the disk at the start
@@ -210,7 +212,8 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 				return err
 			}
 		}
-		for _, s := range due {
+		b.beginScarceRound()
+		for _, s := range slices.DeleteFunc(due, b.yieldsToRescue) {
 			if err := b.ask(ctx, s); err != nil && !errors.Is(err, coldstore.ErrUnavailable) { // The next look meets that too.
 				return err
 			}

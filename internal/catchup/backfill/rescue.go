@@ -4,6 +4,7 @@ package backfill
 // has set aside, or with a peer that has since got it from one of those. So from time to time all of them are swept.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,19 +32,21 @@ var rescueOrder = []archive.Part{archive.Blocks, archive.Records, archive.Receip
 
 // A rescue goes in rounds. One in which nothing is lacking asks nobody.
 type rescue struct {
-	round     *round // nil between rounds
-	isOwed    bool   // Something has been given up, or rescued, since the last round began.
-	pause     time.Duration
-	notBefore time.Time // for a round that is not owed, or for the next step of the one in hand
-	movedAt   time.Time // when a search last got anywhere
-	wasInVain bool      // A whole round since then has gained nothing.
+	round           *round // nil between rounds
+	isOwed          bool   // Something has been given up, or rescued, since the last round began.
+	pause           time.Duration
+	notBefore       time.Time // for a round that is not owed, or for the next step of the one in hand
+	movedAt         time.Time // when a search last got anywhere
+	wasInVain       bool      // A whole round since then has gained nothing.
+	hasSoughtScarce bool
 }
 
 // A round sweeps every lender for one part after another.
 type round struct {
 	parts      []archive.Part // that in hand, and those to come
 	onlyCopies bool
-	isAwaited  bool // The node does not say that it is whole before the round ends.
+	scarceUpTo uint64 // If it is not 0, the round is for the heights up to this: see scarce.go.
+	isAwaited  bool   // The node does not say that it is whole before the round ends.
 	began      time.Time
 
 	lenders []*lender // nil until something is found to be lacking
@@ -142,7 +145,7 @@ func (b *Backfill) stepPart(ctx context.Context, r *round) error {
 }
 
 func (b *Backfill) beginPart(r *round) error {
-	top := uint64(b.lastToSeek())
+	top := cmp.Or(r.scarceUpTo, uint64(b.lastToSeek()))
 	if r.part() == archive.Receipts {
 		top = b.loaded.State.Withdrawals()
 	}
@@ -260,7 +263,7 @@ func (b *Backfill) endRound() {
 		c.Close()
 	}
 	wasCutOff := r.round.ranking != nil && !slices.ContainsFunc(r.round.lenders, func(l *lender) bool { return l.kind == aPeer && !l.isSilent })
-	r.wasInVain = !r.isOwed && !wasCutOff && r.round.began.After(r.movedAt)
+	r.wasInVain = !r.isOwed && !wasCutOff && r.round.scarceUpTo == 0 && r.round.began.After(r.movedAt)
 	if r.round.isAwaited || r.round.lenders == nil {
 		r.pause = 0
 	}

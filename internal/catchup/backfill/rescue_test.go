@@ -31,10 +31,12 @@ type loss struct {
 	held    [3]atomic.Pointer[archive.Archive] // by peer; nil while it is down
 	deliver func(from int, msg []byte)
 
-	followers atomic.Pointer[[]Follower]
-	copies    []Copy
-	backfill  *Backfill
-	stop      func()
+	followers   atomic.Pointer[[]Follower]
+	copies      []Copy
+	scarceUpTo  unit.Height
+	silentAbove uint64 // If it is set, peers do not answer about greater numbers.
+	backfill    *Backfill
+	stop        func()
 }
 
 // inLoss runs a test on a loss whose newcomer has yet to be started.
@@ -80,7 +82,8 @@ func (l *loss) Handle(kind mesh.Kind, handler func(int, []byte)) {
 func (l *loss) Connected(peer int) bool { return l.held[peer].Load() != nil }
 
 func (l *loss) Send(peer int, _ mesh.Kind, request []byte) bool {
-	if l.Connected(peer) {
+	g, _ := wire.DecodeMessage[getPage](request)
+	if l.Connected(peer) && (l.silentAbove == 0 || g.To <= l.silentAbove) {
 		l.deliver(peer, AnswerGetPage(l.held[peer].Load(), l.Txs, pastBlocks+1, request))
 	}
 	return l.Connected(peer)
@@ -105,6 +108,7 @@ func (l *loss) start() {
 	node.Control, node.Orders = l, l
 	b := New(node, l.newcomer, l.newcomerTxs, 4)
 	b.Followers = func() []Follower { return *l.followers.Load() }
+	b.ScarceUpTo = func() unit.Height { return l.scarceUpTo }
 	b.HasCopies = func() bool { return l.copies != nil }
 	b.OpenCopies = func() []Copy { return l.copies }
 	ctx, cancel := context.WithCancel(l.t.Context())

@@ -144,3 +144,17 @@ func TestWhatWasGivenUpIsStillReportedAfterARestart(t *testing.T) {
 		require.Equal(t, before, l.awaitWhole())
 	})
 }
+
+// The chain is long, and peers are slow to say anything of its newer blocks.
+func TestOldBlocksThatFewHoldDoNotWaitForThoseThatAllHold(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		state, _ := l.Ledger()
+		require.NoError(t, errors.Join(l.newcomer.Jump(state, 1_000_000), l.newcomer.Close()))
+		l.newcomer = l.open(l.options)
+		l.peersHold(l.Archive)
+		l.scarceUpTo, l.silentAbove = 6, pastBlocks+1
+		l.start()
+		time.Sleep(2*pieceWait - pageGap)
+		require.True(t, l.has(archive.Blocks, 2))
+	})
+}

@@ -23,6 +23,7 @@ type Bulletin struct {
 	API                         string           // its public URL, or empty
 	NewestProtocol              genesis.Protocol // the latest that its binary has
 	IsFetchingPast              bool             // Another node may have some of the past that it is to keep and lacks.
+	WholeFrom                   unit.Height      // It has every block from this on. An older release says 0.
 }
 
 // Append encodes b.
@@ -31,7 +32,7 @@ func (b *Bulletin) Append(out []byte) []byte {
 	out = wire.AppendUint(wire.AppendUint(out, b.Book.Orders), b.Book.Digest)
 	out = wire.AppendBool(wire.AppendBool(wire.AppendBool(out, b.HasBook), b.Voting), b.Witnessing)
 	out = wire.AppendBytes(wire.AppendBytes(out, b.Version), b.API)
-	return wire.AppendBool(wire.AppendUint(out, b.NewestProtocol), b.IsFetchingPast)
+	return wire.AppendUint(wire.AppendBool(wire.AppendUint(out, b.NewestProtocol), b.IsFetchingPast), b.WholeFrom)
 }
 
 // Read decodes b. Its strings go on to terminals and browsers, so one that is
@@ -47,7 +48,9 @@ func (b *Bulletin) Read(r *wire.Reader) {
 		b.API = api
 	}
 	b.NewestProtocol = wire.Uint[genesis.Protocol](r)
-	b.IsFetchingPast = len(r.Rest()) > 0 && r.Bool()
+	if len(r.Rest()) > 0 {
+		b.IsFetchingPast, b.WholeFrom = r.Bool(), wire.Uint[unit.Height](r)
+	}
 }
 
 var printable = regexp.MustCompile(`^[!-~]*$`)

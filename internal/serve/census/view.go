@@ -1,6 +1,7 @@
 package census
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -188,4 +189,24 @@ func (v View) PowerByProtocol(validators genesis.Validators) map[genesis.Protoco
 		}
 	}
 	return power
+}
+
+// ScarceUpTo is the height up to which no more than a third of the power says that it has every block.
+// It is 0 if there is none, or too few have been heard to tell.
+func (c *Census) ScarceUpTo() unit.Height {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seats, powers := c.makeRoom(), map[unit.Height]int64{}
+	for v, seat := range seats {
+		if r := c.reports[v]; unit.Validator(v) != c.cfg.Self && time.Since(r.heard) <= bulletinLife {
+			powers[max(r.WholeFrom, 1)] += seat.Power
+		}
+	}
+	var power int64
+	for _, from := range slices.Sorted(maps.Keys(powers)) {
+		if power += powers[from]; power >= seats.OneHonest() {
+			return from - 1
+		}
+	}
+	return 0
 }
