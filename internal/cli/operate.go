@@ -31,7 +31,7 @@ var errNotReady = errors.New("not_ready")
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), pricesCommand(),
-		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), upgradeCommand(),
+		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), reclaimCommand(), upgradeCommand(),
 	}
 }
 

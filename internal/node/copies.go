@@ -4,13 +4,20 @@ package node
 // that a restore has replaced, or that an operator has unpacked there.
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -72,4 +79,29 @@ func (n *node) openCopy(folder dataFolder) (backfill.Copy, error) {
 			_ = blocks.Close()
 		}
 	}}, nil
+}
+
+// Reclaim makes a copy of the past from the node's cold store alone, where the node finds it. The node may be running.
+// It returns that folder, its newest block, and the store's damaged files.
+func Reclaim(ctx context.Context, cfg Config) (folder string, newest unit.Height, damaged []string, err error) {
+	backend, err := cfg.Settings.Store.Backend()
+	data := dataFolder(cfg.Dir)
+	if err := cmp.Or(err, CheckFormat(cfg.Dir), data.checkOwner()); err != nil {
+		return "", 0, nil, err
+	}
+	store, isNamed := backend.(coldstore.Lister)
+	if !isNamed {
+		return "", 0, nil, fmt.Errorf("%w: store.location names no cold store", config.ErrInvalid)
+	}
+	if folder, err = os.MkdirTemp(cfg.Dir, "copy-"); err != nil {
+		return "", 0, nil, err
+	}
+	draft := dataFolder(folder).path("draft") // The node does not look at it under this name.
+	if newest, damaged, err = archive.Reclaim(ctx, draft, store); err == nil && newest == 0 {
+		err = fmt.Errorf("%w: the store at store.location has no block that can be read", config.ErrInvalid)
+	}
+	if err != nil {
+		return "", 0, nil, errors.Join(err, os.RemoveAll(folder))
+	}
+	return folder, newest, damaged, durable.Rename(draft, dataFolder(folder).path(archiveDir))
 }

@@ -144,7 +144,10 @@ func (a *Archive) Fill(gap Gap, records []*Record) error {
 // fill writes something of the past that the archive had missed.
 func (a *Archive) fill(s *store, items func(*batch)) error {
 	defer a.fills.Add(1)
-	return s.write(items)
+	return s.write(func(b *batch) {
+		b.copiesSmall = a.hasStore // The gathering may have passed their heights.
+		items(b)
+	})
 }
 
 // Fills counts the times since the start that the archive has got blocks, terms or endings which it had missed.

@@ -2,6 +2,7 @@ package archive
 
 // This file moves old blocks to the cold store. It first gathers into volumes what of them lies elsewhere: the
 // transactions that a validator's engine keeps, and the values that an earlier release put in the databases.
+// Small values stay in the databases, but get a copy in a volume, so that the store alone has all of a block.
 
 import (
 	"context"
@@ -25,8 +26,9 @@ const (
 	stridesPerWindow = 4
 )
 
-// gatheredKey holds the height that Gathered gives.
-var gatheredKey = []byte{metaSpace, 'v'}
+// gatheredKey holds the height that Gathered gives. A release that gathered no small values used the letter v,
+// so its blocks are gone through again.
+var gatheredKey = []byte{metaSpace, 'V'}
 
 // HasStore reports whether a read of an old block may have to wait for a cold store.
 func (a *Archive) HasStore() bool { return a.hasStore }
@@ -123,10 +125,10 @@ func (g *gathering) add(key, value []byte) {
 	g.bytes += len(value)
 }
 
-// addIfLoose adds a key's value if that belongs in a volume, and is in the database.
+// addIfLoose adds a key's value if that is in the database.
 func (g *gathering) addIfLoose(s *store, key []byte) error {
 	stowed, err := s.getStowed(key)
-	if err != nil || volume.IsRef(stowed) || !s.classOf(key).takes(stowed) {
+	if err != nil || volume.IsRef(stowed) || stowed == nil {
 		return err
 	}
 	value, err := s.get(key) // which checks one that came in a restored copy
@@ -137,6 +139,7 @@ func (g *gathering) addIfLoose(s *store, key []byte) error {
 }
 
 func (g *gathering) put(b *batch) {
+	b.copiesSmall = true
 	for i, key := range g.keys {
 		b.put(key, g.values[i])
 	}

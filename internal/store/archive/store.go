@@ -166,9 +166,10 @@ func (s *store) nextHeight(space byte, h unit.Height) (next unit.Height, err err
 // batch remembers its errors, so that it can be filled without checks.
 type batch struct {
 	*kv.Batch
-	store      *store
-	appendedTo []*class
-	err        error
+	store       *store
+	appendedTo  []*class
+	copiesSmall bool // Values that stay in the database get a copy in a volume too: see offload.go.
+	err         error
 }
 
 // put sets a key, or deletes it if value is nil.

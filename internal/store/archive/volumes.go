@@ -79,8 +79,16 @@ func (c *class) takes(value []byte) bool {
 func (b *batch) stow(key, value []byte) []byte {
 	c := b.store.classOf(key)
 	if !c.takes(value) {
+		if b.copiesSmall && c != nil && c.lasts && value != nil {
+			b.appendTo(c, key, value)
+		}
 		return value
 	}
+	return b.appendTo(c, key, value)
+}
+
+// appendTo puts a value in a volume, and returns the reference to it.
+func (b *batch) appendTo(c *class, key, value []byte) []byte {
 	if !slices.Contains(b.appendedTo, c) {
 		b.appendedTo = append(b.appendedTo, c)
 	}

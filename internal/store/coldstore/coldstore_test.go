@@ -162,3 +162,14 @@ func TestAFileThatIsThereAlreadyCountsOnlyOnceItIsSynced(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABucketListsItsFiles(t *testing.T) {
+	server, content := coldtest.StartS3(t), randomFile()
+	bucket, err := coldstore.NewBucket(server.BucketConfig)
+	if err := errors.Join(err, save(t.Context(), storeOn(t, server.BucketConfig), "blocks/one", content)); err != nil {
+		t.Fatal(err)
+	}
+	if sizes, err := bucket.List(t.Context(), "blocks"); len(sizes) != 1 || sizes["one"] != int64(len(content)) {
+		t.Errorf("it lists %v, %v", sizes, err)
+	}
+}

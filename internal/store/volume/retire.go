@@ -100,6 +100,14 @@ func (s *Set) move(ctx context.Context, v volume) error {
 	if err := s.save(ctx, &v); err != nil {
 		return err
 	}
+	if err := s.markStored(v); err != nil {
+		return err
+	}
+	return s.FS.Remove(s.path(v.id))
+}
+
+// markStored needs the hash of v.
+func (s *Set) markStored(v volume) error {
 	marker, err := s.FS.Create(s.FS.PathJoin(s.dir, v.markerName()), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -108,9 +116,10 @@ func (s *Set) move(ctx context.Context, v volume) error {
 		return err
 	}
 	s.mu.Lock()
-	s.volumes[v.id].isStored, s.volumes[v.id].hash = true, v.hash
-	s.mu.Unlock()
-	return s.FS.Remove(s.path(v.id))
+	defer s.mu.Unlock()
+	v.isStored = true
+	s.volumes[v.id] = &v
+	return nil
 }
 
 // save sets the hash of v.
