@@ -65,7 +65,7 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 	if err != nil {
 		return 0, err
 	}
-	options.Verify = decisions(seats)
+	options.Verify, options.Seats = decisions(seats), seats
 	a, err := archive.Open(data.path(archiveDir), options)
 	if err != nil {
 		return 0, fmt.Errorf("%w (is the validator still running?)", err)

@@ -21,13 +21,6 @@ const (
 	tryPassEvery = 2 * time.Second
 )
 
-// retirements is what a seating.Record knows of the blocks that retired keys could have signed.
-type retirements interface {
-	Reached() unit.Height
-	IsOutlived(unit.Height) bool
-	Lineage() *handover.Lineage
-}
-
 var errLacksAncestry = errors.New("its commit is not enough, and the sender does not tie it to a later block")
 
 // askForHeaders extends a lineage by a peer's headers from one height towards another. It returns them if all are true.

@@ -66,8 +66,8 @@ type Backfill struct {
 	agent    *hashAgent    // only a validator's
 	gathered chan gathered // only an observer's
 
-	retired     retirements    // nil if the validators never change
-	headersTurn unit.Validator // who was last asked for headers
+	retired     archive.Retirements // nil if the validators never change
+	headersTurn unit.Validator      // who was last asked for headers
 	receiptPass receiptPass
 	rescue      rescue
 	checkOldAt  time.Time // when to try checkOldBlocks again; zero once it has succeeded

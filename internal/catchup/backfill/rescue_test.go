@@ -17,7 +17,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -279,9 +278,7 @@ func TestACopyFromBeforeWhatIsGoneIsALastResort(t *testing.T) {
 // The same validators have signed two chains, as they do when they give blocks up. The true one has lost its first seven.
 func TestBlocksThatWereGivenUpAreNotRescued(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
-		other := &past{Chain: solo.New(t, testkit.Genesis(1, 1, "ana", "ben")), t: t}
-		other.Pass(unit.Second)
-		other.trade()
+		other := otherChain(t)
 		l.peersHold(l.blocksFrom(8))
 		l.keepCopy(other.Archive, other.Txs)
 		l.follow(followerWith(other.Archive, other.Txs))

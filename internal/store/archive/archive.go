@@ -80,6 +80,8 @@ type Options struct {
 	KeepTxs bool // and those blocks' transactions too; see Txs
 	// Verify checks a commit. Without it, nothing is checked after Distrust.
 	Verify func(commit []byte) (Decision, error)
+	// Seats, if set, says for which heights Verify is not enough.
+	Seats Retirements
 	// Store is where Offload moves old blocks to, and where those that have moved are read from. KeepBlocks must then be 0.
 	Store  *coldstore.Store
 	Logger *slog.Logger
@@ -97,6 +99,7 @@ type Archive struct {
 	pace         int
 	logger       *slog.Logger
 	verify       func(commit []byte) (Decision, error)
+	seats        Retirements
 	distrustedTo atomic.Uint64 // see Distrust
 
 	ledgerStore, bookStore *store
@@ -144,6 +147,7 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 		keepTxs:      options.KeepTxs,
 		hasStore:     options.Store != nil,
 		verify:       options.Verify,
+		seats:        options.Seats,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		unwritten:    make(chan unwritten, unwrittenBooks*pace),
 		sought:       watch.New(func(unit.Height) bool { return false }),

@@ -75,6 +75,9 @@ func (a *Archive) admits(s *store, key, value []byte) (bool, error) {
 	if _, lacksRecord := errors.AsType[*NotKeptError](err); lacksRecord {
 		return false, nil // It can be judged once the record has been fetched.
 	}
+	if isUntraced(err) {
+		return false, a.makeGapAt(heightOf(key)) // It stays, since the headers may yet come.
+	}
 	if errors.Is(err, ErrNotYet) {
 		return true, nil // No client is shown it before its block. See givenup.go.
 	}
@@ -88,7 +91,10 @@ func (a *Archive) admits(s *store, key, value []byte) (bool, error) {
 func (a *Archive) isTrue(key, value []byte) (bool, error) {
 	space, h := key[0], heightOf(key)
 	if space == blockSpace || space == receiptSpace {
-		return a.isTrueRecord(space, h, value), nil
+		if !a.isTrueRecord(space, h, value) {
+			return false, nil
+		}
+		return a.isAncestor(h, value)
 	}
 	isOfBook := space == bookSpace || space == fetchedSpace
 	part := key[len(key)-1]
@@ -148,14 +154,20 @@ func (r *Record) hasStatements(encoded []byte) bool {
 	return bothAreEmpty || block.ListOf(stored.StatementTree()) == r.Header.Statements
 }
 
+// makeGapAt has a block sought from peers.
+func (a *Archive) makeGapAt(h unit.Height) error {
+	gap, _, err := a.GapUpTo(h)
+	if err != nil || gap.To >= h {
+		return err
+	}
+	return a.ledgerStore.write(Gap{h, h}.put)
+}
+
 // setAside moves a false item to where nothing reads it. It is not deleted, in case the fault is in the check.
 func (a *Archive) setAside(s *store, key []byte) error {
 	space, h := key[0], heightOf(key)
 	a.logger.Error("the restored archive has a false item, which is set aside and sought from peers", "height", h, "kind", string(space))
-	gap, _, err := a.GapUpTo(h)
-	if err == nil && gap.To < h {
-		err = a.ledgerStore.write(Gap{h, h}.put)
-	}
+	err := a.makeGapAt(h)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,94 @@
+package backfill
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/internal/testkit/solo"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// otherChain is one that the same keys have signed.
+func otherChain(t *testing.T) *past {
+	other := &past{Chain: solo.New(t, testkit.Genesis(1, 1, "ana", "ben")), t: t}
+	other.Pass(unit.Second)
+	other.trade()
+	return other
+}
+
+func (p *past) record(h unit.Height) *archive.Record {
+	record, err := p.Archive.Block(h)
+	require.NoError(p.t, err)
+	return record
+}
+
+func (p *past) lineageOfLast() *handover.Lineage {
+	header, err := handover.ParseHeader(testkit.ChainID, p.record(pastBlocks+1).Commit)
+	require.NoError(p.t, err)
+	return handover.NewLineage(header)
+}
+
+// allRetired has every signer retire after the last block.
+type allRetired struct{ lineage *handover.Lineage }
+
+func (allRetired) Reached() unit.Height         { return pastBlocks + 2 }
+func (allRetired) IsOutlived(unit.Height) bool  { return true }
+func (r allRetired) Lineage() *handover.Lineage { return r.lineage }
+
+func TestRetiredKeysCannotForgeARestoredCopysPast(t *testing.T) {
+	const forged = 4
+	p := newChain(t, 0)
+	a := p.jumped(archive.Options{Seats: allRetired{p.lineageOfLast()}, Verify: func(commit []byte) (archive.Decision, error) {
+		d, txsRoot, err := p.verify()(commit)
+		return archive.Decision{Height: unit.Height(d.Height), Proposer: unit.Validator(d.Proposer), TxsRoot: txsRoot}, err
+	}})
+	for h := unit.Height(pastBlocks + 1); h > forged; h-- {
+		require.NoError(t, a.Fill(archive.Gap{From: 1, To: h}, []*archive.Record{p.record(h)}))
+	}
+	require.NoError(t, errors.Join(a.Fill(archive.Gap{From: 1, To: forged}, []*archive.Record{otherChain(t).record(forged)}), a.NoteRestore()))
+
+	_, err := a.Block(forged + 1)
+	require.NoError(t, err)
+	_, err = a.Block(forged)
+	require.ErrorAs(t, err, new(*archive.NotKeptError), "it serves the forged block")
+	_, _, err = a.Withdrawal(forged - 1)
+	require.Error(t, err, "it serves the forged receipt")
+}
+
+// No header ties the copy's blocks to the chain, or shows that they are not of it.
+func TestGivenUpBlocksAreNotRescuedAsALastResort(t *testing.T) {
+	if knownbug.Open(t, 916, "it has a false one") {
+		return
+	}
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		other := otherChain(t)
+		l.peersHold(l.blocksFrom(10))
+		l.keepCopy(other.without(7, 8, 9, 10, 11, 12, 13), other.Txs)
+		l.start()
+		l.awaitWhole()
+		require.False(t, l.has(archive.Records, 3))
+	})
+}
+
+func TestAReceiptOfProtocol1CanBeProvedThoughAHeaderIsGone(t *testing.T) {
+	if knownbug.Open(t, 907, "no headers lead to the receipt") {
+		return
+	}
+	p := newChain(t, 8)
+	a := p.jumped(archive.Options{})
+	for h := unit.Height(1); h <= pastBlocks+1; h++ {
+		if h != 5 {
+			require.NoError(t, a.FillRecords([]*archive.Record{p.record(h)}))
+		}
+	}
+	headers, err := a.Ancestry(pastBlocks+1, 2)
+	lineage := p.lineageOfLast()
+	require.NoError(t, errors.Join(err, lineage.Extend(headers...)))
+	require.EqualValues(t, 2, lineage.Nearest(2), "no headers lead to the receipt")
+}
