@@ -26,6 +26,7 @@ func TestTheGuideRestoresAllOfAValidatorsCopy(t *testing.T) {
 	for name, disk := range map[string]string{
 		"new":    `mkdir "$DIR"`,
 		"old":    `mkdir -p "$DIR"/data/{engine,archive}/old`,
+		"apart":  `mkdir -p "$DIR/data" disk/old; ln -s "$PWD/disk" "$DIR/data/archive"`,
 		"linked": `mkdir -p "$DIR" elsewhere/{engine,archive}/old; ln -s "$PWD/elsewhere" "$DIR/data"`,
 	} {
 		m := g.machine(name)
@@ -43,6 +44,7 @@ func TestTheGuideRestoresAllOfAValidatorsCopy(t *testing.T) {
 
 		m.do(restore)
 		m.do(`for store in engine archive book; do test "$(ls "$DIR/data/$store")" = copied; done`)
+		m.do(`test ! -d disk || test -d disk/copied`) // A store that has a disk of its own stays there.
 		if m.do(oldStores) != had {
 			t.Errorf("what the %s disk had is lost", name)
 		}
