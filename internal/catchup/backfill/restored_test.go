@@ -34,13 +34,6 @@ func (p *past) lineageOfLast() *handover.Lineage {
 	return handover.NewLineage(header)
 }
 
-// allRetired has every signer retire after the last block.
-type allRetired struct{ lineage *handover.Lineage }
-
-func (allRetired) Reached() unit.Height         { return pastBlocks + 2 }
-func (allRetired) IsOutlived(unit.Height) bool  { return true }
-func (r allRetired) Lineage() *handover.Lineage { return r.lineage }
-
 func TestRetiredKeysCannotForgeARestoredCopysPast(t *testing.T) {
 	const forged = 4
 	p := newChain(t, 0)

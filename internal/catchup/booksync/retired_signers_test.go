@@ -115,7 +115,10 @@ func TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, trueBook, falseBook := newSiegeAfterRetirement(t, 0)
 		s.offer(0, s.copyOf(falseBook, nil, nil, nil))
-		s.offer(2*unprovenWait, s.copySignedFrom(siegeLiars+1, trueBook, nil, nil, nil))
+		s.run()
+		require.False(t, s.hasBook(), "it has taken the false book")
+		s.consented.Store(false) // It may consent while no true book is on offer.
+		s.offer(0, s.copySignedFrom(siegeLiars+1, trueBook, nil, nil, nil))
 		s.run()
 		s.requireTrueBook()
 	})
