@@ -58,6 +58,6 @@ The validator must be running, and its newest block must be the one that you nam
 	homeFlag(cmd, &dir)
 	cmd.Flags().Uint64Var(&height, "height", 0, "the newest block that was ever decided, or 0 in a new network")
 	cmd.Flags().StringVar(&root, "root", "", "the ledger's root after that block, as status --home prints it")
-	cmd.Flags().Uint64Var(&givenUpTo, "give-up", 0, "revert the blocks up to this `HEIGHT`, which an observer holds")
+	cmd.Flags().Uint64Var(&givenUpTo, "give-up", 0, "revert the blocks up to this `HEIGHT`, which a copy in data/ or an observer holds")
 	return cmd
 }

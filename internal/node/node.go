@@ -269,6 +269,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer consensus.Stop()
+	n.heedCopies(consensus.Engine())
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	running := &served{shared: shared{n}, consensus: consensus}

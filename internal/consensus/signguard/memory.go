@@ -215,7 +215,7 @@ func (g *Guard) GiveUp(height, last int64) error {
 	case g.Disk() == Outdated:
 		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", g.lastSigned.Height, g.lastSigned.Height-1)
 	case g.Shown() > max(height, last):
-		return fmt.Errorf("an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
+		return fmt.Errorf("a copy in data/ or an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
 	case g.Disk() == Intact:
 		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	}

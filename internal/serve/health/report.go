@@ -184,7 +184,7 @@ func (r *Report) WhyNotVoting() string {
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case l.Shown > 0:
-		return fmt.Sprintf("an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
+		return fmt.Sprintf("a copy in data/ or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
 			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
 	case l.AllInDoubt:
 		return fmt.Sprintf("it and every validator that it knows may have gone back to before a change of validators. It waits to hear from a later one. "+

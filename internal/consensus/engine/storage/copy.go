@@ -3,6 +3,8 @@ package storage
 import (
 	"path/filepath"
 
+	"github.com/cometbft/cometbft/types"
+
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 )
@@ -34,6 +36,20 @@ func (c *Copy) Txs(height uint64) (txs [][]byte, err error) {
 		return nil
 	})
 	return txs, err
+}
+
+// NewestCommit returns the signed header of the last block, encoded.
+func (c *Copy) NewestCommit() (commit []byte, err error) {
+	err = comet.Catch(func() error {
+		top := c.stores.Blocks.Height()
+		meta, seen := c.stores.Blocks.LoadBlockMeta(top), c.stores.Blocks.LoadSeenCommit(top)
+		if meta == nil || seen == nil {
+			return ErrNoBlock
+		}
+		commit, err = (&types.SignedHeader{Header: &meta.Header, Commit: seen}).ToProto().Marshal()
+		return err
+	})
+	return commit, err
 }
 
 // Close releases the folder.
