@@ -157,6 +157,7 @@ func (o *observer) assemble() error {
 	o.seeker = booksync.NewObserverSeeker(booksync.Config{Node: recovering}, o.upstreams.Count())
 	o.backfill = backfill.New(recovering, o.archive, o.Txs, o.upstreams.Count())
 	o.offerLenders()
+	o.backfill.IsVacant = func(place unit.Validator) bool { return o.upstreams.IsVacant(int(place)) }
 	o.outcomes = outcomes.New(outcomes.Config{
 		Self: nobody, Validators: o.upstreams.Count(), Control: o.peers, Annex: o.peers, Archive: o.archive, Pace: o.Genesis.Rules.Pace(),
 		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },

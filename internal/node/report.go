@@ -7,6 +7,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -121,9 +123,33 @@ func (n *node) tally(network *health.Network, view census.View) {
 		if m.Agreement == census.Differs {
 			network.BooksDiffer++
 		}
-		// A closed connection shows a validator that has just stopped before its silence does.
-		if n.observer == nil && m.State == census.Up && !m.IsFetchingPast && v != int(n.self) && n.control.Connected(v) {
-			network.OthersPower += validators[v].Power
+	}
+	// A closed connection shows a validator that has just stopped before its silence does.
+	isOther := func(v int) bool {
+		return v < len(view.Members) && view.Members[v].State == census.Up && !view.Members[v].IsFetchingPast && v != int(n.self) && n.control.Connected(v)
+	}
+	if n.observer == nil {
+		head := n.voter.Head.Load()
+		network.OthersPower = powerOf(validators, isOther)
+		network.NeededFrom = firstWithoutQuorum(head.State.Charters(), head.Height, isOther)
+	}
+}
+
+func powerOf(seats genesis.Validators, counts func(v int) bool) (power int64) {
+	for v, seat := range seats {
+		if counts(v) {
+			power += seat.Power
 		}
 	}
+	return power
+}
+
+// firstWithoutQuorum is where the first charter after a height begins under which those who count are too few, or 0.
+func firstWithoutQuorum(charters charter.History, after unit.Height, counts func(v int) bool) unit.Height {
+	for pending := charters.At(after) + 1; pending <= charters.Last(); pending++ {
+		if seats := charters.Seats(pending); powerOf(seats, counts) < seats.Quorum() {
+			return charters[pending].Height
+		}
+	}
+	return 0
 }

@@ -54,6 +54,8 @@ type Backfill struct {
 	HasCopies  func() bool
 	OpenCopies func() []Copy
 	Followers  func() []Follower
+	// IsVacant, if set, reports whether an observer has found no parent for one of its places.
+	IsVacant func(unit.Validator) bool
 	// ScarceUpTo, if set, is the height up to which few peers say that they have the blocks, or 0. It only changes the order of fetching.
 	ScarceUpTo func() unit.Height
 
@@ -165,6 +167,11 @@ func (b *Backfill) sources() (peers []unit.Validator) {
 	for peer := range unit.Validator(cmp.Or(len(seats), b.peers)) {
 		if peer != b.Self && (seats == nil || seats[peer].Power > 0 || b.Control.Connected(int(peer))) {
 			peers = append(peers, peer)
+		}
+	}
+	if b.IsVacant != nil {
+		if filled := slices.DeleteFunc(slices.Clone(peers), b.IsVacant); len(filled) > 0 { // With nobody to ask, nothing is known to be gone.
+			return filled
 		}
 	}
 	return peers

@@ -55,6 +55,17 @@ func (c Copy) fetch(_ context.Context, g getPage) (page, bool) {
 	return pageOf(c.Archive, c.Txs, &g), true
 }
 
+// fetchOwn is the pageSource of the node itself. After a restore it may have the record of a block in a gap, and its engine
+// the transactions. Until that block is stored whole, it is not offered to peers.
+func (b *Backfill) fetchOwn(_ context.Context, g getPage) (page, bool) {
+	if g.Locate && g.Part != archive.Blocks {
+		return nil, true
+	} else if g.Locate {
+		g.Part = archive.Records
+	}
+	return pageOf(b.archive, b.txs, &g), true
+}
+
 type lenderKind uint8
 
 const (

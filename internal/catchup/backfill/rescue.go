@@ -168,6 +168,7 @@ func (b *Backfill) gatherLenders(r *round) {
 	if b.OpenCopies != nil {
 		r.copies = b.OpenCopies()
 	}
+	r.lenders = append(r.lenders, &lender{kind: aCopy, fetch: b.fetchOwn})
 	for _, c := range r.copies {
 		r.lenders = append(r.lenders, &lender{kind: aCopy, fetch: c.fetch})
 	}

@@ -33,7 +33,9 @@ type loss struct {
 	followers   atomic.Pointer[[]Follower]
 	copies      []Copy
 	scarceUpTo  unit.Height
-	silentAbove uint64 // If it is set, peers do not answer about greater numbers.
+	silentAbove uint64            // If it is set, peers do not answer about greater numbers.
+	engineTxs   archive.TxsSource // the newcomer's, if it has an engine
+	isVacant    func(unit.Validator) bool
 	backfill    *Backfill
 	stop        func()
 }
@@ -108,6 +110,9 @@ func (l *loss) start() {
 	b := New(node, l.newcomer, l.newcomerTxs, 4)
 	b.Followers = func() []Follower { return *l.followers.Load() }
 	b.ScarceUpTo = func() unit.Height { return l.scarceUpTo }
+	if b.IsVacant = l.isVacant; l.engineTxs != nil {
+		b.txs = l.engineTxs
+	}
 	b.HasCopies = func() bool { return l.copies != nil }
 	b.OpenCopies = func() []Copy { return l.copies }
 	ctx, cancel := context.WithCancel(l.t.Context())

@@ -3,6 +3,7 @@ package backfill
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,4 +85,30 @@ func TestAReceiptOfProtocol1CanBeProvedThoughAHeaderIsGone(t *testing.T) {
 	lineage := p.lineageOfLast()
 	require.NoError(t, errors.Join(err, lineage.Extend(headers...)))
 	require.EqualValues(t, 2, lineage.Nearest(2), "no headers lead to the receipt")
+}
+
+func TestABlockWhoseRecordAndTransactionsAreHereApartIsOfferedToPeers(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		for h := unit.Height(1); h <= 6; h++ {
+			require.NoError(t, l.newcomer.FillRecords([]*archive.Record{l.record(h)}))
+		}
+		l.engineTxs = l.Txs
+		l.peersHold(l.blocksFrom(10))
+		l.start()
+		l.awaitWhole()
+		require.EqualValues(t, 6, locate(l.newcomer, l.Txs, &getPage{Part: archive.Blocks, To: 9}))
+	})
+}
+
+func TestAnObserverDoesNotWaitForAVacantPlace(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		l.peersHold(l.blocksFrom(10))
+		l.held[0].Store(nil)
+		l.isVacant = func(peer unit.Validator) bool { return !l.Connected(int(peer)) }
+		l.start()
+		require.NotEmpty(t, l.awaitWhole().Gone)
+		l.held[0].Store(l.Archive)
+		time.Sleep(2 * askAgainAfter)
+		l.mustHaveAll(l.awaitWhole())
+	})
 }

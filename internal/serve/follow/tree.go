@@ -50,6 +50,9 @@ var (
 	errSunk    = errors.New("it is no nearer to the validators than this observer")
 )
 
+// IsVacant reports whether no parent has been found for a place.
+func (ups *Upstreams) IsVacant(place int) bool { return ups.all[place].address.Load().HostPort == "" }
+
 // Join adds the places for parents. It must precede every other use of ups.
 func (ups *Upstreams) Join(tree Tree) error {
 	ups.tree = tree

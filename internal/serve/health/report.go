@@ -101,6 +101,8 @@ type Network struct {
 	VotingPower int64 `json:"voting_power"`
 	// OthersPower is that of the others that vote, have a current book, and have all of the past that can be had.
 	OthersPower int64 `json:"others_power"`
+	// NeededFrom is where a pending charter begins under which those others are too few, or 0.
+	NeededFrom unit.Height `json:"needed_from,omitempty"`
 }
 
 // Machine is what the operator provides.
@@ -158,7 +160,7 @@ func (r *Report) bookKeepsUp() bool {
 
 // CanBeSpared reports whether the others could decide and witness blocks without it.
 func (r *Report) CanBeSpared() bool {
-	return r.Observer != nil || r.Started && r.Network.OthersPower >= r.Network.QuorumPower
+	return r.Observer != nil || r.Started && r.Network.OthersPower >= r.Network.QuorumPower && r.Network.NeededFrom == 0
 }
 
 // WhyNotVoting is empty if it is.
@@ -251,7 +253,9 @@ func (r *Report) String() string {
 	if r.CanBeSpared() {
 		verdict = "yes"
 	}
-	if r.Observer == nil {
+	if n.NeededFrom != 0 {
+		line("May stop:", "no: the others that are up and whole are too few under the charter that begins at block %d", n.NeededFrom)
+	} else if r.Observer == nil {
 		line("May stop:", "%s: the others that are up and whole have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
 	}
 	if r.Downstreams > 0 {

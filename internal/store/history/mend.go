@@ -219,8 +219,12 @@ func (s *stream) splitHole(i int) error {
 // something for the stream. It is 0 if there is none.
 func (s *stream) lastReadable(low, high unit.Height) (unit.Height, error) {
 	a := s.index.archive
-	if s == s.index.orders {
-		return a.LastEndings(low, high)
+	for s == s.index.orders {
+		last, endingsErr := a.LastEndings(low, high)
+		recorded, err := a.LastHeld(archive.Records, uint64(last)) // A restored archive may have endings without their records.
+		if high = unit.Height(recorded); high == last || cmp.Or(endingsErr, err) != nil {
+			return last, cmp.Or(endingsErr, err)
+		}
 	}
 	for {
 		held, err := a.LastHeld(archive.Records, uint64(high))
