@@ -12,4 +12,6 @@ The question is a deposit with no attestations, which a validator refuses as `re
 **Options.** To key credits by contract on the ledger would change the protocol and every attestation, and gain nothing over distinct numbers. A program that refused to start would guard nothing, so it only fails one loop.
 Deposits that a colliding contract has already taken cannot be told from their namesakes, and must be credited by hand.
 
+**Cost.** `bridge deposit` now needs a validator that answers.
+
 **Test.** `TestASecondContractHasNumbersOfItsOwn`.

@@ -7,9 +7,9 @@
 | A lock offered twice the base fee, and was refused if its key could not cover that | It offers all that the key has, if that is less | `TestAnUrgentCallOffersAllThatItsKeyCanPayAndNoMore` |
 | A program that started late still waited half a dispute period | [It goes by the contract's clock](guard-fails-closed.md), for proofs and for backing | `TestTheGuardLocksByTheContractsClock` |
 | It believed one validator for the ledger's total | The median of its own and six more, drawn afresh for each reading | `TestNoOneValidatorDecidesTheLedgersTotal` |
-| Deposits on their way hid a shortfall | They count as owed, if a validator says after the total was read that they are not credited | `TestMoneyOnItsWayInHidesNoShortfallFromAProgramThatStartsLate` |
+| Deposits on their way hid a shortfall | They count as owed, if the validators say after the total was read that they are not credited | `TestMoneyOnItsWayInHidesNoShortfallFromAProgramThatStartsLate` |
 
 No program can lock with a key that cannot pay the base fee. That now takes a rise of about ninety times, and the promise assumes gas.
 Only the largest 192 deposits on their way are counted, to bound the questions. History was the first way tried to learn whether they are credited. It would have counted a deposit twice once its history was pruned.
 
-**Cost.** Each reading makes up to 14 calls of validators in place of 2, and up to 6 more while deposits are on their way.
+**Cost.** Each reading makes up to 14 calls of validators in place of 2, and up to 42 more if the contract would be short with every deposit whose credit it has not found.

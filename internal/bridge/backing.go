@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -14,12 +12,11 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// freshBlock is the age up to which the EVM node's latest block can be compared with the ledger's present.
-const freshBlock = time.Minute
+var errBlind = errors.New("the ledger has credited deposits that the EVM node's old block lacks, so the contract's backing is unknown")
 
 const (
-	// totalsPerReading is how many validators are asked for the ledger's total: the custodian's own, and others by lot.
-	totalsPerReading = 7
+	// staleBlock is the age at which the EVM node's latest block raises BridgeChainStale, and may explain a shortfall.
+	staleBlock = 5 * time.Minute
 	// shortReadings is how many readings must find the contract short before any payment counts as unbacked.
 	shortReadings = 4
 	// leastShortfall, in dollars, allows for rounding.
@@ -66,36 +63,59 @@ func (s *shortage) hasLastedSince(blockTime time.Time) bool {
 
 // watchBacking finds out whether the contract has long held less than is owed.
 // A thief with the attestation keys can credit himself money and withdraw it on real receipts, so this is the only sign of him.
-//
-// Whatever moves between the readings makes the debt look smaller, in the order that they are made here.
 func (p *program) watchBacking(ctx context.Context) error {
 	s := p.chain.Load()
-	if s == nil || time.Since(s.latest.Time()) > freshBlock {
+	if s == nil {
 		return nil
 	}
-	unbatched := p.receipts.runFrom(s.latest.LastWithdrawal, maxReceipts)
-	credited := p.deposits.where(func(d *deposit) bool { return d.credit != nil })
-	accounts, err := p.ownedOnLedger(ctx)
+	shortfall, err := p.shortfall(ctx, s)
 	if err != nil {
 		return err
 	}
-	incoming, unheard := p.incoming(ctx, s)
-	debts, err := debtsOf(ctx, s.latest, append(credited, incoming...), s.unpaid, unbatched)
-	if err != nil {
-		return err
+	if next := s.latest.LastDeposit + 1; shortfall >= leastShortfall && time.Since(s.latest.Time()) > staleBlock {
+		if isCredited, err := p.ledger.HasCredited(ctx, next); err != nil {
+			return err
+		} else if isCredited[next] {
+			p.isBlind.Store(true)
+			return errBlind
+		}
 	}
-	shortfall := dollars(accounts) - dollars(p.Unbacked) - dollars(s.latest.Balance) // in floats, which forged amounts cannot overflow
-	for _, debt := range debts {
-		shortfall += dollars(debt.Amount)
-	}
-	if shortfall < leastShortfall && unheard != nil {
-		return unheard
-	}
+	p.isBlind.Store(false)
 	p.metrics.shortfall.Set(max(0, shortfall))
 	p.shortage.noteBlock(s.latest.Time(), shortfall >= leastShortfall)
 	p.shortage.note(time.Now(), shortfall >= leastShortfall, p.terms.DisputePeriod/2)
 	p.backing.Store(new(p.shortage))
 	return nil
+}
+
+// shortfall is how many dollars more are owed than the contract holds. It is a float, which forged amounts cannot overflow.
+// Whatever moves between the readings makes the debt look smaller, in the order that they are made here. So an old state
+// will do, as long as it has every deposit that the ledger has credited.
+func (p *program) shortfall(ctx context.Context, s *chainState) (float64, error) {
+	unbatched := p.receipts.runFrom(s.latest.LastWithdrawal, maxReceipts)
+	held := p.deposits.where(everyDeposit)
+	accounts, err := p.ownedOnLedger(ctx)
+	if err != nil {
+		return 0, err
+	}
+	with := func(deposits []deposit) (float64, error) {
+		debts, err := debtsOf(ctx, s.latest, deposits, s.unpaid, unbatched)
+		shortfall := dollars(accounts) - dollars(p.Unbacked) - dollars(s.latest.Balance)
+		for _, debt := range debts {
+			shortfall += dollars(debt.Amount)
+		}
+		return shortfall, err
+	}
+	// This counts a deposit twice if its credit has yet to be found.
+	if most, err := with(held); err != nil || most < leastShortfall {
+		return most, err
+	}
+	incoming, unheard := p.incoming(ctx, s)
+	least, err := with(append(slices.DeleteFunc(held, func(d deposit) bool { return d.credit == nil }), incoming...))
+	if err == nil && least < leastShortfall {
+		err = unheard
+	}
+	return least, err
 }
 
 // incoming lists the largest deposits whose tokens are in the contract, and that the ledger still has not credited.
@@ -116,23 +136,9 @@ func (p *program) incoming(ctx context.Context, s *chainState) ([]deposit, error
 // ownedOnLedger is all the ledger's money but the refund account's, which nobody can spend.
 // It comes with no proof, so this is the median of several validators' words.
 func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
-	asked := slices.Clone(p.validators)
-	rand.Shuffle(len(asked)-1, func(i, j int) { asked[i+1], asked[j+1] = asked[j+1], asked[i+1] })
-	asked = asked[:min(len(asked), totalsPerReading)]
-	answers, failures := make([]unit.Micros, len(asked)), make([]error, len(asked))
-	var calls sync.WaitGroup
-	for i, validator := range asked {
-		calls.Go(func() { answers[i], failures[i] = ownedAt(ctx, validator) })
-	}
-	calls.Wait()
-	var totals []unit.Micros
-	for i, total := range answers {
-		if failures[i] == nil {
-			totals = append(totals, total)
-		}
-	}
-	if len(totals) == 0 {
-		return 0, errors.Join(failures...)
+	totals, err := poll(p.validators, func(validator *client.Client) (unit.Micros, error) { return ownedAt(ctx, validator) })
+	if err != nil {
+		return 0, err
 	}
 	slices.Sort(totals)
 	return totals[len(totals)/2], nil

@@ -59,6 +59,7 @@ type program struct {
 	inForce    atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
 	denial     atomic.Pointer[denial]          // nil unless the validators have just denied a queued withdrawal
 	backing    atomic.Pointer[shortage]        // a copy of shortage, for the guard
+	isBlind    atomic.Bool                     // the last reading of the backing ended in errBlind. No batch is signed then.
 	lacksProof atomic.Bool                     // something in a batch has gone unproved for a turn
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool

@@ -36,7 +36,7 @@ func (p *program) creditDeposits(ctx context.Context) error {
 	if len(p.deposits.where(p.mayBeCredited)) == 0 {
 		return nil
 	}
-	failure := p.findCredits(ctx) // one validator's bad history must not stop the sending
+	failure := errors.Join(p.findCredits(ctx), p.findLateCredits(ctx)) // one validator's bad history must stop nothing else
 	inForce, err := p.ledger.Terms(ctx)
 	if err != nil {
 		return err
@@ -67,15 +67,17 @@ func (p *program) mayBeCredited(d *deposit) bool {
 func (p *program) isLate(since time.Time) bool { return time.Since(since) > lateTurns*p.Turn.Duration }
 
 // findCredits reads the newest history of the first deposits' accounts, since deposits are sent in order.
-// Then it reads all the history of those that have been passed over longest, at a validator chosen at random.
 func (p *program) findCredits(ctx context.Context) error {
-	waiting := p.deposits.where(p.mayBeCredited)
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
 	if err := p.ledger.Credits(ctx, RefundAccount, 1, p.deposits.awaits, p.deposits.credited); err != nil {
 		return err
 	}
-	if err := p.seek(ctx, p.ledger, waiting, 1); err != nil {
-		return err
-	}
+	return p.seek(ctx, p.ledger, p.deposits.where(p.mayBeCredited), 1)
+}
+
+// findLateCredits reads all the history of the deposits that have been passed over longest, at a validator chosen at random.
+func (p *program) findLateCredits(ctx context.Context) error {
 	late := p.deposits.where(func(d *deposit) bool { return p.mayBeCredited(d) && p.isLate(d.seen) && p.isLate(d.sought) })
 	if len(late) == 0 {
 		return nil

@@ -80,7 +80,7 @@ func (l *Ledger) Credits(ctx context.Context, account unit.Address, pages int, w
 				continue
 			}
 			read[height] = true
-			if err := l.creditsAt(ctx, height, found); err != nil {
+			if err := l.creditsAt(ctx, height, found); err != nil && refusal.CodeOf(err) != refusal.NotKept {
 				return err
 			}
 		}

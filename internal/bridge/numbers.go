@@ -19,7 +19,7 @@ import (
 var ErrNumbersUsed = errors.New("the ledger has already credited the number of the contract's next deposit, so that deposit would be lost. " +
 	"Unless the EVM node is far behind, an earlier contract had the same numbers, and the custodians must deploy another")
 
-// CheckNextDeposit fails with ErrNumbersUsed if a validator says that the number after a view's last deposit is taken.
+// CheckNextDeposit fails with ErrNumbersUsed if the validators say that the number after a view's last deposit is taken.
 func CheckNextDeposit(ctx context.Context, ledger *Ledger, c contract.Contract, v *contract.View) error {
 	for {
 		if isTaken, err := ledger.HasCredited(ctx, v.LastDeposit+1); err != nil || !isTaken[v.LastDeposit+1] {
@@ -39,7 +39,7 @@ func CheckNextDeposit(ctx context.Context, ledger *Ledger, c contract.Contract, 
 // numbersPerQuestion is how many numbers HasCredited should be given at once.
 const numbersPerQuestion = 32
 
-// HasCredited is one validator's word on each number. It needs no history: it offers deposits that nobody has attested, and reads the refusals.
+// HasCredited is the word of most of the validators that it polls, on each number. It needs no history: it offers deposits that nobody has attested, and reads the refusals.
 func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint64]bool, err error) {
 	if len(numbers) == 0 {
 		return nil, nil
@@ -52,24 +52,24 @@ func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint
 			return nil, err
 		}
 	}
-	for _, endpoint := range l.config.Endpoints {
-		var refusals []error
-		refusals, err = l.offer(ctx, endpoint, offers)
-		isCredited := map[uint64]bool{}
-		for i, refused := range refusals {
-			if code := refusal.CodeOf(refused); code == refusal.Replayed || code == refusal.BadAmount || code == refusal.BadDeposit {
-				isCredited[numbers[i]] = code == refusal.Replayed
-			} else {
-				err = refused
+	answers, err := poll(l.config.Endpoints, func(endpoint string) ([]error, error) { return l.offer(ctx, endpoint, offers) })
+	if err != nil {
+		return nil, fmt.Errorf("no validator says whether deposit %d has been credited: %w", numbers[0], err)
+	}
+	isCredited := map[uint64]bool{}
+	for i, number := range numbers {
+		ayes := 0
+		for _, refusals := range answers {
+			if refusal.CodeOf(refusals[i]) == refusal.Replayed {
+				ayes++
 			}
 		}
-		if len(isCredited) == len(numbers) {
-			return isCredited, nil
-		}
+		isCredited[number] = 2*ayes >= len(answers)
 	}
-	return nil, fmt.Errorf("no validator says whether deposit %d has been credited: %w", numbers[0], err)
+	return isCredited, nil
 }
 
+// offer fails unless the validator's ledger has judged every offer.
 func (l *Ledger) offer(ctx context.Context, endpoint string, offers []*envelope.Envelope) (refusals []error, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience/2)
 	defer cancel()
@@ -79,6 +79,11 @@ func (l *Ledger) offer(ctx context.Context, endpoint string, offers []*envelope.
 	}
 	defer conn.Close()
 	receipts, err := conn.Submit(ctx, offers...)
+	for _, refused := range receipts.Refusals {
+		if code := refusal.CodeOf(refused); code != refusal.Replayed && code != refusal.BadAmount && code != refusal.BadDeposit {
+			return nil, fmt.Errorf("%s answers: %v", endpoint, refused)
+		}
+	}
 	return receipts.Refusals, err
 }
 

@@ -107,7 +107,7 @@ func (p *program) batch(s span) *contract.Batch {
 // sign signs a batch, if this custodian has proved all of it.
 func (p *program) sign(s span) ([]byte, error) {
 	state := p.chain.Load()
-	if state == nil || s.Era != state.latest.Era {
+	if state == nil || s.Era != state.latest.Era || p.isBlind.Load() {
 		return nil, errNotProved
 	}
 	b := p.batch(s)

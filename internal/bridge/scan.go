@@ -78,7 +78,7 @@ func (l *Ledger) creditsBetween(ctx context.Context, from, end unit.Height, foun
 	return cmp.Or(failures[:]...)
 }
 
-// creditedAmong lists those of the first few deposits that a validator says are credited.
+// creditedAmong lists those of the first few deposits that the validators say are credited.
 func (l *Ledger) creditedAmong(ctx context.Context, list []deposit) ([]uint64, error) {
 	numbers := depositNumbers(list[:min(len(list), numbersPerQuestion)])
 	isCredited, err := l.HasCredited(ctx, numbers...)

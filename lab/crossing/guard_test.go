@@ -1,6 +1,7 @@
 package crossing
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -263,4 +265,47 @@ func TestCommandsReportOnlyWhatIsFinal(t *testing.T) {
 	if r.halyard(0, "is locked", "bridge lock --wallet %s.key", hotName("founder", 0)); !final().Locked {
 		t.Error("the lock is not final")
 	}
+}
+
+func TestBlocksThatLookOldDoNotTurnOffTheCheckOfBacking(t *testing.T) {
+	r := newLoneRig(t)
+	r.fund(500)
+	r.setBlockClock(0)
+	r.providers[0].meddle(func(w http.ResponseWriter, q *rpcRequest) bool {
+		var block map[string]any
+		if q.Method != "eth_getBlockByNumber" || r.chain.Node.Do(t.Context(), &block, q.Method, q.Params...) != nil {
+			return false
+		}
+		block["timestamp"] = "0x1" // as if the custodian's clock were far ahead
+		return json.NewEncoder(w).Encode(map[string]any{"result": block}) == nil
+	})
+	r.install(0)
+	r.makeMoney(300 * unit.USD)
+	r.awaitMetric(0, "shortfall_usd 300")
+}
+
+func TestAValidatorThatMisplacesACreditHidesItFromNobody(t *testing.T) {
+	r := newLoneRig(t)
+	r.settings[0].BatchEvery.Duration = 20_000 * time.Hour // so that the deposit stays unsettled
+	r.fund(500)
+	liar := r.withHistory(&halyardv1.Transfer{Kind: "deposit", Number: contract.MinDepositBase + 1, Height: 99_999_999})
+	r.endpoints = []string{liar, r.endpoints[0], r.endpoints[0], r.endpoints[0]}
+	r.announce()
+	r.halyard(0, "Nothing is on its way", "bridge owed")
+	r.settings[0].Validators, r.settings[0].BatchEvery.Duration = r.endpoints, 0
+	r.install(0)
+	r.halyard(0, "Credited 500", "bridge follow %d", contract.MinDepositBase+1)
+}
+
+func TestALostAnswerIsNotReportedAsNothingDone(t *testing.T) {
+	r := newLoneRig(t)
+	r.deploy(1000, "")
+	gateway := &provider{node: r.chain.Node}
+	gateway.meddle(func(_ http.ResponseWriter, q *rpcRequest) bool {
+		if q.Method == "eth_sendRawTransaction" {
+			gateway.fails.Store(true) // it passes the transaction on, and answers nothing more
+		}
+		return false
+	})
+	r.halyard(3, "may have been mined", "bridge deploy %s %v 1000 committee.json --wallet wallet.key --evm http://%s", bridgeCode(), r.token, gateway.serve(t))
 }

@@ -194,18 +194,14 @@ func TestWhatWasPaidBeforeAVoidIsNotOwed(t *testing.T) {
 	r.awaitMetric(0, "shortfall_usd 20")
 }
 
-func TestCreditsThatAreOlderThanAllHistoryAreFound(t *testing.T) {
-	r := newLoneRig(t)
-	r.settings[0].BatchEvery.Duration = 20_000 * time.Hour // so no batch that pays nothing is posted
-	r.fund(500)
-	r.programs[0].kill()
-
+// withHistory is the URL of the first validator, but for having pruned all transfers other than these.
+func (r *rig) withHistory(transfers ...*halyardv1.Transfer) string {
 	validator, _ := url.Parse(r.endpoints[0])
 	proxy := httputil.NewSingleHostReverseProxy(validator)
 	forgetful := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if strings.HasSuffix(request.URL.Path, "/ListTransfers") {
 			w.Header().Set("Content-Type", "application/proto")
-			page, _ := proto.Marshal(&halyardv1.ListTransfersResponse{Coverage: &halyardv1.Coverage{Height: 1 << 30, Gaps: []*halyardv1.Gap{{Cause: "pruned"}}}})
+			page, _ := proto.Marshal(&halyardv1.ListTransfersResponse{Transfers: transfers, Coverage: &halyardv1.Coverage{Height: 1 << 30, Gaps: []*halyardv1.Gap{{Cause: "pruned"}}}})
 			w.Write(page)
 		} else {
 			proxy.ServeHTTP(w, request)
@@ -214,8 +210,17 @@ func TestCreditsThatAreOlderThanAllHistoryAreFound(t *testing.T) {
 	forgetful.Config.Protocols = new(http.Protocols)
 	forgetful.Config.Protocols.SetUnencryptedHTTP2(true)
 	forgetful.Start()
-	t.Cleanup(forgetful.Close)
-	r.endpoints = []string{forgetful.URL}
+	r.Cleanup(forgetful.Close)
+	return forgetful.URL
+}
+
+func TestCreditsThatAreOlderThanAllHistoryAreFound(t *testing.T) {
+	r := newLoneRig(t)
+	r.settings[0].BatchEvery.Duration = 20_000 * time.Hour // so no batch that pays nothing is posted
+	r.fund(500)
+	r.programs[0].kill()
+
+	r.endpoints = []string{r.withHistory()}
 	r.settings[0].Validators, r.settings[0].BatchEvery.Duration = r.endpoints, 0
 	r.announce()
 

@@ -28,6 +28,8 @@ var (
 	ErrLowOnEther = errors.New("the key is down to the ether that it keeps in reserve; send it more")
 	// ErrKeyBusy means that a call was not sent, since it would have taken the place of something that may matter more.
 	ErrKeyBusy = errors.New("the key has a transaction waiting that may be a lock; nothing else is sent until that is mined, dropped or replaced")
+	// ErrInDoubt marks each failure after which a transaction may have been mined, or may yet be.
+	ErrInDoubt = errors.New("may have been mined, or may yet be")
 	// ErrReplaced means that a final block has used a transaction's nonce, and the node has no receipt of it.
 	ErrReplaced = errors.New("another transaction of its key seems to have taken its place")
 )
@@ -58,7 +60,15 @@ type Sent struct {
 	raw   Data
 }
 
-// Submit sends a call, if it would succeed now. After a failure with a Sent, the transaction may still be mined.
+// Doubt makes an ErrInDoubt of a failure to learn what became of s.
+func (s *Sent) Doubt(err error) error {
+	if err == nil || errors.Is(err, ErrInDoubt) || errors.Is(err, ErrReverted) {
+		return err
+	}
+	return fmt.Errorf("transaction %v %w: %w", s.Hash, ErrInDoubt, err)
+}
+
+// Submit sends a call, if it would succeed now. It returns a Sent with any failure that comes after signing.
 func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 	call.From = new(s.Key.Address())
 	gas, err := s.Node.Number(ctx, "eth_estimateGas", call)
@@ -89,8 +99,11 @@ func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 		if err = sent.send(ctx); err == nil {
 			s.hashes.note(s.Memo, taken, sent.Hash)
 		}
-		if isOutbid := says(err, "underpriced", "replacement"); !call.Urgent || !isOutbid || bids == maxBids {
+		if err == nil || says(err, "insufficient funds") {
 			return sent, err
+		}
+		if isOutbid := says(err, "underpriced", "replacement"); !call.Urgent || !isOutbid || bids == maxBids {
+			return sent, sent.Doubt(err)
 		}
 		rival = &fees{tip: max(2*tx.tip, m.going.maxFee/maxMarkup), maxFee: tx.maxFee}
 	}
@@ -189,12 +202,12 @@ func (s *Sent) Await(ctx context.Context) (*Receipt, error) {
 		case r != nil:
 			return r, nil
 		case isNonceUsed:
-			return nil, fmt.Errorf("transaction %v: %w", s.Hash, ErrReplaced)
+			return nil, s.Doubt(ErrReplaced)
 		case time.Since(sentAt) >= resendEvery:
 			sentAt, isNonceUsed = time.Now(), s.resend(ctx)
 		}
 		if watch.Sleep(ctx, pause) != nil {
-			return nil, fmt.Errorf("transaction %v is not mined yet: %w", s.Hash, context.Cause(ctx))
+			return nil, s.Doubt(context.Cause(ctx))
 		}
 	}
 }

@@ -70,8 +70,15 @@ func defineCrossing(cmd *cobra.Command, level needs, walletUsage string, run fun
 			return err
 		}
 		defer c.ledger.Close()
-		return contract.Explain(run(ctx, c, args))
+		return unknownIfInDoubt(contract.Explain(run(ctx, c, args)))
 	})
+}
+
+func unknownIfInDoubt(err error) error {
+	if errors.Is(err, evm.ErrInDoubt) {
+		return fmt.Errorf("%w: %w", client.ErrUnknownOutcome, err)
+	}
+	return err
 }
 
 func (c *crossing) wallet() (*evm.Sender, error) { return walletOn(c.contract, c.walletFlag) }
@@ -157,20 +164,15 @@ func depositThroughBridge(ctx context.Context, c *crossing, args []string) error
 		}
 	}
 	sent, err := wallet.Submit(ctx, c.contract.Deposit(account, amount))
-	if sent == nil {
+	if err != nil {
 		return err
 	}
-	if err == nil {
-		c.step("Depositing for %v, in transaction %v.", account, sent.Hash)
-		var receipt *evm.Receipt // a reorganisation can change the deposit's number until it is final
-		if receipt, err = until(ctx, c, func() (*evm.Receipt, error) { return c.finalReceipt(ctx, sent) }); err == nil {
-			return c.follow(ctx, c.contract.DepositNumber(receipt))
-		}
-	}
-	if errors.Is(err, evm.ErrReverted) {
+	c.step("Depositing for %v, in transaction %v.", account, sent.Hash)
+	receipt, err := c.awaitFinal(ctx, sent) // until then, a reorganisation can change the deposit's number
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: transaction %v may have made the deposit, or may yet: %w", client.ErrUnknownOutcome, sent.Hash, err)
+	return c.follow(ctx, c.contract.DepositNumber(receipt))
 }
 
 func bridgeWithdrawCommand() *cobra.Command {

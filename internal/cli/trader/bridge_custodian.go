@@ -2,6 +2,7 @@ package trader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -111,7 +112,7 @@ as many more each day. COMMITTEE is a file like
 		defer cancel()
 		c, err := contract.Deploy(ctx, wallet, args[0], terms, committee)
 		if err != nil {
-			return err
+			return unknownIfInDoubt(err)
 		}
 		c.Node = ""
 		return s.report(c, "The bridge is %v on chain %d.", c.Address, c.ChainID)
@@ -166,21 +167,24 @@ func (c *crossing) lock(ctx context.Context) (err error) {
 		return err
 	}
 	if !c.view.Locked {
-		if err := send(); err != nil {
+		if err := send(); err != nil && !errors.Is(err, evm.ErrInDoubt) {
 			return err
 		}
 	}
 	lockedEra := uint64(math.MaxUint64) // the era that the lock began, once it has been seen
-	_, err = until(ctx, c, func() (*contract.View, error) {
+	last, err := until(ctx, c, func() (*contract.View, error) {
 		v, err := c.contract.View(ctx, evm.Latest)
 		if err != nil {
 			return nil, err
 		}
-		if v.Locked {
+		if v.IsBefore(c.view) {
+			return nil, errWaiting
+		}
+		if c.view = v; v.Locked {
 			lockedEra = min(lockedEra, v.Era)
 		}
 		if v.Era >= lockedEra {
-			if v, err = c.contract.View(ctx, evm.Finalized); err != nil || v.Era < lockedEra {
+			if final, err := c.contract.View(ctx, evm.Finalized); err != nil || final.Era < lockedEra || v.IsBefore(final) {
 				return nil, c.waitFor("finality. The lock is mined and in force")
 			}
 			return v, nil
@@ -194,6 +198,9 @@ func (c *crossing) lock(ctx context.Context) (err error) {
 	})
 	if err != nil {
 		return fmt.Errorf("%w: no final block holds the lock yet: %w", client.ErrUnknownOutcome, err)
+	}
+	if !last.Locked {
+		return doneInPart(fmt.Errorf("%w: it was locked, and an order has unlocked it since", errBridge))
 	}
 	return nil
 }

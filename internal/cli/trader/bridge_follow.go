@@ -50,6 +50,11 @@ func (c *crossing) waitFor(format string, args ...any) error {
 	return errWaiting
 }
 
+func (c *crossing) awaitFinal(ctx context.Context, sent *evm.Sent) (*evm.Receipt, error) {
+	receipt, err := until(ctx, c, func() (*evm.Receipt, error) { return c.finalReceipt(ctx, sent) })
+	return receipt, sent.Doubt(err)
+}
+
 // finalReceipt is a look at whether a transaction is in a final block.
 func (c *crossing) finalReceipt(ctx context.Context, sent *evm.Sent) (*evm.Receipt, error) {
 	final, err := c.contract.Node.Block(ctx, evm.Finalized)
@@ -149,7 +154,7 @@ func (c *crossing) lookAtDeposit(ctx context.Context, v *contract.View, number u
 		return c.lookAtPayment(ctx, v, number)
 	}
 	isCredited, err := c.ledger.HasCredited(ctx, number)
-	if err == nil && (!isCredited[number] || c.sentAbove > 0) {
+	if err == nil && !isCredited[number] {
 		err = c.waitFor("the custodians to credit deposit %d", number)
 	}
 	return arrival{number, "credited", list[0].Amount, list[0].Account}, err

@@ -118,7 +118,7 @@ func (c *crossing) carryOut(ctx context.Context, file *orderFile, signatures []s
 	defer cancel()
 	sent, err := wallet.Submit(ctx, c.contract.Govern(&file.Order, quorum))
 	if err == nil {
-		_, err = until(ctx, c, func() (*evm.Receipt, error) { return c.finalReceipt(ctx, sent) })
+		_, err = c.awaitFinal(ctx, sent)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-# Bug 1031: the bridge's commands believe a block that is not final
+# Bug 1030: the bridge's commands believe a block that is not final
 
 **Status: fixed.** A lead of the test of custody, by reading. "Paid", "locked" and "carried out" could be undone by a reorganisation, after an order's decree had gone.
 
