@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -108,6 +109,9 @@ func parseFunds(funds []string) ([]genesis.Account, error) {
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: --fund: %w", usage.Err, err)
+		}
+		if err := trader.CheckAddress(address); err != nil {
+			return nil, fmt.Errorf("%w (in --fund)", err)
 		}
 	}
 	return accounts, nil

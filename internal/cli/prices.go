@@ -2,22 +2,29 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // priceFlags choose a new validator's price sources.
@@ -54,7 +61,8 @@ func pricesCommand() *cobra.Command {
 		Short: "Compare a validator's price sources, and show what it would report",
 		Long: `Listen to the sources in config.toml, and show each one's price for each market.
 It fails if a market would have no price. It changes nothing, so the validator may be
-running. Before "halyard join" it takes the default markets.
+running. It asks the validator which markets decrees have listed or settled. If that is not
+running it takes those of the genesis, and before "halyard join" the default ones.
 
 A source that does not count is marked:
   none     it has not quoted the coin
@@ -65,7 +73,7 @@ A source that does not count is marked:
   outlier  it is further than the tolerance from the median`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := feedOf(dir)
+			c, err := feedOf(cmd, dir)
 			if err != nil {
 				return err
 			}
@@ -86,7 +94,7 @@ A source that does not count is marked:
 }
 
 // feedOf needs no keys, and no genesis either, so that sources can be tried before a network is founded.
-func feedOf(dir string) (feed.Config, error) {
+func feedOf(cmd *cobra.Command, dir string) (feed.Config, error) {
 	c, err := config.ReadConfig(dir)
 	if err != nil {
 		return feed.Config{}, err
@@ -100,10 +108,37 @@ func feedOf(dir string) (feed.Config, error) {
 	if err := c.Prices.Validate(g); err != nil {
 		return feed.Config{}, fmt.Errorf("%w: prices: %w", config.ErrInvalid, err)
 	}
+	if len(g.Validators) > 0 {
+		endpoint := "http://" + c.Listen.API // With no host, or with 0.0.0.0, that is dialled on this machine.
+		if c.API.TLSCertificate != "" {
+			endpoint = c.API.PublicURL
+		}
+		if terms, err := newestTerms(cmd.Context(), g, endpoint); err == nil {
+			g = terms
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "Only the founding markets and more_markets are checked, since the node did not give its decrees: %v\n", err)
+		}
+	}
 	return feed.Config{
 		Settings: c.Prices.Settings, Interval: c.Prices.Interval.Duration,
 		Genesis: g, Logger: slog.New(slog.DiscardHandler),
 	}, nil
+}
+
+// newestTerms asks the operator's own node, and believes it.
+func newestTerms(ctx context.Context, g *genesis.Genesis, endpoint string) (*genesis.Genesis, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	node := halyardv1connect.NewExchangeClient(http.DefaultClient, endpoint)
+	response, err := node.GetCharters(ctx, connect.NewRequest(&halyardv1.GetChartersRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	proof, err := wire.Decode[block.CharterProof](response.Msg.Proof)
+	if err != nil {
+		return nil, err
+	}
+	return proof.Charters.Derive(g, proof.Charters.Last())
 }
 
 func printSurvey(out io.Writer, survey *feed.Survey) {

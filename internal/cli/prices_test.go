@@ -1,15 +1,26 @@
 package cli
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestPricesCheckNamesWhatIsWrong(t *testing.T) {
@@ -41,4 +52,27 @@ func TestPricesCheckNamesWhatIsWrong(t *testing.T) {
 			t.Fatalf("it should fail and say %q, but it says:\n%s", want, out)
 		}
 	}
+}
+
+func TestPricesCheckTakesTheMarketsOfTheNodesDecrees(t *testing.T) {
+	g := testkit.WithOperators(testkit.Genesis(4, 1))
+	changes := charter.Amendment{Listings: testkit.Listing("KITE"), Settlements: charter.Settlements{{Name: "M0", Price: 1000 * unit.USD}}}
+	proof := block.CharterProof{Charters: testkit.Reseated(charter.Founding(g), changes, 1000)}
+	node := httptest.NewServer(connect.NewUnaryHandler(halyardv1connect.ExchangeGetChartersProcedure,
+		func(context.Context, *connect.Request[halyardv1.GetChartersRequest]) (*connect.Response[halyardv1.GetChartersResponse], error) {
+			return connect.NewResponse(&halyardv1.GetChartersResponse{Proof: proof.Append(nil)}), nil
+		}))
+	defer node.Close()
+	source := httptest.NewServer(http.NotFoundHandler())
+	defer source.Close()
+	dir := t.TempDir()
+	out, ok := operate(t, "enrol", "--home", dir, "--chain-id", "c", "--name", "ana", "--host", "a.example", "--prices", source.URL, "--min-sources", "1")
+	require.True(t, ok, out)
+	c, err := config.ReadConfig(dir)
+	require.NoError(t, err)
+	c.Listen.API = node.Listener.Addr().String()
+	require.NoError(t, config.WriteConfig(dir, c))
+	require.NoError(t, config.WriteGenesis(filepath.Join(dir, config.GenesisFile), g))
+	out, _ = operate(t, "prices", "check", "--home", dir, "--for", "100ms")
+	require.Contains(t, out, "too few sources agree on KITE\n")
 }

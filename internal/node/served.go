@@ -42,7 +42,7 @@ func (s served) engine() *engine.Engine { return s.consensus.Engine() }
 
 func (s shared) Ledger() (*ledger.State, unit.Height) {
 	head := s.voter.Head.Load()
-	return head.State, head.Height
+	return head.State.AsOf(head.Height), head.Height
 }
 
 func (s served) CatchingUp() bool { return s.engine().Syncing() }

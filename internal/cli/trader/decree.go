@@ -81,10 +81,16 @@ func draftDecreeCommand() *cobra.Command {
 		if err := admitOnceDue(charters, d, asOf); err != nil {
 			return err
 		}
+		// The index and the treasury may change before it is sent, so these do not keep it from being written.
+		view := s.viewDecree(d, terms, terms.Validators)
+		if view.refusal, err = s.ledgersRefusal(ctx, d, terms); err != nil {
+			return err
+		} else if view.refusal != nil {
+			view.Obstacle = view.refusal.Error()
+		}
 		if err := writeDecree(args[0], d); err != nil {
 			return err
 		}
-		view := s.viewDecree(d, terms, terms.Validators)
 		return s.report(view, "%v\nWrote %s. Each operator signs it with `halyard decree sign %[2]s --key operator.key`.", view, args[0])
 	})
 	changes.define(cmd.Flags())

@@ -4,6 +4,7 @@ package trader
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -41,7 +42,8 @@ type changeFlags struct {
 	seats seatFlags
 }
 
-func (f *changeFlags) define(flags *pflag.FlagSet) {
+func (f *changeFlags) define(into *pflag.FlagSet) {
+	flags := pflag.NewFlagSet("changes", pflag.ContinueOnError)
 	flags.SortFlags = false
 	dollars := func(into **unit.Micros, name, help string) { flags.Func(name, help, setTo(into, unit.ParseMicros)) }
 	share := func(into **unit.Decimal, name, help string) { flags.Func(name, help, setTo(into, parseShare)) }
@@ -76,6 +78,28 @@ func (f *changeFlags) define(flags *pflag.FlagSet) {
 	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half, or over two thirds of validators)")
 	f.seats.define(flags)
 	flags.StringVar(&f.file, "changes", "", "start from a JSON `FILE` that is like the \"changes\" of a decree")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		// The markets all get the same changes, so a second list of them cannot mean what it seems to.
+		if _, addsUp := flag.Value.(pflag.SliceValue); !addsUp || flag.Name == "market" {
+			flag.Value = &onlyOnce{Value: flag.Value}
+		}
+	})
+	into.SortFlags = false
+	into.AddFlagSet(flags)
+}
+
+// onlyOnce is a flag that refuses a second value, which would replace or join the first in silence.
+type onlyOnce struct {
+	pflag.Value
+	isSet bool
+}
+
+func (o *onlyOnce) Set(text string) error {
+	if o.isSet {
+		return errors.New("it may be given only once: use --changes for several listings, or for markets that are to differ")
+	}
+	o.isSet = true
+	return o.Value.Set(text)
 }
 
 func setTo[N any](into **N, parse func(string) (N, error)) func(string) error {
@@ -127,6 +151,9 @@ func (f *changeFlags) amendment(charters charter.History, now, raisesFrom unit.T
 		text, err := os.ReadFile(f.file)
 		if err == nil {
 			err = textfile.UnmarshalJSON(text, a, textfile.Complete)
+		}
+		if err == nil {
+			err = checkPayeesIn(text)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: --changes: %w", usage.Err, err)
@@ -243,9 +270,29 @@ func (f *changeFlags) addPayouts(a *charter.Amendment) error {
 		if cmp.Or(errAmount, errAddress) != nil {
 			return fmt.Errorf("%w: --pay: %q is not an address or %s, then = and an amount", usage.Err, text, insuranceName)
 		}
+		if err := CheckAddress(name); name != insuranceName && err != nil {
+			return err
+		}
 		a.Payouts = append(a.Payouts, charter.Payout{To: to, Amount: amount})
 	}
 	return nil
+}
+
+// CheckAddress refuses an address, with or without its 0x, that is to be given money and is surely a slip.
+func CheckAddress(text string) error { return checkPayee("0x" + strings.TrimPrefix(text, "0x")) }
+
+// checkPayeesIn does that for a file of changes, whose addresses lose their capitals when they are parsed.
+func checkPayeesIn(text []byte) error {
+	var file struct {
+		Payouts []struct {
+			To string `json:"to"`
+		} `json:"pay_from_treasury"`
+	}
+	err := textfile.UnmarshalJSON(text, &file, textfile.IgnoreUnknown)
+	for _, p := range file.Payouts {
+		err = cmp.Or(err, CheckAddress(p.To))
+	}
+	return err
 }
 
 func (f *changeFlags) addCustodians(a *charter.Amendment, terms *genesis.Genesis) error {

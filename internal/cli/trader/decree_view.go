@@ -88,7 +88,13 @@ func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeV
 	if n, enacted := charters.MadeBy(d); enacted {
 		v.Begins = charters[n].Height
 	}
-	v.refusal = cmp.Or(charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time), d.CheckSignatures(before, operators))
+	v.refusal = charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time)
+	if v.refusal == nil {
+		if v.refusal, err = s.ledgersRefusal(ctx, d, before); err != nil {
+			return nil, err
+		}
+	}
+	v.refusal = cmp.Or(v.refusal, d.CheckSignatures(before, operators))
 	if v.refusal == nil && v.Readiness != nil && v.Readiness.Power < v.Readiness.Quorum {
 		v.refusal = fmt.Errorf("%w: the chain would halt. %v", errNotReady, v.Readiness)
 	}
@@ -137,7 +143,7 @@ func (v *decreeView) String() string {
 	if v.Readiness != nil {
 		line("Ready:", "%v", v.Readiness)
 	}
-	if v.reviewed && v.Begins == 0 {
+	if (v.reviewed || v.refusal != nil) && v.Begins == 0 {
 		line("Sendable:", "%s", v.sendable())
 	}
 	return strings.Join(lines, "\n")

@@ -19,6 +19,9 @@ func (s *session) payee(text string) (unit.Address, error) {
 	if text == insuranceName && !exists(keyPath(text)) {
 		return genesis.InsuranceAddress, nil
 	}
+	if err := checkPayee(text); err != nil {
+		return unit.Address{}, err
+	}
 	return s.namedAccount(text)
 }
 

@@ -19,6 +19,7 @@ import (
 // expiry, or a nonce or a target from the future.
 // Its other actions get their answers from a block.
 func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
+	s = s.AsOf(height + 1)
 	if last := e.ID(len(e.Actions) - 1); s.checkID(last, now, false) == refusal.NonceTooNew {
 		return s.explainID(refusal.NonceTooNew, last, now)
 	}

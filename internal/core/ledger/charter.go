@@ -3,9 +3,9 @@ package ledger
 // This file keeps the charters, and enacts decrees. Package charter has their rules.
 
 import (
+	"cmp"
 	"fmt"
 
-	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -27,6 +27,7 @@ func (s *State) ProveCharters() *block.CharterProof {
 	if !s.recordsCharters() {
 		return nil
 	}
+	s = cmp.Or(s.viewOf, s)
 	return &block.CharterProof{Charters: s.charters, Prices: s.index.Prices, Records: s.hashRecords(s.tableRoots()), Notes: s.notesHash}
 }
 
@@ -107,8 +108,8 @@ func (h *head) checkContents(decree *charter.Decree, wallets bindings, height un
 		return err
 	}
 	a, _ := decree.Changes.Amendment() // Admit has read it.
-	if left := h.unpromised(); left.Less(wide.Of(a.Payouts.Total())) {
-		return refusal.Errorf(refusal.InsufficientFunds, "the decree pays out $%v, and the treasury has $%v", a.Payouts.Total(), left.Micros())
+	if err := a.Payouts.CheckCover(h.unpromised().Micros()); err != nil {
+		return err
 	}
 	for _, p := range a.Payouts {
 		if _, isWallet := holderOf(p.To, wallets); isWallet {
@@ -116,12 +117,11 @@ func (h *head) checkContents(decree *charter.Decree, wallets bindings, height un
 		}
 	}
 	for _, s := range a.Settlements {
-		// A mistyped price would move money between traders for good. A stale market has no price to hold it to.
+		// A stale market has no price to hold it to.
 		if id, listed := h.genesis.MarketNamed(s.Name); listed && !h.markets[id].stale {
 			m := &h.markets[id]
-			if gap := unit.Ticks(s.Price/m.spec.Tick) - m.index; max(gap, -gap) > m.band {
-				const text = "%s's index is %s, and %v is beyond its band: choose a nearer price, or stop reporting the market first"
-				return refusal.Errorf(refusal.OutsideBand, text, s.Name, m.spec.FormatPrice(m.index), s.Price)
+			if err := s.CheckBand(m.spec, m.index); err != nil {
+				return err
 			}
 		}
 	}

@@ -46,6 +46,8 @@ type State struct {
 
 	directory directory // the accounts
 	watchlist watchlist
+
+	viewOf *State // the committed state, if AsOf has made this one from it
 }
 
 // head is the small part of a State, which every block rewrites.

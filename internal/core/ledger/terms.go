@@ -6,6 +6,7 @@ package ledger
 // price or balance changes until it is carried out. So changes to the other markets, and payouts, wait for its end.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -45,6 +46,22 @@ func (h *head) Spec(m unit.Market) *genesis.Market {
 		return h.markets[m].spec
 	}
 	return &h.charters.Newest().Markets[m]
+}
+
+// AsOf is s with the terms of the block at a height, for queries and for Admit. Those may be later than its own, since an
+// empty block leaves the state as it is. Unless the result is s itself, it must neither be stored nor begin a block.
+func (s *State) AsOf(height unit.Height) *State {
+	n := s.charters.At(height)
+	if n <= max(s.charter, charter.OfUpgrade) {
+		return s
+	}
+	view := *s
+	view.charter, view.viewOf = n, cmp.Or(s.viewOf, s)
+	if !s.unsettled {
+		view.ofMarkets, view.marginsAt = n, s.time
+	}
+	view.deriveTerms()
+	return &view
 }
 
 // enterCharter puts the head under the charter of the block at a height. Every block that is not empty begins with it.

@@ -60,8 +60,8 @@ func (x *Index) OrdersWithIDs(ctx context.Context, account unit.Address, first u
 
 // windowOf is the time in which the orders with count IDs from first can have ended.
 func (x *Index) windowOf(first unit.ID, count int) window {
-	// No block takes an ID that is further ahead of its time than this.
-	from := max(min(first, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0)
+	// No block takes or cancels an ID that is further ahead of its time than this.
+	from := max(min(first, unit.MaxID).Time()-x.genesis.Rules.TargetAhead(), 0)
 	return window{from: from, to: endOfTime, oldest: true, ids: idRange{first, unit.ID(count)}}
 }
 

@@ -215,3 +215,17 @@ func TestChangesOfMarketsAndMoneyWaitForTheEndOfABankruptcy(t *testing.T) {
 	equal(c, "the initial margin", c.state.Spec(0).InitialMargin, 40_000)
 	equal(c, "the payout", c.view("di").Equity, 100*unit.USD)
 }
+
+func TestAChartersTermsHoldFromItsHeightThoughItsFirstBlocksAreEmpty(t *testing.T) {
+	c := newChain(t, governed(1))
+	c.send(charter.Amendment{Listings: testkit.Listing("NEW"), Markets: charter.MarketChanges{{Name: "M0", TakerFee: new(unit.Decimal(1000))}}})
+	c.skipToCharter()
+	e := c.sign("ana", order(1, unit.Sell, 5, start))
+	equal(c, "a gate's answer two blocks before", refusal.CodeOf(c.state.Admit(e, c.height-1, c.now)), refusal.UnknownMarket)
+	equal(c, "its answer once the next block would take the order", c.state.Admit(e, c.height, c.now), nil)
+	view := c.state.AsOf(c.height + 1)
+	equal(c, "the new market's staleness", view.Market(1).Stale, true)
+	equal(c, "the fee", view.Spec(0).TakerFee, 1000)
+	equal(c, "the committed state's fee", c.state.Spec(0).TakerFee, 350)
+	equal(c, "the proof of the charters", view.ProveCharters().Records, c.state.ProveCharters().Records)
+}

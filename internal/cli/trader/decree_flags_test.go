@@ -1,0 +1,77 @@
+package trader
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+func draftOf(line string) (*charter.Amendment, error) {
+	var changes changeFlags
+	flags := pflag.NewFlagSet("draft", pflag.ContinueOnError)
+	changes.define(flags)
+	if err := flags.Parse(strings.Fields(line)); err != nil {
+		return nil, err
+	}
+	return changes.amendment(charter.Founding(testkit.Genesis(4, 2)), 0, 0)
+}
+
+func TestADraftRefusesAFlagWhoseRepeatItWouldMisread(t *testing.T) {
+	for _, line := range []string{
+		"--market M0 --taker-fee 0.03% --market M1 --open-interest-cap 1000", "--market M0 --taker-fee 0.03% --taker-fee 0.09%",
+		"--list KITE --list WING", "--power 1 --power 2",
+	} {
+		_, err := draftOf(line)
+		require.ErrorContains(t, err, "only once", line)
+	}
+	a, err := draftOf("--market M0,M1 --taker-fee 0.03% --pay insurance=1 --pay insurance=2")
+	require.NoError(t, err)
+	require.Len(t, a.Markets, 2)
+	require.Len(t, a.Payouts, 2)
+}
+
+func TestADraftRefusesAPayeeWithAWrongChecksum(t *testing.T) {
+	const sound = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed"
+	file := filepath.Join(t.TempDir(), "changes.json")
+	for _, address := range []string{sound, strings.Replace(sound, "605", "606", 1)} {
+		require.NoError(t, os.WriteFile(file, []byte(`{"pay_from_treasury": [{"to": "`+address+`", "amount": "100"}]}`), 0o600))
+		for _, line := range []string{"--pay " + address + "=100", "--pay " + address[2:] + "=100", "--changes " + file} {
+			_, err := draftOf(line)
+			require.Equal(t, address == sound, err == nil, "%s: %v", line, err)
+		}
+	}
+}
+
+func TestADecreeIsHeldToTheIndexAndTheTreasury(t *testing.T) {
+	now := &halyardv1.GetMarketsResponse{Treasury: "50", Markets: []*halyardv1.Market{{IndexPrice: "1000"}, {IndexPrice: "1000", Stale: true}}}
+	for line, want := range map[string]refusal.Code{
+		"--settle M0=900": refusal.None, "--settle M0=899.99": refusal.OutsideBand, "--settle M1=1": refusal.None,
+		"--pay insurance=50": refusal.None, "--pay insurance=50.01": refusal.InsufficientFunds,
+	} {
+		a, err := draftOf(line)
+		require.NoError(t, err)
+		require.Equal(t, want, refusal.CodeOf(checkAgainstMarkets(a, testkit.Genesis(4, 2), now)), line)
+	}
+}
+
+func TestADecreeMayPayNoAPIWallet(t *testing.T) {
+	for role, want := range map[string]refusal.Code{"agent": refusal.KeyNotAllowed, "missing": refusal.None} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"role":%q}`, role) }))
+		defer node.Close()
+		refused, err := findWallet(t.Context(), node.URL, charter.Payouts{{To: testkit.Address("bot")}})
+		require.NoError(t, err)
+		require.Equal(t, want, refusal.CodeOf(refused))
+	}
+}
