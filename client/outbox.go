@@ -31,7 +31,7 @@ const (
 // A parcel is an envelope that is sent until its tickets have their first outcomes.
 type parcel struct {
 	envelope *envelope.Envelope
-	tickets  []*Ticket // those that depend on it and have had no outcome
+	tickets  []*Ticket // those that depend on it: they have had no outcome, or owe a cancel
 	deadline time.Time // after this it is sent no more, though its cancels are
 
 	due      time.Time // of the next offer
@@ -40,6 +40,7 @@ type parcel struct {
 	failures int   // offers in a row that ended with no receipt
 	refusals int   // those that blamed the envelope itself
 	failure  error // the newest
+	blamers  []int // the validators that have blamed the envelope or its account since its last receipt, in order
 
 	// awaitedBy is when a block should have taken it. It is zero unless the newest offer got a receipt.
 	awaitedBy time.Time
@@ -51,6 +52,9 @@ type parcel struct {
 }
 
 func (p *parcel) has(is func(*Ticket) bool) bool { return slices.ContainsFunc(p.tickets, is) }
+
+// offeredTo is the validator that had the newest offer.
+func (p *parcel) offeredTo() int { return p.tried[len(p.tried)-1] }
 
 // isUrgent reports whether the parcel removes an order, so that it must wait for nothing.
 func (p *parcel) isUrgent() bool { return p.has((*Ticket).cancels) || p.has((*Ticket).replaces) }
@@ -71,6 +75,9 @@ type outbox struct {
 	// narrowing is how far the window is below maxWindow. A busy validator narrows it to one envelope,
 	// and each receipt widens it by one, so that what has piled up in a back-off does not go out all at once.
 	narrowing int
+
+	doubted   []int     // the blamers of parcels that have since been received elsewhere, or given up
+	doubtedAt time.Time // when takeDoubted last gave any
 }
 
 // add issues an envelope's tickets, and makes it due.
@@ -99,6 +106,49 @@ func (o *outbox) withdraw(tickets []*Ticket, now time.Time) {
 	}
 }
 
+// settle gives a block to the tickets. First it signs again the cancels that the block would end as too old,
+// though by this machine's clock they are not: the clock is slow, or the process has slept.
+func (o *outbox) settle(b *Outcomes, now time.Time) {
+	oldest := b.Header.Time - o.config.Genesis.Rules.NonceBehind
+	for _, p := range o.parcels {
+		freshIDHelps := p.envelope.Nonce.Time() < oldest && oldest < unit.TimeOf(now)
+		if freshIDHelps && !o.isRefused(p) {
+			o.renumber(p, now)
+		}
+	}
+	o.tickets.apply(b)
+	o.noteBlock(b.Header.Time, now)
+}
+
+// renumberPostdated gives fresh IDs to the cancels that were signed while the clock was ahead. Call it before signing
+// anything new. A cancel of many would otherwise have a higher ID than orders that follow it, and reach them.
+func (o *outbox) renumberPostdated(now time.Time) {
+	upcoming := o.signer.upcoming(now)
+	for _, p := range o.parcels {
+		if p.envelope.Nonce <= upcoming || !p.has((*Ticket).cancels) {
+			continue
+		}
+		o.renumber(p, now)
+		for _, t := range p.remove((*Ticket).cancels) {
+			err := fmt.Errorf("%w: cancel %d was signed while the clock was ahead, and would reach later orders", ErrNoOutcome, t.ID)
+			o.tickets.finish(t, Result{}, err)
+		}
+		p.deadline = now // since its envelope still holds those cancels
+	}
+}
+
+// takeDoubted returns the validators to leave, if the preferred one is among them. Their refusals may have been lies.
+// They may as well have been true, so the client moves for that at most once in SlowPause.
+func (o *outbox) takeDoubted(preferred int, now time.Time) []int {
+	doubted := o.doubted
+	o.doubted = nil
+	if !slices.Contains(doubted, preferred) || now.Sub(o.doubtedAt) < SlowPause {
+		return nil
+	}
+	o.doubtedAt = now
+	return doubted
+}
+
 // noteBlock makes due the envelopes that a block with that time should have taken.
 func (o *outbox) noteBlock(cut unit.Time, now time.Time) {
 	o.lastCut = max(o.lastCut, cut)
@@ -123,6 +173,9 @@ func (o *outbox) wasLeftOut(p *parcel) bool {
 
 // take returns the parcels to offer now, and the time at which to call it again at the latest.
 func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
+	if len(o.parcels) > 0 { // A client with no key has no signer.
+		o.renumberPostdated(now)
+	}
 	// The loop also visits the parcels that it adds.
 	for i := 0; i < len(o.parcels); i++ {
 		o.review(o.parcels[i], now)
@@ -174,11 +227,15 @@ func earliest(a, b time.Time) time.Time {
 
 // review drops the tickets that need a parcel no more, and moves its cancels to other envelopes if they need that.
 func (o *outbox) review(p *parcel, now time.Time) {
-	p.tickets = slices.DeleteFunc(p.tickets, func(t *Ticket) bool { return t.first.given() })
+	p.tickets = slices.DeleteFunc(p.tickets, func(t *Ticket) bool { return t.first.given() && !t.owesCancel })
+	// Any other old order may be a guard. Only the book can tell, so the replacement itself goes on being sent.
+	if isOwed := func(t *Ticket) bool { return t.owesCancel && o.tickets.leavesStaleQuote(t) }; p.has(isOwed) {
+		o.cancelOldOrders(p.remove(isOwed), now)
+	}
 	if p.inFlight || len(p.tickets) == 0 {
 		return
 	}
-	refused := p.refusals >= min(2, len(o.config.Endpoints))
+	refused := o.isRefused(p)
 	expired := !now.Before(p.deadline)
 	if refused {
 		p.failReceipts()
@@ -194,15 +251,21 @@ func (o *outbox) review(p *parcel, now time.Time) {
 	// signed again, so its ticket ends when its nonce has left the window.
 	halfWindow := o.config.Genesis.Rules.NonceBehind.Duration() / 2
 	aging := now.Sub(p.envelope.Nonce.Time().Clock()) > halfWindow
-	// One that was signed while the clock was ahead is rightly refused, and needs a fresh ID at once.
-	postdated := p.envelope.Nonce.Time() > unit.TimeOf(now)+o.signer.tolerance
-	if p.envelope.OnlyCancels() && (postdated || (aging && !refused)) {
-		o.resign(p, o.tickets.mayRenumber, now)
+	if p.envelope.OnlyCancels() && aging && !refused {
+		o.renumber(p, now)
 	}
 
 	if refused || expired {
 		o.giveUp(p, refused, now)
 	}
+}
+
+func (o *outbox) isRefused(p *parcel) bool { return p.refusals >= min(2, len(o.config.Endpoints)) }
+
+// renumber signs again those of a parcel's cancels that would do no more under fresh IDs.
+func (o *outbox) renumber(p *parcel, now time.Time) {
+	fresh := o.signer.upcoming(now) + envelope.MaxActions
+	o.resign(p, func(t *Ticket) bool { return !t.first.given() && o.tickets.mayRenumber(t, fresh) }, now)
 }
 
 // separateCancels takes the cancels out of an envelope that has other actions too,
@@ -246,12 +309,15 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 	p := *old
 	p.envelope = e
 	p.tickets = tickets
+	p.inFlight = false
 	p.tried = slices.Clone(old.tried)
+	p.blamers = slices.Clone(old.blamers)
 	if old.awaitedBy.IsZero() {
 		p.due = earliest(old.due, now.Add(cancelPause(old.failures)))
 	}
 	if e.Nonce < old.envelope.Nonce { // the clock has been put right, so the old refusals say nothing of this envelope
 		p.refusals = 0
+		p.blamers = nil
 	}
 	if refusal.CodeOf(old.failure) == refusal.PlacementsShed {
 		p.failures = 0
@@ -264,12 +330,25 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 // giveUp stops sending all of a parcel but its cancels. If a replacement has grown
 // stale, so has the quote that it was to replace, and that is cancelled unless it may be a guard.
 func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
-	var cancels []envelope.Action
-	for _, t := range p.remove(func(t *Ticket) bool { return !t.cancels() }) {
+	var stale []*Ticket
+	givenUp := p.remove(func(t *Ticket) bool { return !t.cancels() })
+	for _, t := range givenUp {
 		t.answer(p.verdict())
 		if !refused && o.tickets.leavesStaleQuote(t) {
-			cancels = append(cancels, Cancel(t.Action.Order.Replaces))
+			stale = append(stale, t)
 		}
+	}
+	if len(givenUp) > 0 {
+		o.doubted = append(o.doubted, p.blamers...)
+	}
+	o.cancelOldOrders(stale, now)
+}
+
+// cancelOldOrders sends a cancel of each order that those replacements name.
+func (o *outbox) cancelOldOrders(replacements []*Ticket, now time.Time) {
+	var cancels []envelope.Action
+	for _, t := range replacements {
+		cancels = append(cancels, Cancel(t.Action.Order.Replaces))
 	}
 	if len(cancels) == 0 {
 		return
@@ -350,6 +429,9 @@ func (o *outbox) answered(p *parcel, err error, now time.Time) {
 	p.awaitedBy = time.Time{}
 	p.mayHaveArrived = p.mayHaveArrived || mayHaveArrived(err)
 	p.turnedAway = p.turnedAway || (code != refusal.None && code != refusal.Replayed)
+	if blamesRequest(err) && !slices.Contains(p.blamers, p.offeredTo()) {
+		p.blamers = append(p.blamers, p.offeredTo())
+	}
 
 	switch {
 	case saysBusy(code):
@@ -372,6 +454,8 @@ func (o *outbox) received(p *parcel, now time.Time) {
 	for _, t := range p.tickets {
 		t.answer(nil)
 	}
+	o.doubted = append(o.doubted, slices.DeleteFunc(p.blamers, func(v int) bool { return v == p.offeredTo() })...)
+	p.blamers = nil
 	p.failure = nil
 	p.failures = 0
 	p.refusals = 0

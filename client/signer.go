@@ -47,12 +47,14 @@ func NewSigner(chainID string, key ed25519.PrivateKey, account unit.Address) *Si
 // Account is whose actions it signs.
 func (s *Signer) Account() unit.Address { return s.account }
 
-// Sign puts actions in one envelope, under fresh IDs.
+// Sign puts actions in one envelope, under fresh IDs. No other call makes the same envelope, even in
+// another process. If that one takes the IDs first, the outcomes' fingerprint says so.
 func (s *Signer) Sign(actions ...envelope.Action) (*envelope.Envelope, error) {
-	return s.SignAt(time.Now(), actions...)
+	return envelope.SignUnique(s.chainID, s.key, s.account, s.Reserve(time.Now(), len(actions)), actions...)
 }
 
-// SignAt is Sign with the clock reading given.
+// SignAt is Sign with the clock reading given, and with no randomness. Two Signers that are given
+// the same reading and actions make the same envelope, which is one request and acts once.
 func (s *Signer) SignAt(now time.Time, actions ...envelope.Action) (*envelope.Envelope, error) {
 	return s.signUnder(s.Reserve(now, len(actions)), actions...)
 }
@@ -62,11 +64,7 @@ func (s *Signer) SignAt(now time.Time, actions ...envelope.Action) (*envelope.En
 func (s *Signer) Reserve(now time.Time, count int) unit.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	clock := unit.TimeOf(now)
-	run := idRun{first: max(s.next, unit.ID(clock))}
-	if run.first.Time() > clock+s.tolerance {
-		run.first = unit.ID(clock)
-	}
+	run := idRun{first: s.startAt(unit.TimeOf(now))}
 	run.end = run.first + unit.ID(count)
 	if run.first < s.highest {
 		run = s.pastUsed(run)
@@ -79,6 +77,20 @@ func (s *Signer) Reserve(now time.Time, count int) unit.ID {
 	}
 	s.used = append(s.used, run)
 	return run.first
+}
+
+// upcoming is the least ID that Reserve could now give. A higher one that it has given dates from a clock that was ahead.
+func (s *Signer) upcoming(now time.Time) unit.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.startAt(unit.TimeOf(now))
+}
+
+func (s *Signer) startAt(clock unit.Time) unit.ID {
+	if s.next.Time() > clock+s.tolerance {
+		return unit.ID(clock)
+	}
+	return max(s.next, unit.ID(clock))
 }
 
 // pastUsed moves a run up until it overlaps none that is remembered.

@@ -65,6 +65,9 @@ type Ticket struct {
 	shed     bool      // a validator took its envelope's cancels, and had no room for it
 	parted   bool      // a replacement's cancel may have been carried out alone; the new order can still be placed
 	copies   []signing // of a cancel that has been signed again, the newest last
+	// owesCancel is set if a replacement has ended before any block read it, and its old order may still be open.
+	owesCancel bool
+	serial     uint64 // rises with each ticket, as IDs do not when the clock is put back
 }
 
 // A signing is an ID, and the envelope that claims it.
@@ -203,6 +206,8 @@ type tracker struct {
 	// unsettled holds the open tickets that any block might end without a word: those with no outcome yet,
 	// and the doubtful. The rest are orders that rest, of which a maker has thousands.
 	unsettled []*Ticket
+	owing     []*Ticket // those that have ended with owesCancel set
+	issued    uint64
 	// fresh is the least ID that cannot have had an outcome in any block so far.
 	fresh     unit.ID
 	abandoned error
@@ -260,6 +265,8 @@ func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 			continue
 		}
 		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
+		k.issued++
+		t.serial = k.issued
 		t.mayBeInBracket = k.mayJoinBracket(&action.Order)
 		t.isRevocation = (&envelope.Excerpt{Seal: e.Seal, Action: action}).IsRevocation()
 		tickets = append(tickets, t)
@@ -280,12 +287,13 @@ func (k *tracker) addCopy(t *Ticket, e *envelope.Envelope, id unit.ID) {
 
 // mayRenumber reports whether a cancel would do no more under a fresh ID. One that names no
 // single order reaches all with lower IDs, so it must not be moved past an order that it spared.
-func (k *tracker) mayRenumber(cancel *Ticket) bool {
+func (k *tracker) mayRenumber(cancel *Ticket, fresh unit.ID) bool {
 	if kind := cancel.Action.Kind; kind == envelope.Cancel || kind == envelope.Shrink {
 		return true
 	}
 	for _, t := range k.open {
-		if t.places() && t.ID > cancel.ID && reaches(&cancel.Action, &t.Action.Order) {
+		isLater := t.ID > cancel.ID || t.serial > cancel.serial
+		if t.places() && isLater && t.ID < fresh && reaches(&cancel.Action, &t.Action.Order) {
 			return false
 		}
 	}
@@ -375,6 +383,9 @@ func (k *tracker) apply(b *Outcomes) {
 		reason, targetEnded := ended[t.target()]
 		t.parted = t.parted || (t.replaces() && targetEnded && reason == refusal.Replaced)
 		if outcome, over := k.infer(t, &b.Block); over {
+			if outcome.Status == block.Expired {
+				k.noteUnread(t)
+			}
 			k.conclude(t, b.Height, outcome)
 		} else if targetEnded && !t.taken && !t.parted {
 			k.conclude(t, b.Height, t.overtaken())
@@ -386,6 +397,18 @@ func (k *tracker) apply(b *Outcomes) {
 	k.unsettled = slices.DeleteFunc(k.unsettled, func(t *Ticket) bool {
 		return t.final.given() || (t.taken && !t.doubtful)
 	})
+	for _, t := range k.owing {
+		_, oldHasEnded := ended[t.Action.Order.Replaces]
+		t.owesCancel = !oldHasEnded && !b.Header.Reset && !k.isTooOld(t, &b.Block)
+	}
+	k.owing = slices.DeleteFunc(k.owing, func(t *Ticket) bool { return !t.owesCancel })
+}
+
+// noteUnread takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run.
+func (k *tracker) noteUnread(t *Ticket) {
+	if t.Action.Order.Replaces != 0 && !t.taken && !t.parted {
+		k.owing = append(k.owing, t)
+	}
 }
 
 // giveFirstOutcomes answers the orders that a block has taken and left open. It follows the recording
@@ -442,6 +465,7 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	case o.ID == t.ID && o.Envelope == t.fingerprint:
 	case slices.Contains(t.copies, signing{o.ID, o.Envelope}):
 	case o.Envelope.IsZero() && isOrder && (t.taken || overtaken):
+		k.noteUnread(t)
 	case t.taken, t.isRevocation:
 		return // a revocation runs even under a used ID, and then has an outcome of its own
 	case o.Envelope.IsZero() && isOrder:

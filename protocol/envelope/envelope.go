@@ -125,6 +125,19 @@ type Envelope struct {
 
 // Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.
 func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce unit.ID, actions ...Action) (*Envelope, error) {
+	return signWith(signature.Sign, chainID, key, account, nonce, actions)
+}
+
+// SignUnique is Sign, but each call gives an envelope with a fingerprint of its own. So two processes
+// that sign the same actions under the same IDs can tell whose envelope a block took.
+func SignUnique(chainID string, key ed25519.PrivateKey, account unit.Address, nonce unit.ID, actions ...Action) (*Envelope, error) {
+	return signWith(signature.SignUnique, chainID, key, account, nonce, actions)
+}
+
+func signWith(
+	sign func(ed25519.PrivateKey, []byte) signature.Signature,
+	chainID string, key ed25519.PrivateKey, account unit.Address, nonce unit.ID, actions []Action,
+) (*Envelope, error) {
 	if len(actions) > MaxActions {
 		return nil, refusal.Errorf(refusal.TooLarge, "%d actions in one envelope; send at most %d", len(actions), MaxActions)
 	}
@@ -135,7 +148,7 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 	}
 	public := signature.KeyOf(key)
 	seal := Seal{Key: public, Signer: public.Address(), Account: account, Nonce: nonce, Count: uint8(len(actions))}
-	seal.Signature = signature.Sign(key, seal.Message(chainID, merkle.Of(actions).Root()))
+	seal.Signature = sign(key, seal.Message(chainID, merkle.Of(actions).Root()))
 	raw := seal.append(make([]byte, 0, 128+24*len(actions)))
 	for i := 0; i < len(actions); i++ {
 		if raw = actions[i].Append(raw); actions[i].Kind == Quote {

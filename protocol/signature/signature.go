@@ -8,6 +8,7 @@ package signature
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -32,6 +33,16 @@ func AppendMessage(b []byte, purpose, chainID string, content []byte) []byte {
 // Sign signs message.
 func Sign(key ed25519.PrivateKey, message []byte) Signature {
 	return Signature(voi.Sign(voi.PrivateKey(key), message))
+}
+
+// SignUnique is Sign with randomness added to the signature's nonce, so that no two calls give the same signature.
+// The nonce still depends on the key and the message, so poor randomness cannot give the key away.
+func SignUnique(key ed25519.PrivateKey, message []byte) Signature {
+	signed, err := voi.PrivateKey(key).Sign(rand.Reader, message, &voi.Options{AddedRandomness: true})
+	if err != nil {
+		panic(err) // as Sign does: the key has the wrong length
+	}
+	return Signature(signed)
 }
 
 // IsSound reports whether only the holder of a secret can sign for a key. Nobody can sign for one that is

@@ -1,9 +1,12 @@
 // What to send, when, and to which validator. This computes only: the sender makes the requests.
 
 import type { Action } from "./action.js";
+import type { Fill } from "./block.js";
 import { blamesRequest, HalyardError, messageOf, Refusal } from "./errors.js";
 import type { Rules } from "./genesis.js";
-import type { Envelope, Signer } from "./signer.js";
+import { SLOW_PAUSE_MS } from "./pool.js";
+import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
+import type { Outcomes } from "./stream.js";
 import { cancels, type Entry, places, replaces, type Ticket, ticketOf, type Tracker } from "./ticket.js";
 import type { Time } from "./unit.js";
 
@@ -26,7 +29,7 @@ const BUSY = ["overloaded", "placements_shed", "rate_limited", "unknown_outcome"
 /** An envelope that is sent until its actions have their first outcomes. */
 export interface Parcel {
   envelope: Envelope;
-  /** The tickets that depend on it and have had no outcome. */
+  /** The tickets that depend on it: they have had no outcome, or owe a cancel. */
   entries: Entry[];
   /** After this it is sent no more, though its cancels are. */
   deadline: Time;
@@ -40,6 +43,8 @@ export interface Parcel {
   /** Those that blamed the envelope itself. */
   refusals: number;
   failure?: unknown;
+  /** The validators that have blamed the envelope or its account since its last receipt, in order. */
+  blamers: Set<number>;
   /** When a block should have taken it, if the newest offer got a receipt. */
   awaitedBy?: Time;
   /** An offer was received or got no answer. From then on, "replayed" is good news. */
@@ -102,6 +107,10 @@ export class Outbox {
    */
   #window = MAX_WINDOW;
   #lastReading: Time = 0;
+  /** The blamers of parcels that have since been received elsewhere, or given up. */
+  readonly #doubted: number[] = [];
+  /** When `takeDoubted` last gave any. */
+  #doubtedAt: Time = -Infinity;
 
   constructor(
     private readonly signer: Signer,
@@ -123,6 +132,7 @@ export class Outbox {
       tried: [],
       failures: 0,
       refusals: 0,
+      blamers: new Set(),
       mayHaveArrived: false,
       mayHaveActed: false,
       turnedAway: false,
@@ -130,6 +140,48 @@ export class Outbox {
     if (backsOff(p) && now < this.#quietUntil) holdBack(p);
     this.#parcels.push(p);
     return entries.map(ticketOf);
+  }
+
+  /**
+   * Gives a block to the tickets. First it signs again the cancels that the block would end as too old, though by this
+   * machine's clock they are not: the clock is slow, or the process has slept.
+   */
+  settle(block: Outcomes, fills: Fill[] | undefined, now: Time): void {
+    const oldest = (block.header?.time ?? 0) - this.options.rules.nonceBehind;
+    for (const p of [...this.#parcels]) {
+      const freshIdHelps = p.envelope.nonce < oldest && oldest < now;
+      if (freshIdHelps && !this.#isRefused(p)) this.#renumber(p, now);
+    }
+    this.tracker.apply(block, fills);
+    if (block.header) this.noteBlock(block.header.time, now);
+  }
+
+  /**
+   * Gives fresh IDs to the cancels that were signed while the clock was ahead. Call it before signing anything new. A
+   * cancel of many would otherwise have a higher ID than orders that follow it, and reach them.
+   */
+  renumberPostdated(now: Time): void {
+    this.#followClock(now);
+    const upcoming = this.signer.upcoming(now);
+    for (const p of this.#parcels.filter((p) => p.envelope.nonce > upcoming && p.entries.some(cancels))) {
+      this.#renumber(p, now);
+      for (const entry of remove(p, cancels)) {
+        const why = `cancel ${entry.id} was signed while the clock was ahead, and would reach later orders`;
+        this.tracker.fail(entry, new HalyardError("no_outcome", why));
+      }
+      p.deadline = now; // since its envelope still holds those cancels
+    }
+  }
+
+  /**
+   * The validators to leave, if the preferred one is among them. Their refusals may have been lies. They may as well have
+   * been true, so the client moves for that at most once in SLOW_PAUSE_MS.
+   */
+  takeDoubted(preferred: number, now: Time): number[] {
+    const doubted = this.#doubted.splice(0);
+    if (!doubted.includes(preferred) || now - this.#doubtedAt < SLOW_PAUSE_MS * MILLISECOND) return [];
+    this.#doubtedAt = now;
+    return doubted;
   }
 
   /** Makes due the envelopes that a block with that time should have taken. */
@@ -152,7 +204,7 @@ export class Outbox {
 
   /** The parcels to offer now, and the time at which to ask again at the latest. */
   take(now: Time): { due: Parcel[]; next: Time } {
-    this.#followClock(now);
+    this.renumberPostdated(now);
     for (const p of this.#parcels) this.#review(p, now); // the loop also visits the parcels that it adds
     this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
 
@@ -195,6 +247,7 @@ export class Outbox {
     const arrivedEarlier = codeOf(error) === "replayed" && (p.mayHaveArrived || p.turnedAway);
     if (error === undefined || arrivedEarlier) return this.#received(p, now);
     p.turnedAway ||= error instanceof Refusal && error.code !== "replayed";
+    if (blamesRequest(error)) p.blamers.add(p.tried.at(-1)!);
     p.failure = error;
     p.failures++;
     p.awaitedBy = undefined;
@@ -221,6 +274,7 @@ export class Outbox {
     this.#lastReading = now;
     if (step >= 0) return;
     this.#quietUntil += step;
+    this.#doubtedAt += step;
     for (const p of this.#parcels) {
       p.deadline += step;
       p.due += step;
@@ -234,6 +288,9 @@ export class Outbox {
       this.#window = Math.min(this.#window + 1, MAX_WINDOW);
     }
     for (const entry of p.entries) entry.receipt.give();
+    p.blamers.delete(p.tried.at(-1)!);
+    this.#doubted.push(...p.blamers);
+    p.blamers.clear();
     p.failure = undefined;
     p.failures = 0;
     p.refusals = 0;
@@ -266,9 +323,12 @@ export class Outbox {
 
   /** Drops the tickets that need a parcel no more, and moves its cancels to other envelopes if they need that. */
   #review(p: Parcel, now: Time): void {
-    p.entries = p.entries.filter((entry) => !entry.first.given);
+    p.entries = p.entries.filter((entry) => !entry.first.given || entry.owesCancel);
+    // Any other old order may be a guard. Only the book can tell, so the replacement itself goes on being sent.
+    const owing = remove(p, (entry) => entry.owesCancel && this.tracker.leavesStaleQuote(entry));
+    this.#cancelOldOrders(owing, now);
     if (p.inFlight || p.entries.length === 0) return;
-    const refused = p.refusals >= Math.min(2, this.options.validators);
+    const refused = this.#isRefused(p);
     const expired = now >= p.deadline;
     if (refused) for (const entry of p.entries) entry.receipt.fail(verdictOn(p));
 
@@ -277,11 +337,19 @@ export class Outbox {
     // A cancel that validators refuse is still sent, as they may be lying. But it is not
     // signed again, so its ticket ends when its nonce has left the window.
     const aging = now - p.envelope.nonce > this.options.rules.nonceBehind / 2;
-    // One that was signed while the clock was ahead is rightly refused, and needs a fresh ID at once.
-    const postdated = p.envelope.nonce > now + this.signer.tolerance;
-    if (onlyCancels(p) && (postdated || (aging && !refused))) this.#resign(p, (entry) => this.tracker.mayRenumber(entry), now);
+    if (onlyCancels(p) && aging && !refused) this.#renumber(p, now);
 
     if (refused || expired) this.#giveUp(p, refused, now);
+  }
+
+  #isRefused(p: Parcel): boolean {
+    return p.refusals >= Math.min(2, this.options.validators);
+  }
+
+  /** Signs again those of a parcel's cancels that would do no more under fresh IDs. */
+  #renumber(p: Parcel, now: Time): void {
+    const fresh = this.signer.upcoming(now) + MAX_ACTIONS;
+    this.#resign(p, (entry) => cancels(entry) && !entry.first.given && this.tracker.mayRenumber(entry, fresh), now);
   }
 
   /**
@@ -305,8 +373,11 @@ export class Outbox {
   /** Makes a parcel of cancels that have been signed again. It goes on where the old parcel had got to. */
   #carry(old: Parcel, entries: Entry[], envelope: Envelope, now: Time): void {
     this.tracker.addCopies(entries, envelope);
-    const p = { ...old, envelope, entries, tried: [...old.tried] };
-    if (envelope.nonce < old.envelope.nonce) p.refusals = 0; // the clock has been put right
+    const p = { ...old, envelope, entries, inFlight: false, tried: [...old.tried], blamers: new Set(old.blamers) };
+    if (envelope.nonce < old.envelope.nonce) {
+      p.refusals = 0; // The clock has been put right, so the old refusals say nothing of this envelope.
+      p.blamers.clear();
+    }
     if (codeOf(old.failure) === "placements_shed") {
       p.failures = 0;
       p.awaitedBy = now + this.options.patience;
@@ -322,11 +393,16 @@ export class Outbox {
    * replace, and that is cancelled unless it may be a guard.
    */
   #giveUp(p: Parcel, refused: boolean, now: Time): void {
-    const actions: Action[] = [];
-    for (const entry of remove(p, (entry) => !cancels(entry))) {
-      entry.receipt.fail(verdictOn(p));
-      if (!refused && this.tracker.leavesStaleQuote(entry)) actions.push({ kind: "cancel", order: entry.target! });
-    }
+    const givenUp = remove(p, (entry) => !cancels(entry));
+    for (const entry of givenUp) entry.receipt.fail(verdictOn(p));
+    if (givenUp.length > 0) this.#doubted.push(...p.blamers);
+    const stale = givenUp.filter((entry) => !refused && this.tracker.leavesStaleQuote(entry));
+    this.#cancelOldOrders(stale, now);
+  }
+
+  /** Sends a cancel of each order that those replacements name. */
+  #cancelOldOrders(replacements: Entry[], now: Time): void {
+    const actions = replacements.map(({ target }): Action => ({ kind: "cancel", order: target! }));
     if (actions.length > 0) this.add(this.signer.sign(actions, now), now);
   }
 }

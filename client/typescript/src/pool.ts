@@ -30,7 +30,7 @@ export interface PoolOptions {
 }
 
 /** How long a client that has left a slow validator takes no notice if that one says so again. */
-const SLOW_PAUSE_MS = 10_000;
+export const SLOW_PAUSE_MS = 10_000;
 
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {

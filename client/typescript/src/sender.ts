@@ -111,7 +111,8 @@ export class Sender {
     this.pool.throwIfEnded();
     const now = this.pool.now();
     const batches = splitIntoEnvelopes(actions, MAX_ACTIONS).map((batch) => batch.map((a) => this.#withExpiry(a)));
-    const envelopes = batches.map((batch) => this.signer.sign(batch, now));
+    this.#outbox.renumberPostdated(now);
+    const envelopes = batches.map((batch) => this.signer.signUnique(batch, now));
     const tickets = envelopes.flatMap((envelope) => this.#outbox.add(envelope, now));
     this.#dispatch();
     return tickets;
@@ -195,6 +196,7 @@ export class Sender {
     const { due, next } = this.#outbox.take(now);
     if (next < Infinity) this.#timer = setTimeout(() => this.#dispatch(), Math.ceil((next - now) / 1000));
 
+    for (const index of this.#outbox.takeDoubted(pool.conns.indexOf(pool.preferred), now)) pool.demote(pool.conns[index]!);
     const byValidator = new Map<Conn, Parcel[]>();
     for (const parcel of due) {
       if (this.#outbox.wasLeftOut(parcel)) pool.demote(pool.conns[parcel.tried.at(-1)!]!); // its receipt led to nothing
@@ -286,8 +288,7 @@ export class Sender {
     const source = sessionSource((conn, from, signal) => this.#readSession(conn, from, signal));
     try {
       for await (const { fills, ...block } of follow(this.pool, source, from)) {
-        this.#tickets.apply(block, fills);
-        if (block.header) this.#outbox.noteBlock(block.header.time, this.pool.now());
+        this.#outbox.settle(block, fills, this.pool.now());
         this.#dispatch();
         // A listener that throws must not end the tickets.
         for (const news of this.#newOutcomes.add(block))

@@ -1,6 +1,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { sha256, sha512 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Action, type Attestation, encodeAction } from "./action.js";
 import { HalyardError, malformed } from "./errors.js";
 import { merkleRoot } from "./merkle.js";
@@ -46,7 +47,23 @@ export class Key {
   sign(message: Uint8Array): Uint8Array {
     return ed25519.sign(message, this.#seed);
   }
+
+  /**
+   * Is `sign` with randomness added to the signature's nonce, so that no two calls give the same signature. The rest is
+   * RFC 8032, 5.1.6. The nonce still depends on the key and the message, so poor randomness cannot give the key away.
+   */
+  signUnique(message: Uint8Array): Uint8Array {
+    const { BASE, Fn: scalars } = ed25519.Point;
+    const hashToScalar = (...parts: Uint8Array[]) => scalars.create(bytesToNumberLE(sha512(concatBytes(...parts))));
+    const { prefix, scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(this.#seed);
+    const nonce = hashToScalar(randomBytes(32), prefix, message);
+    const commitment = BASE.multiply(nonce).toBytes();
+    const challenge = hashToScalar(commitment, pointBytes, message);
+    return concatBytes(commitment, scalars.toBytes(scalars.create(nonce + challenge * scalar)));
+  }
 }
+
+type SigningMethod = "sign" | "signUnique";
 
 /** Actions of one account under one signature. */
 export interface Envelope {
@@ -89,9 +106,24 @@ export class Signer {
     this.#key = key;
   }
 
-  /** Puts actions in one envelope, under fresh IDs. */
-  sign(actions: Action[], now: Time = timeOf(Date.now())): Envelope {
-    const envelope = this.signUnder(this.#freshIds(actions.length, now), actions);
+  /**
+   * Puts actions in one envelope, under fresh IDs. Without a clock reading it is `signUnique`. With one it uses no randomness:
+   * two signers that are given the same reading and actions make the same envelope, which is one request and acts once.
+   */
+  sign(actions: Action[], now?: Time): Envelope {
+    return now === undefined ? this.signUnique(actions, timeOf(Date.now())) : this.#signFresh(actions, now, "sign");
+  }
+
+  /**
+   * Makes an envelope that no other call makes, even in another process. If that one takes the IDs first, the outcomes'
+   * fingerprint says so.
+   */
+  signUnique(actions: Action[], now: Time): Envelope {
+    return this.#signFresh(actions, now, "signUnique");
+  }
+
+  #signFresh(actions: Action[], now: Time, method: SigningMethod): Envelope {
+    const envelope = this.#seal(this.#freshIds(actions.length, now), actions, method);
     this.#markUsed(envelope.nonce, envelope.nonce + actions.length);
     return envelope;
   }
@@ -105,6 +137,11 @@ export class Signer {
     return millisecond;
   }
 
+  /** The least ID that it could now sign under. A higher one that it has used dates from a clock that was ahead. */
+  upcoming(now: Time): ID {
+    return this.#next > now + this.tolerance ? now : Math.max(this.#next, now);
+  }
+
   #markUsed(first: ID, end: ID): void {
     this.#next = end;
     this.#used.push({ first, end });
@@ -113,7 +150,7 @@ export class Signer {
 
   /** The first of so many IDs that have not been used. */
   #freshIds(count: number, now: Time): ID {
-    let first = this.#next > now + this.tolerance ? now : Math.max(this.#next, now);
+    let first = this.upcoming(now);
     for (;;) {
       const overlapping = this.#used.find((run) => run.first < first + count && first < run.end);
       if (!overlapping) return first;
@@ -123,12 +160,16 @@ export class Signer {
 
   /** Signs actions under IDs that the caller has chosen, such as those of an earlier envelope. */
   signUnder(nonce: ID, actions: Action[]): Envelope {
+    return this.#seal(nonce, actions, "sign");
+  }
+
+  #seal(nonce: ID, actions: Action[], method: SigningMethod): Envelope {
     if (actions.length === 0) throw malformed("an envelope needs an action");
     if (actions.length > MAX_ACTIONS) throw new HalyardError("too_large", `an envelope holds at most ${MAX_ACTIONS} actions`);
     const { account } = this;
     const encoded = actions.map(encodeAction);
     const signed = message("halyard/envelope", this.#chainId).address(account).uint(nonce, MAX_NONCE).uint(actions.length);
-    const signature = this.#key.sign(signed.raw(merkleRoot(encoded)).finish());
+    const signature = this.#key[method](signed.raw(merkleRoot(encoded)).finish());
 
     const w = new Writer();
     if (account === this.#key.address) w.uint(1).raw(this.#key.publicKey);

@@ -84,6 +84,10 @@ export interface Entry {
   shed: boolean;
   /** A replacement's cancel may have been carried out alone. The new order can still be placed. */
   parted: boolean;
+  /** A replacement has ended before any block read it, and its old order may still be open. */
+  owesCancel: boolean;
+  /** Rises with each entry, as IDs do not when the clock is put back. */
+  serial: number;
   receipt: Verdict<void>;
   first: Verdict<Result>;
   final: Verdict<Result>;
@@ -140,6 +144,8 @@ const unseen = ({ id }: Entry) =>
 export class Tracker {
   readonly #open = new Map<ID, Entry>(); // under each ID that they have been signed with
   readonly #cancels = new Map<ID, Set<Entry>>(); // open cancels, by their order
+  readonly #owing = new Map<Entry, ID>(); // those that have ended with owesCancel set, and their old orders
+  #issued = 0;
 
   constructor(private readonly rules: Rules) {}
 
@@ -160,6 +166,8 @@ export class Tracker {
         mayBeInBracket: action.kind === "place" && this.#mayJoinBracket(action),
         shed: false,
         parted: false,
+        owesCancel: false,
+        serial: this.#issued++,
         receipt: new Verdict(),
         first: new Verdict(),
         final: new Verdict(),
@@ -187,10 +195,12 @@ export class Tracker {
    * Whether a cancel would do no more under a fresh ID. One that names no single order reaches all with lower IDs, so
    * it must not be moved past an order that it spared.
    */
-  mayRenumber(cancel: Entry): boolean {
+  mayRenumber(cancel: Entry, fresh: ID = Infinity): boolean {
     if (cancel.action.kind === "cancel" || cancel.action.kind === "shrink") return true;
-    for (const { id, action } of this.#open.values())
-      if (action.kind === "place" && id > cancel.id && reaches(cancel.action, action)) return false;
+    for (const { id, serial, action } of this.#open.values()) {
+      const isLater = id > cancel.id || serial > cancel.serial;
+      if (action.kind === "place" && isLater && id < fresh && reaches(cancel.action, action)) return false;
+    }
     return true;
   }
 
@@ -232,6 +242,7 @@ export class Tracker {
       const target = ended.get(entry.target);
       entry.parted ||= replaces(entry) && target?.reason === "replaced";
       const ending = this.#infer(entry, block);
+      if (ending?.status === "expired") this.#noteUnread(entry);
       if (ending) this.#conclude(entry, block.height, ending);
       else if (target && !entry.taken && !entry.parted) this.#conclude(entry, block.height, overtaken(entry));
       else if (!entry.first.given && this.#isTooOld(entry, block)) {
@@ -240,6 +251,16 @@ export class Tracker {
         entry.first.fail(unseen(entry));
       }
     }
+    for (const [entry, old] of this.#owing) {
+      entry.owesCancel = !ended.has(old) && !block.header?.reset && !this.#isTooOld(entry, block);
+      if (!entry.owesCancel) this.#owing.delete(entry);
+    }
+  }
+
+  /** Takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run. */
+  #noteUnread(entry: Entry): void {
+    const { action, taken, parted } = entry;
+    if (action.kind === "place" && action.replaces && !taken && !parted) this.#owing.set(entry, action.replaces);
   }
 
   /** What each open order among a block's fills has traded, once they are counted. One that fills in part has no outcome. */
@@ -257,7 +278,7 @@ export class Tracker {
 
   /** Ends every ticket with an error. */
   abandon(error: unknown): void {
-    for (const entry of this.#open.values()) this.#fail(entry, error);
+    for (const entry of this.#open.values()) this.fail(entry, error);
   }
 
   /** Takes one outcome of a block, and notes it in `newest` under its entry. */
@@ -266,11 +287,12 @@ export class Tracker {
     if (entry && isOf(entry, result)) {
       const cameTooLate = entry.action.kind === "cancel" && result.reason === "order_closed";
       // Another of its copies may be what closed the order.
-      if (cameTooLate && entry.doubtful && entry.copies.length > 0) this.#fail(entry, unseen(entry));
+      if (cameTooLate && entry.doubtful && entry.copies.length > 0) this.fail(entry, unseen(entry));
       if (entry.action.kind === "deposit" && mayYetBeCredited(result)) {
         const why = `block ${result.height} refused action ${entry.id} (${result.reason})`;
-        this.#fail(entry, depositInDoubt(entry.action.number, why));
+        this.fail(entry, depositInDoubt(entry.action.number, why));
       }
+      if (result.envelope === "") this.#noteUnread(entry);
       entry.taken = true;
       entry.filled = result.filled;
       entry.receipt.give();
@@ -278,7 +300,7 @@ export class Tracker {
       if (!isOpen(result)) this.#finish(entry, result);
       // An order that may have ended unseen has ended, if a cancel of it comes too late.
       const order = cameTooLate ? this.#open.get(entry.target!) : undefined;
-      if (order?.doubtful && places(order)) this.#fail(order, unseen(order));
+      if (order?.doubtful && places(order)) this.fail(order, unseen(order));
     } else if (entry) {
       this.#recordRival(entry, result);
     }
@@ -294,7 +316,7 @@ export class Tracker {
       entry.doubtful = true; // the first outcome, which says whose order this is, was missed
       if (!isOpen(rival)) this.#conclude(entry, rival.height, rival);
     } else if (isCancel(action)) {
-      this.#fail(entry, new HalyardError("no_outcome", `another action took the ID of cancel ${id}; send another`));
+      this.fail(entry, new HalyardError("no_outcome", `another action took the ID of cancel ${id}; send another`));
     } else {
       this.#conclude(entry, rival.height, { status: action.kind === "place" ? "dropped" : "refused", reason: "replayed" });
     }
@@ -324,14 +346,14 @@ export class Tracker {
   #conclude(entry: Entry, height: number, ending: Ending): void {
     const { id, action, filled, envelope } = entry;
     if (entry.doubtful) {
-      this.#fail(entry, unseen(entry));
+      this.fail(entry, unseen(entry));
     } else if (isCancel(action) && ending.reason === "nonce_too_old") {
-      this.#fail(entry, new HalyardError("no_outcome", `no block took cancel ${id} in time; send another`));
+      this.fail(entry, new HalyardError("no_outcome", `no block took cancel ${id} in time; send another`));
     } else if (cancels(entry) && action.kind !== "cancel") {
       // A cancel of many orders still acts, and has no outcome, when it is too old or its account has gone past its rate.
-      this.#fail(entry, new HalyardError("no_outcome", `cancel ${id} may have acted without an outcome`));
+      this.fail(entry, new HalyardError("no_outcome", `cancel ${id} may have acted without an outcome`));
     } else if (action.kind === "deposit") {
-      this.#fail(entry, depositInDoubt(action.number, `no block took action ${id}`));
+      this.fail(entry, depositInDoubt(action.number, `no block took action ${id}`));
     } else {
       const clientId = action.kind === "place" ? (action.clientId?.toLowerCase() ?? "") : "";
       const { account } = envelope;
@@ -347,7 +369,8 @@ export class Tracker {
     this.#forget(entry);
   }
 
-  #fail(entry: Entry, error: unknown): void {
+  /** Ends one ticket with an error. */
+  fail(entry: Entry, error: unknown): void {
     entry.receipt.fail(error);
     entry.first.fail(error);
     entry.final.fail(error);

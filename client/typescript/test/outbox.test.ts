@@ -216,3 +216,37 @@ test("a replacement is not called dropped while it can still be placed", async (
   r.commit({ id: ticket!.id, envelope: fingerprintOf(envelope.bytes), status: "filled" });
   assert.equal((await ticket!.final).status, "filled");
 });
+
+test("a replacement that ends on its way still removes the old order", async () => {
+  for (const old of ["own", "unknown", "ended"] as const) {
+    for (const status of ["cancelled", "expired"] as const) {
+      const r = new Rehearsal();
+      let replaces = 7;
+      if (old !== "unknown") {
+        replaces = r.send(order)[0]!.id;
+        r.commit({ id: replaces, envelope: fingerprintOf(r.run(0.001, receiving)[0]!.envelope.bytes), status: "resting" });
+      }
+      const [lost] = r.send({ ...order, replaces, expiry: status === "expired" ? 1 : 1000 });
+      r.run(0.001, receiving);
+      const outcomes = [];
+      if (status === "cancelled") outcomes.push({ id: lost!.id, status, filled: 0n, envelope: "" });
+      if (old === "ended") outcomes.push({ id: replaces, status: "filled", envelope: "" });
+      const header = { height: 2, time: r.now } as Header;
+      r.tracker.apply({ height: 2, time: r.now, header, lost: false, outcomes: outcomes as Outcome[] });
+      assert.equal((await lost!.final).status, status);
+      const sent = r.run(2, receiving).flatMap(({ envelope }) => envelope.actions);
+      assert.deepEqual(sent, { own: [{ kind: "cancel", order: replaces }], unknown: [lost!.action], ended: [] }[old]);
+    }
+  }
+});
+
+test("a cancel outlives a block that is ahead of a slow clock", async () => {
+  const r = new Rehearsal();
+  const [ticket] = r.send(cancel);
+  r.run(12, () => new Error("cut off"));
+  const header = { height: 1, time: r.now + 20 * SECOND } as Header;
+  r.outbox.settle({ height: 1, time: header.time, header, lost: false, outcomes: [] }, [], r.now);
+  assert.ok(r.run(3, receiving).length > 0);
+  r.commit({ id: 7, status: "cancelled" });
+  assert.equal((await ticket!.final).status, "cancelled");
+});

@@ -4,6 +4,7 @@ import { fingerprintOf } from "../src/block.js";
 import { Client, type Header, Key, type Outcome, parseGenesis, Signer, type Wallet, type WalletAction } from "../src/index.js";
 import { ticketOf, Tracker } from "../src/ticket.js";
 import { signWithWallet } from "../src/wallet.js";
+import { knownBug } from "./known-bug.js";
 import { vectors } from "./support.js";
 
 const genesis = parseGenesis(vectors("verdicts").networks.four.genesis);
@@ -70,4 +71,10 @@ test("a signer uses no ID of a millisecond that it reserves", () => {
   const reserved = signer.reserveMillisecond(now);
   const after = signer.sign([{ kind: "cancel_all" }], now).nonce;
   assert.ok(before < reserved * 1000 && (reserved + 1) * 1000 <= after, `${before}, ${reserved} and ${after}`);
+});
+
+knownBug(1090, "two requests to a wallet made one envelope", async () => {
+  const wallet: Wallet = { request: async ({ method }) => (method === "eth_chainId" ? "0x1" : approval.signature) };
+  const request = async () => fingerprintOf((await signWithWallet(genesis, wallet, OWNER, approval.action, NOW_MS)).bytes);
+  assert.notEqual(await request(), await request(), "two requests to a wallet made one envelope");
 });

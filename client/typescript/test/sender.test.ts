@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import type { Conn } from "../src/conn.js";
+import { Key, type Order, parseGenesis, Refusal } from "../src/index.js";
+import { Pool } from "../src/pool.js";
+import { Sender } from "../src/sender.js";
+import { type Envelope, Signer } from "../src/signer.js";
+import { vectors } from "./support.js";
+
+const { rules } = parseGenesis(vectors("verdicts").networks.four.genesis);
+const key = Key.generate();
+const order: Order = { kind: "place", market: 0, side: "buy", price: 1n, size: 5n, expiry: 1000 };
+
+/** A sender that follows no blocks, with a clock that stands still. Each validator refuses with its code, or receives if that is empty. */
+function senderTo(t: TestContext, ...codes: string[]) {
+  const clock = { ms: 1_000_000 };
+  const offered: Envelope[] = [];
+  const conns = codes.map((code) => {
+    const submit = async (envelopes: Envelope[]) => {
+      offered.push(...envelopes);
+      return envelopes.map(() => (code ? new Refusal({ code }) : undefined));
+    };
+    return { height: 1, submit } as unknown as Conn;
+  });
+  const pool = new Pool(conns, { patienceMs: 2000, clock: () => clock.ms });
+  t.after(() => pool.end(new Error("the test is over")));
+  const openSocket = () => Promise.reject(new Error("there are no sessions"));
+  const sender = new Sender(pool, new Signer("test", key), {
+    rules,
+    lifetimeMs: 1000,
+    staleAfterMs: 5000,
+    quietMs: 0,
+    openSocket,
+  });
+  t.mock.method(sender, "track", async () => {});
+  return { sender, clock, offered, preferred: () => conns.indexOf(pool.preferred) };
+}
+
+test("two clients that make the same payment in one millisecond send different envelopes", async (t) => {
+  const [one, other] = [senderTo(t, ""), senderTo(t, "")];
+  for (const { sender } of [one, other]) await sender.send([{ kind: "transfer", to: key.address, amount: 10n }]);
+  assert.equal(one.offered[0]!.nonce, other.offered[0]!.nonce);
+  assert.notDeepEqual(one.offered[0]!.bytes, other.offered[0]!.bytes);
+});
+
+test("a signature with added randomness is an ordinary one to its verifier", () => {
+  for (let length = 0; length < 20; length++) {
+    const message = new Uint8Array(length);
+    assert.ok(ed25519.verify(key.signUnique(message), message, key.publicKey, { zip215: false }));
+  }
+});
+
+test("a cancel of all from a fast clock is signed again below later orders", async (t) => {
+  const { sender, clock, offered } = senderTo(t, "nonce_too_new");
+  const [cancel] = await sender.send([{ kind: "cancel_all" }]);
+  clock.ms -= 20_000;
+  const [later] = await sender.send([order]);
+  await assert.rejects(cancel!.receipt);
+  await assert.rejects(later!.receipt);
+  const copies = offered.slice(1).filter(({ actions }) => actions[0]!.kind === "cancel_all");
+  assert.ok(copies.length > 0 && copies.every(({ nonce }) => nonce < later!.id));
+});
+
+test("a client leaves two liars that refuse its order", async (t) => {
+  const { sender, preferred } = senderTo(t, "insufficient_margin", "insufficient_margin", "");
+  await assert.rejects((await sender.send([order]))[0]!.receipt);
+  await (
+    await sender.send([order])
+  )[0]!.receipt;
+  assert.equal(preferred(), 2);
+});
+
+test("a client leaves a validator whose refusal another contradicts", async (t) => {
+  const { sender, preferred } = senderTo(t, "rate_limited", "");
+  await (
+    await sender.send([{ ...order, replaces: 7 }])
+  )[0]!.receipt;
+  assert.equal(preferred(), 1);
+});

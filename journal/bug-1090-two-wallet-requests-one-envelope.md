@@ -1,0 +1,12 @@
+# Bug 1090: two equal requests to a wallet in one millisecond are one action
+
+**Status: open.** Found by reading, while fixing [bug 835](bug-835-two-payments-one-envelope.md).
+
+If two processes call `sendWithWallet` with the same action and account in the same millisecond, the wallet signs the same message twice.
+Wallets sign deterministically, so both tickets take the one outcome for their own. One client never does that, since it reserves each millisecond.
+
+**Why it is open.** The client does not make the signature, so it cannot add randomness to it. The message is Hyperliquid's, and has no free field.
+Zeros after the amount, or the case of the payee's digits, would give a few bits, and would garble what the wallet shows its owner.
+A fix needs a new kind of message with a salt, and so a protocol.
+
+**Test.** The expected failure in `client/typescript/test/wallet.test.ts`.
