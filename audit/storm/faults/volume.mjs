@@ -42,7 +42,7 @@ export class Volume {
     this.image = `${fs.realpathSync(node.home)}.img`;
   }
 
-  // create moves the home onto a new file system. Its record of signatures is then a copy, so the first start waits for every peer.
+  // create moves the home onto a new file system. Its record of signatures is then a copy, so the first start needs a go-ahead.
   async create() {
     await run("mkfs.ext4", "-q", "-m", "0", "-N", "20000", "-J", "size=16", "-d", this.home, this.image, IMAGE_SIZE);
     await this.mount();
