@@ -89,6 +89,9 @@ func open(dir string) (*checker, error) {
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
+	for seat := range run.Genesis.Validators { // The genesis file has none, and a change of seats is judged by them.
+		run.Genesis.Upgrade.Operators = append(run.Genesis.Upgrade.Operators, signature.KeyOf(keyring.Operator(run.Workload.Seed, seat)))
+	}
 	c := &checker{
 		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0, hasDesks: run.Workload.Variety.Desks > 0}, network: network, samples: samples,
 		allMarkets: decrees.AllMarkets(run.Workload, run.Genesis), clerk: signature.KeyOf(keyring.Clerk(run.Workload.Seed)).Address(),
