@@ -147,7 +147,7 @@ func (h history) fills(r *halyardv1.Range) (page []entry, _ *halyardv1.Coverage,
 			return nil, nil, refusal.Errorf(refusal.NotKept, "the validator does not know what profit the fills of block %d closed; ask another", f.Height)
 		}
 		e := entry{
-			Height: unit.Height(f.Height), Time: unit.Time(f.Time), Kind: f.Kind,
+			Height: unit.Height(f.Height), Time: unit.Time(f.Time), Kind: cmp.Or(f.Cause, f.Kind),
 			Market: f.Market, Side: f.Side, Role: "maker", Size: f.Size, Price: f.Price,
 			Reference: fmt.Sprint(f.Height, "/", f.Sequence), ID: f.OrderId, ClientID: f.ClientId,
 			ClosedPnL: p.micros(f.ClosedPnl), Fee: p.micros(f.Fee), Haircut: p.micros(f.Haircut),

@@ -1,6 +1,9 @@
 package block
 
 import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -17,6 +20,21 @@ const (
 )
 
 func (k FillKind) String() string { return name(k, "trade", "liquidation", "deleverage") }
+
+// Settlement is the cause of a fill that closed positions because a decree had ended their market.
+const Settlement = "settlement"
+
+// Cause names a fill of this kind for traders. It is the kind's own name, or Settlement, which blocks record as a
+// deleveraging. One that charged any of the parties in question was part of a bankruptcy, even in a settled market.
+func (k FillKind) Cause(charters charter.History, market unit.Market, height unit.Height, charged ...unit.Micros) string {
+	if k != Deleverage || slices.ContainsFunc(charged, func(amount unit.Micros) bool { return amount != 0 }) {
+		return k.String()
+	}
+	if markets := charters.TermsAt(height).Markets; int(market) < len(markets) && markets[market].IsSettled() {
+		return Settlement
+	}
+	return k.String()
+}
 
 // Fill is one trade, as traders see it. Its sequence is its index in its
 // block's fills.

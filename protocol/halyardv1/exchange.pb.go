@@ -863,11 +863,13 @@ type Fill struct {
 	Kind   string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Market string `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
 	// "buy" or "sell".
-	TakerSide     string `protobuf:"bytes,5,opt,name=taker_side,json=takerSide,proto3" json:"taker_side,omitempty"`
-	Price         string `protobuf:"bytes,6,opt,name=price,proto3" json:"price,omitempty"`
-	Size          string `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
-	Maker         *Party `protobuf:"bytes,8,opt,name=maker,proto3" json:"maker,omitempty"`
-	Taker         *Party `protobuf:"bytes,9,opt,name=taker,proto3" json:"taker,omitempty"`
+	TakerSide string `protobuf:"bytes,5,opt,name=taker_side,json=takerSide,proto3" json:"taker_side,omitempty"`
+	Price     string `protobuf:"bytes,6,opt,name=price,proto3" json:"price,omitempty"`
+	Size      string `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
+	Maker     *Party `protobuf:"bytes,8,opt,name=maker,proto3" json:"maker,omitempty"`
+	Taker     *Party `protobuf:"bytes,9,opt,name=taker,proto3" json:"taker,omitempty"`
+	// As `kind`, but "settlement" if it closed positions in a market that a decree had settled.
+	Cause         string `protobuf:"bytes,10,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +965,13 @@ func (x *Fill) GetTaker() *Party {
 		return x.Taker
 	}
 	return nil
+}
+
+func (x *Fill) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 // Party is one side of a fill.
@@ -6676,7 +6685,9 @@ type AccountFill struct {
 	// The position before the fill; negative if short.
 	StartPosition string `protobuf:"bytes,14,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	// Before fees, haircuts and funding.
-	ClosedPnl     string `protobuf:"bytes,15,opt,name=closed_pnl,json=closedPnl,proto3" json:"closed_pnl,omitempty"`
+	ClosedPnl string `protobuf:"bytes,15,opt,name=closed_pnl,json=closedPnl,proto3" json:"closed_pnl,omitempty"`
+	// As `kind`, but "settlement" if it closed positions in a market that a decree had settled.
+	Cause         string `protobuf:"bytes,17,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6823,6 +6834,13 @@ func (x *AccountFill) GetClosedPnl() string {
 	return ""
 }
 
+func (x *AccountFill) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type ListTradesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trades        []*Trade               `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
@@ -6877,16 +6895,18 @@ func (x *ListTradesResponse) GetCoverage() *Coverage {
 
 // Trade is a fill as the market sees it.
 type Trade struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
-	TakerSide     string                 `protobuf:"bytes,5,opt,name=taker_side,json=takerSide,proto3" json:"taker_side,omitempty"`
-	Price         string                 `protobuf:"bytes,6,opt,name=price,proto3" json:"price,omitempty"`
-	Size          string                 `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
-	Maker         string                 `protobuf:"bytes,8,opt,name=maker,proto3" json:"maker,omitempty"`
-	Taker         string                 `protobuf:"bytes,9,opt,name=taker,proto3" json:"taker,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Height    uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Sequence  uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Time      int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Kind      string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
+	TakerSide string                 `protobuf:"bytes,5,opt,name=taker_side,json=takerSide,proto3" json:"taker_side,omitempty"`
+	Price     string                 `protobuf:"bytes,6,opt,name=price,proto3" json:"price,omitempty"`
+	Size      string                 `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
+	Maker     string                 `protobuf:"bytes,8,opt,name=maker,proto3" json:"maker,omitempty"`
+	Taker     string                 `protobuf:"bytes,9,opt,name=taker,proto3" json:"taker,omitempty"`
+	// As `kind`, but "settlement" if it closed positions in a market that a decree had settled.
+	Cause         string `protobuf:"bytes,10,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6980,6 +7000,13 @@ func (x *Trade) GetMaker() string {
 func (x *Trade) GetTaker() string {
 	if x != nil {
 		return x.Taker
+	}
+	return ""
+}
+
+func (x *Trade) GetCause() string {
+	if x != nil {
+		return x.Cause
 	}
 	return ""
 }
@@ -8205,7 +8232,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04Leaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04path\"\x81\x02\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\"\x97\x02\n" +
 	"\x04Fill\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -8216,7 +8243,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x06 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\a \x01(\tR\x04size\x12'\n" +
 	"\x05maker\x18\b \x01(\v2\x11.halyard.v1.PartyR\x05maker\x12'\n" +
-	"\x05taker\x18\t \x01(\v2\x11.halyard.v1.PartyR\x05taker\"h\n" +
+	"\x05taker\x18\t \x01(\v2\x11.halyard.v1.PartyR\x05taker\x12\x14\n" +
+	"\x05cause\x18\n" +
+	" \x01(\tR\x05cause\"h\n" +
 	"\x05Party\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\x12\x10\n" +
@@ -8686,7 +8715,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x11.halyard.v1.RangeR\x05range\"{\n" +
 	"\x18ListAccountFillsResponse\x12-\n" +
 	"\x05fills\x18\x01 \x03(\v2\x17.halyard.v1.AccountFillR\x05fills\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x9b\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xb1\x03\n" +
 	"\vAccountFill\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -8705,10 +8734,11 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\tclient_id\x18\r \x01(\tR\bclientId\x12%\n" +
 	"\x0estart_position\x18\x0e \x01(\tR\rstartPosition\x12\x1d\n" +
 	"\n" +
-	"closed_pnl\x18\x0f \x01(\tR\tclosedPnl\"q\n" +
+	"closed_pnl\x18\x0f \x01(\tR\tclosedPnl\x12\x14\n" +
+	"\x05cause\x18\x11 \x01(\tR\x05cause\"q\n" +
 	"\x12ListTradesResponse\x12)\n" +
 	"\x06trades\x18\x01 \x03(\v2\x11.halyard.v1.TradeR\x06trades\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd8\x01\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xee\x01\n" +
 	"\x05Trade\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -8719,7 +8749,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x06 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\a \x01(\tR\x04size\x12\x14\n" +
 	"\x05maker\x18\b \x01(\tR\x05maker\x12\x14\n" +
-	"\x05taker\x18\t \x01(\tR\x05taker\"q\n" +
+	"\x05taker\x18\t \x01(\tR\x05taker\x12\x14\n" +
+	"\x05cause\x18\n" +
+	" \x01(\tR\x05cause\"q\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.halyard.v1.OrderR\x06orders\x120\n" +
 	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x8b\x04\n" +

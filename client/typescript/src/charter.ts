@@ -2,7 +2,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Block } from "./block.js";
+import type { Block, Fill } from "./block.js";
 import { badProof } from "./errors.js";
 import { type Genesis, type Margins, Market, type MarketTerms, type Validator } from "./genesis.js";
 import type { Address, Micros, Time } from "./unit.js";
@@ -46,6 +46,15 @@ export interface Changes {
 export interface Charters {
   all: Charter[];
   asOf: Block;
+}
+
+/** Is a fill's `kind`, but "settlement" if it closed positions in a settled market. The charters must be as new as the fill. */
+export function causeOf(fill: Fill, market: Market, { all }: Pick<Charters, "all">): Fill["kind"] | "settlement" {
+  const isSettled = all.some(
+    ({ height, changes }) => height <= fill.height && changes.settlements?.some(({ name }) => name === market.name),
+  );
+  const isFree = fill.maker.fee === 0n && fill.taker.fee === 0n;
+  return fill.kind === "deleverage" && isSettled && isFree ? "settlement" : fill.kind;
 }
 
 /** Checks that proof gives the charters of the ledger after a verified block. */

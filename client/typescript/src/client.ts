@@ -13,6 +13,7 @@ import { type HandoverHistory, type HandoverStore, OtherValidators } from "./han
 import { Outlived } from "./lineage.js";
 import { type BookUpdate, readBookOrders } from "./orderbook.js";
 import { FillList } from "./pastfills.js";
+import { checkPayeeOf } from "./payee.js";
 import { type Failover, Pool } from "./pool.js";
 import { type Queries, queriesOf } from "./query.js";
 import { outcomeSource, Sender } from "./sender.js";
@@ -211,6 +212,7 @@ export class Client {
    */
   async sendWithWallet(wallet: Wallet, action: WalletAction): Promise<Ticket> {
     const sender = this.#acting();
+    checkPayeeOf(action);
     const nonce = sender.reserveMillisecond();
     return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, nonce));
   }

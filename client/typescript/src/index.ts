@@ -14,7 +14,7 @@ export {
 export type { Block, Cursor, Fill, Header, IndexPrice, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
-export { type Changes, type Charter, type Charters, type Seat, seatsOf } from "./charter.js";
+export { causeOf, type Changes, type Charter, type Charters, type Seat, seatsOf } from "./charter.js";
 export { type Abortable, Client, type Config, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";
@@ -34,7 +34,7 @@ export {
 export type { Handover, HandoverStore } from "./handover.js";
 export { pages } from "./history.js";
 export { type BookOrder, type BookUpdate, OrderBook } from "./orderbook.js";
-export { INSURANCE_ADDRESS, parsePayee } from "./payee.js";
+export { checkDestination, INSURANCE_ADDRESS, parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";
 export type { Queries } from "./query.js";
 export { massQuote, type QuoteLevel } from "./quotes.js";

@@ -8,6 +8,7 @@ import { splitIntoEnvelopes } from "./exits.js";
 import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
 import { Outbox, type Parcel } from "./outbox.js";
+import { checkPayeeOf } from "./payee.js";
 import type { Pool } from "./pool.js";
 import { twapLifetimeMs } from "./twap.js";
 import { Session, type Settled } from "./session.js";
@@ -105,6 +106,7 @@ export class Sender {
   async send(actions: Action[]): Promise<Ticket[]> {
     if (actions.length > MAX_SEND)
       throw new HalyardError("too_large", `${actions.length} actions; send at most ${MAX_SEND} at a time`);
+    actions.forEach(checkPayeeOf);
     const tracking = this.track();
     if (actions.some(isCancel)) this.#cancelWaits.give();
     await tracking;

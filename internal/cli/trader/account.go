@@ -23,15 +23,19 @@ func transferCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkPayee(args[1]); err != nil {
-			return err
-		}
 		to, err := s.payee(args[1])
 		if err != nil {
 			return err
 		}
 		if err := s.checkOwnerIsMain(ctx, args[1]); err != nil {
 			return err
+		}
+		isKey, err := s.isTradingKey(ctx, to)
+		if err != nil {
+			return err
+		}
+		if isKey && !open {
+			return fmt.Errorf("%w: %v is one of this account's trading keys: add --open if it is to have an account of its own", usage.Err, to)
 		}
 		// An address in lower case has no checksum, and money sent to a mistyped one is gone.
 		if isTypedAddress(args[1]) && !open {
@@ -45,7 +49,7 @@ func transferCommand() *cobra.Command {
 	})
 	// This lets a transfer open an account; there is no gain to measure. It is off because money sent to a mistyped
 	// address is gone. Turn it on for a first payment to an address that you have checked. No journal entry covers it.
-	cmd.Flags().BoolVar(&open, "open", false, "allow an address that has no account yet")
+	cmd.Flags().BoolVar(&open, "open", false, "allow an address that has no account yet, or is one of your trading keys")
 	return cmd
 }
 

@@ -189,7 +189,7 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 	if err != nil {
 		return err
 	}
-	if err := checkPayee(optional(args, 1)); err != nil {
+	if err := checkDestination(optional(args, 1)); err != nil {
 		return err
 	}
 	to := bridge.Payee(optional(args, 1))
@@ -203,12 +203,15 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 	switch {
 	case to == unit.Address{}:
 		return fmt.Errorf("%w: name the address to be paid on chain %d, or its key with --wallet", usage.Err, c.contract.ChainID)
-	case to == c.client.Account():
-		return fmt.Errorf("%w: %v is this account's Halyard address: no Ethereum key could spend the tokens", usage.Err, to)
+	case to == c.view.Token:
+		return fmt.Errorf("%w: %v is the token's own contract: give the address of a wallet", usage.Err, to)
 	case c.view.Locked:
 		return fmt.Errorf("%w: it is locked, so nothing was withdrawn", errBridge)
 	case args[0] != "all" && amount > c.view.Cap:
 		return fmt.Errorf("%w: one payment is at most %v USD, so nothing was withdrawn", errBridge, c.view.Cap)
+	}
+	if err := c.checkBridgePayee(ctx, to); err != nil {
+		return err
 	}
 	if last := c.view.LastWithdrawal; last > 0 {
 		if _, err := c.ledger.Withdrawal(ctx, last); refusal.CodeOf(err) == refusal.NotKept {

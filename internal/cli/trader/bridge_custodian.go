@@ -69,7 +69,7 @@ func bridgeKeyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.report(map[string]any{"address": key.Address()}, "0x%s", withChecksum(key.Address()))
+		return s.report(map[string]any{"address": key.Address()}, "%s", client.WithChecksum(key.Address()))
 	})
 }
 

@@ -153,11 +153,16 @@ If the network has a fee on withdrawals, that is taken on top.`,
 		if args[1] == "" || len(args[1]) > envelope.MaxDestinationLen {
 			return fmt.Errorf("%w: a destination has from 1 to %d bytes", usage.Err, envelope.MaxDestinationLen)
 		}
-		if err := checkPayee(args[1]); err != nil {
+		if err := checkDestination(args[1]); err != nil {
 			return err
 		}
 		if s.hasBridge() && bridge.Payee(args[1]) == (unit.Address{}) {
 			return fmt.Errorf("%w: this network pays through a bridge, so the destination must be an address on its chain", usage.Err)
+		}
+		if s.hasBridge() {
+			if err := s.checkBridgePayee(ctx, bridge.Payee(args[1])); err != nil {
+				return err
+			}
 		}
 		result, err := s.perform(ctx, client.Withdraw(amount, args[1]))
 		if err != nil {

@@ -23,6 +23,7 @@ type fillView struct {
 	Sequence  uint32      `json:"sequence"`
 	Time      unit.Time   `json:"time,string"`
 	Kind      string      `json:"kind"`
+	Cause     string      `json:"cause"`
 	Market    string      `json:"market"`
 	TakerSide string      `json:"takerSide"`
 	Price     string      `json:"price"`
@@ -52,6 +53,10 @@ func viewParty(kind block.FillKind, p block.Party, taker bool) partyView {
 // part is what an account did in a fill.
 func (f *fillView) part(account unit.Address) (side unit.Side, role string, own partyView) {
 	switch {
+	case f.Maker.Account == account && f.Cause == block.Settlement:
+		return f.takerSide.Opposite(), "settled", f.Maker
+	case f.Cause == block.Settlement:
+		return f.takerSide, "settled", f.Taker
 	case f.Maker.Account == account && f.Kind == block.Deleverage.String():
 		return f.takerSide.Opposite(), "deleveraged", f.Maker
 	case f.Maker.Account == account:
@@ -73,8 +78,14 @@ func (s *session) viewFills(blocks []*client.Fills, keep func(*client.Fill) bool
 			if err != nil {
 				return nil, err
 			}
+			if f.Kind == block.Deleverage && f.Height > s.chartersAsOf { // a decree may have settled its market since
+				if err := s.learnTerms(); err != nil {
+					return nil, err
+				}
+			}
+			cause := f.Kind.Cause(s.charters, f.Market, f.Height, f.Maker.Fee, f.Taker.Fee)
 			views = append(views, fillView{
-				f.Height, f.Sequence, b.Time, f.Kind.String(), m.Name, f.TakerSide.String(),
+				f.Height, f.Sequence, b.Time, f.Kind.String(), cause, m.Name, f.TakerSide.String(),
 				m.FormatPrice(f.Price), m.FormatSize(f.Size),
 				viewParty(f.Kind, f.Maker, false), viewParty(f.Kind, f.Taker, true), f.TakerSide,
 			})
@@ -244,11 +255,11 @@ func (f *fillsFlags) row(fill *fillView) []any {
 	common := []any{clock(fill.Time), fill.Height, fill.Sequence, fill.Market}
 	if f.all {
 		const shown = len("0x12345678")
-		return append(common, fill.TakerSide, fill.Size, fill.Price, fill.Kind, fill.Maker.Account.String()[:shown], fill.Taker.Account.String()[:shown])
+		return append(common, fill.TakerSide, fill.Size, fill.Price, fill.Cause, fill.Maker.Account.String()[:shown], fill.Taker.Account.String()[:shown])
 	}
 	side, role, own := fill.part(f.accounts[0])
 	order := when(own.Order != 0, fmt.Sprint(own.Order))
-	if own.Haircut != nil { // a deleveraging has no order, so the column is free
+	if own.Haircut != nil && fill.Cause != block.Settlement { // a deleveraging has no order, so the column is free
 		order = fmt.Sprintf("none; haircut %v", *own.Haircut)
 	}
 	return append(common, side, fill.Size, fill.Price, role, own.Fee, order)

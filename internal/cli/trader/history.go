@@ -122,7 +122,7 @@ func listFillHistory(ctx context.Context, s *session, account unit.Address, r *h
 	page, err := s.client.FillHistory(ctx, account, r)
 	t := newTable("TIME", "FILL", "MARKET", "SIDE", "SIZE", "PRICE", "AS", "FEE", "CLOSED PNL", "ORDER")
 	for _, f := range page.GetFills() {
-		role := cmp.Or(when(f.Taker, "taker"), "maker") + when(f.Kind != "trade", ", "+f.Kind)
+		role := cmp.Or(when(f.Taker, "taker"), "maker") + when(f.Kind != "trade", ", "+cmp.Or(f.Cause, f.Kind))
 		role += when(f.Haircut != "", ", haircut "+f.Haircut)
 		t.add(clock(unit.Time(f.Time)), fmt.Sprint(f.Height, "/", f.Sequence), f.Market, f.Side, f.Size, f.Price, role, f.Fee, cmp.Or(f.ClosedPnl, "?"), f.OrderId)
 	}
@@ -211,7 +211,7 @@ func listTrades(ctx context.Context, s *session, market string, r *halyardv1.Ran
 	page, err := s.client.TradeHistory(ctx, market, r)
 	t := newTable("TIME", "FILL", "TAKER", "SIZE", "PRICE", "KIND")
 	for _, x := range page.GetTrades() {
-		t.add(clock(unit.Time(x.Time)), fmt.Sprint(x.Height, "/", x.Sequence), x.TakerSide, x.Size, x.Price, x.Kind)
+		t.add(clock(unit.Time(x.Time)), fmt.Sprint(x.Height, "/", x.Sequence), x.TakerSide, x.Size, x.Price, cmp.Or(x.Cause, x.Kind))
 	}
 	return page, t, err
 }

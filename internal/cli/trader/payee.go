@@ -1,52 +1,68 @@
 package trader
 
 import (
-	"encoding/hex"
+	"context"
+	"errors"
 	"fmt"
-	"regexp"
+	"math"
+	"slices"
 	"strings"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-var (
-	addressLike = regexp.MustCompile(`^0x\w*$`)
-	// Some chains' addresses are 32 bytes long, and have no checksum.
-	longAddress = regexp.MustCompile(`^0x[[:xdigit:]]{64}$`)
-)
-
-// checkPayee refuses text that looks like an address and is surely a slip, since a payment cannot be taken back.
-// Any other text passes.
+// checkPayee refuses an account that is to be paid if its address, or its owner's, is surely a slip. A key's name passes.
 func checkPayee(text string) error {
-	if !addressLike.MatchString(text) || longAddress.MatchString(text) {
+	if !isTypedAddress(text) {
 		return nil
 	}
-	address, err := unit.ParseAddress(text)
-	if err != nil {
-		return fmt.Errorf("%w: %w", usage.Err, err)
-	}
-	if address == (unit.Address{}) {
-		return fmt.Errorf("%w: nobody owns the zero address, so the money would be lost", usage.Err)
-	}
-	digits := strings.TrimPrefix(text, "0x")
-	mixedCase := digits != strings.ToLower(digits) && digits != strings.ToUpper(digits)
-	if mixedCase && digits != withChecksum(address) {
-		return fmt.Errorf("%w: %s has a mistake in it: its capital letters do not fit its checksum", usage.Err, text)
-	}
-	return nil
+	owner, _, _ := strings.Cut(text, "/")
+	_, err := client.ParsePayee(owner)
+	return asSlip(err)
 }
 
-// withChecksum is an address's digits in the mixed case of EIP-55.
-func withChecksum(address unit.Address) string {
-	digits := []byte(hex.EncodeToString(address[:]))
-	sum := signature.Keccak(digits)
-	hash := hex.EncodeToString(sum[:])
-	for i, digit := range digits {
-		if digit >= 'a' && hash[i] >= '8' {
-			digits[i] -= 'a' - 'A'
-		}
+// checkDestination is checkPayee for what a withdrawal names.
+func checkDestination(text string) error { return asSlip(client.CheckDestination(text)) }
+
+func asSlip(err error) error {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		return fmt.Errorf("%w: %s", usage.Err, refused.Detail)
 	}
-	return string(digits)
+	return err
+}
+
+// isTradingKey reports whether an address is that of a key which the session's account has granted.
+func (s *session) isTradingKey(ctx context.Context, address unit.Address) (bool, error) {
+	holdings, err := s.client.Holdings(ctx, s.client.Account())
+	if refusal.CodeOf(err) == refusal.UnknownAccount {
+		return false, nil
+	}
+	return slices.ContainsFunc(holdings.GetKeys(), func(k *halyardv1.Key) bool { return k.Address == address.String() }), err
+}
+
+// checkBridgePayee refuses an address from which nobody could spend tokens on the bridge's chain.
+func (s *session) checkBridgePayee(ctx context.Context, to unit.Address) error {
+	if to == s.directory.Bridge.Address {
+		return fmt.Errorf("%w: %v is the bridge's own contract: give the address of a wallet", usage.Err, to)
+	}
+	owner, err := s.account("")
+	if err != nil {
+		return err
+	}
+	isOwn := to == owner || to == s.client.Account()
+	for n := 0; n <= math.MaxUint16 && !isOwn; n++ {
+		isOwn = to == owner.Subaccount(uint16(n))
+	}
+	if isOwn {
+		return fmt.Errorf("%w: %v is your own Halyard address: no Ethereum key could spend the tokens", usage.Err, to)
+	}
+	isKey, err := s.isTradingKey(ctx, to)
+	if isKey {
+		return fmt.Errorf("%w: %v is one of this account's trading keys: give the address of a wallet", usage.Err, to)
+	}
+	return err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/trust"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
@@ -42,13 +43,15 @@ type session struct {
 	json                                                    bool
 	timeout                                                 time.Duration
 
-	cmd        *cobra.Command
-	out        io.Writer
-	directory  config.Directory // with Endpoints narrowed by --via
-	genesis    *genesis.Genesis
-	genesisDir string
-	verifier   *client.Verifier // that of the client
-	client     *client.Client
+	cmd          *cobra.Command
+	out          io.Writer
+	directory    config.Directory // with Endpoints narrowed by --via
+	genesis      *genesis.Genesis
+	charters     charter.History // nil until learnTerms
+	chartersAsOf unit.Height
+	genesisDir   string
+	verifier     *client.Verifier // that of the client
+	client       *client.Client
 }
 
 // needs says how much of a session a command uses.

@@ -35,6 +35,7 @@ func (s *session) learnTerms() error {
 	charters, asOf, err := s.client.Charters(ctx)
 	if err == nil {
 		s.genesis = charters.Newest().AsOf(asOf.Time)
+		s.charters, s.chartersAsOf = charters, asOf.Height
 	}
 	return err
 }

@@ -60,7 +60,7 @@ func (x *exchange) GetIndex(
 }
 
 func (x *exchange) describeIndex(record *archive.Record) *pb.GetIndexResponse {
-	render := renderer{terms: x.terms, leaves: true, proofs: true}
+	render := renderer{charters: x.charters, leaves: true, proofs: true}
 	response := &pb.GetIndexResponse{Block: render.block(record)}
 	if record.Empty() {
 		return response

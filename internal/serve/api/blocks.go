@@ -25,7 +25,7 @@ const (
 )
 
 func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
-	render, err := newRenderer(x.terms, request.Msg.Format)
+	render, err := newRenderer(x.charters, request.Msg.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 		if int(sequence) >= len(record.Fills) {
 			return nil, refusal.Errorf(refusal.BadRequest, "block %d has %d fills, numbered from 0", height, len(record.Fills))
 		}
-		render := renderer{terms: x.terms, decoded: true, leaves: true, proofs: true}
+		render := renderer{charters: x.charters, decoded: true, leaves: true, proofs: true}
 		fills, leaves := render.fills(record, []uint32{sequence})
 		response := &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}
 		if request.Msg.WithOrders {
@@ -95,7 +95,7 @@ func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[p
 		} else if err != nil {
 			return nil, err
 		}
-		render := renderer{terms: x.terms, decoded: true, leaves: true, proofs: true}
+		render := renderer{charters: x.charters, decoded: true, leaves: true, proofs: true}
 		withdrawals, leaves := render.withdrawals(record, index, index+1)
 		return &pb.GetWithdrawalResponse{Withdrawal: withdrawals[0], Leaf: leaves[0], Block: render.block(record)}, nil
 	})

@@ -36,7 +36,7 @@ func (x *exchange) GetCharters(ctx context.Context, _ *connect.Request[pb.GetCha
 		}
 		return &pb.GetChartersResponse{
 			Height: uint64(height), Charters: describeCharters(state.Charters()), Proof: proof.Append(nil),
-			Block: renderer{terms: x.terms, leaves: true, proofs: true}.block(record),
+			Block: renderer{charters: x.charters, leaves: true, proofs: true}.block(record),
 		}, nil
 	})
 }
@@ -64,9 +64,11 @@ func describeCharters(charters charter.History) (all []*pb.Charter) {
 }
 
 // terms are the newest, whose markets' names, ticks and lots are right for every height.
-func (x *exchange) terms() *genesis.Genesis {
+func (x *exchange) terms() *genesis.Genesis { return x.charters().Newest() }
+
+func (x *exchange) charters() charter.History {
 	state, _ := x.node.Ledger()
-	return state.Charters().Newest()
+	return state.Charters()
 }
 
 func settlementPrice(m *genesis.Market) string {

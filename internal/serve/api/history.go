@@ -70,7 +70,7 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 	fill := &pb.AccountFill{
 		Height: uint64(f.Height), Sequence: f.Sequence, Time: int64(f.Time), Kind: f.Kind.String(), Market: m.Name,
 		Side: f.Side().String(), Taker: f.Taker, Price: m.FormatPrice(f.Price), Size: m.FormatSize(f.Size),
-		OrderId: uint64(f.Order), Detailed: f.Detailed,
+		OrderId: uint64(f.Order), Detailed: f.Detailed, Cause: f.Kind.Cause(x.charters(), f.Market, f.Height, f.Fee),
 	}
 	fill.Fee, fill.Haircut = describeFee(f.Kind, f.Fee, f.Taker)
 	if f.Detailed {
@@ -90,6 +90,7 @@ func (x *exchange) ListTrades(ctx context.Context, request *connect.Request[pb.M
 			return &pb.Trade{
 				Height: uint64(t.Height), Sequence: t.Sequence, Time: int64(t.Time), Kind: t.Kind.String(), TakerSide: t.TakerSide.String(),
 				Price: m.FormatPrice(t.Price), Size: m.FormatSize(t.Size), Maker: t.Maker.String(), Taker: t.Taker.String(),
+				Cause: t.Kind.Cause(x.charters(), market, t.Height),
 			}
 		})
 		return &pb.ListTradesResponse{Trades: trades, Coverage: coverage}, err

@@ -6,7 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -15,22 +15,22 @@ import (
 
 // renderer writes a block's contents in the format that a client asked for.
 type renderer struct {
-	terms   func() *genesis.Genesis // A stream may outlast a listing.
-	decoded bool                    // readable fields
-	leaves  bool                    // canonical bytes
-	proofs  bool                    // paths and the commit
+	charters func() charter.History // A stream may outlast a listing.
+	decoded  bool                   // readable fields
+	leaves   bool                   // canonical bytes
+	proofs   bool                   // paths and the commit
 }
 
-func newRenderer(terms func() *genesis.Genesis, format pb.Format) (renderer, error) {
+func newRenderer(charters func() charter.History, format pb.Format) (renderer, error) {
 	switch format {
 	case pb.Format_FORMAT_DECODED:
-		return renderer{terms: terms, decoded: true}, nil
+		return renderer{charters: charters, decoded: true}, nil
 	case pb.Format_FORMAT_PROVED:
-		return renderer{terms: terms, leaves: true, proofs: true}, nil
+		return renderer{charters: charters, leaves: true, proofs: true}, nil
 	case pb.Format_FORMAT_BOTH:
-		return renderer{terms: terms, decoded: true, leaves: true, proofs: true}, nil
+		return renderer{charters: charters, decoded: true, leaves: true, proofs: true}, nil
 	case pb.Format_FORMAT_CANONICAL:
-		return renderer{terms: terms, leaves: true}, nil
+		return renderer{charters: charters, leaves: true}, nil
 	}
 	return renderer{}, refusal.Errorf(refusal.BadRequest, "unknown format %d", format)
 }
@@ -82,12 +82,14 @@ func (r renderer) fills(record *archive.Record, sequences []uint32) (fills []*pb
 	for _, sequence := range sequences {
 		f := &record.Fills[sequence]
 		if r.decoded {
-			market := &r.terms().Markets[f.Market]
+			charters := r.charters()
+			market := &charters.Newest().Markets[f.Market]
 			fills = append(fills, &pb.Fill{
 				Height: uint64(record.Height), Sequence: sequence,
 				Kind: f.Kind.String(), Market: market.Name, TakerSide: f.TakerSide.String(),
 				Price: market.FormatPrice(f.Price), Size: market.FormatSize(f.Size),
 				Maker: party(f.Kind, f.Maker, false), Taker: party(f.Kind, f.Taker, true),
+				Cause: f.Kind.Cause(charters, f.Market, record.Height, f.Maker.Fee, f.Taker.Fee),
 			})
 		}
 		if r.leaves {
@@ -143,7 +145,7 @@ func outcome(height unit.Height, sequence uint32, account string, o *block.Outco
 }
 
 func (r renderer) depthChange(sequence uint32, l *block.Level) *pb.DepthChange {
-	market := &r.terms().Markets[l.Market]
+	market := &r.charters().Newest().Markets[l.Market]
 	return &pb.DepthChange{
 		Sequence: sequence, Market: market.Name, Side: l.Side.String(),
 		Price: market.FormatPrice(l.Price), Size: market.FormatSize(l.Size),

@@ -65,7 +65,7 @@ func (x *exchange) newSession(ctx context.Context, query url.Values) (*session, 
 	s := &session{handovers: x.node.Handovers(), account: account, quiet: defaultQuiet, nextBlock: unit.Height(from)}
 	s.archive = x.archive
 	s.filter = filter{accounts: map[unit.Address]bool{account: true}, complete: true}
-	s.render = renderer{terms: x.terms, leaves: true, proofs: true}
+	s.render = renderer{charters: x.charters, leaves: true, proofs: true}
 	if from == 0 {
 		s.nextBlock, err = x.nextBlock(ctx)
 		if err != nil {

@@ -119,7 +119,7 @@ func (x *exchange) awaitOutcomes(ctx context.Context, height unit.Height) error 
 func (x *exchange) subscribe(accounts, markets []string, format pb.Format) (s subscription, err error) {
 	s.archive = x.archive
 	if s.filter, err = parseFilter(x.terms(), accounts, markets); err == nil {
-		s.render, err = newRenderer(x.terms, format)
+		s.render, err = newRenderer(x.charters, format)
 	}
 	return s, err
 }

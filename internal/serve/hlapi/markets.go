@@ -24,12 +24,6 @@ func (s *describer) spec(m unit.Market) *genesis.Market {
 	return state.Spec(m)
 }
 
-func (s *describer) wasSettled(m unit.Market, height unit.Height) bool {
-	state, _ := s.ledger()
-	markets := state.Charters().TermsAt(height).Markets
-	return int(m) < len(markets) && markets[m].IsSettled()
-}
-
 func (s *describer) coin(m unit.Market) string { return s.spec(m).Name }
 
 // A listing is what follows from one edition of the terms.

@@ -132,7 +132,8 @@ func (s *describer) describeFill(f *history.Fill) fill {
 
 // isSettlement reports whether a fill closed a position because a decree had ended its market.
 func (s *describer) isSettlement(f *history.Fill) bool {
-	return f.Kind == block.Deleverage && s.wasSettled(f.Market, f.Height) && f.Fee == 0
+	state, _ := s.ledger()
+	return f.Kind.Cause(state.Charters(), f.Market, f.Height, f.Fee) == block.Settlement
 }
 
 func describeLiquidation(m *genesis.Market, f *history.Fill) *liquidation {
