@@ -15,9 +15,28 @@ test("an open page trades a market that is listed, and sees it settled", async (
   await page.getByRole("button", { name: "Buy KITE" }).click();
   await showTable(page, "Positions");
   await expect(rows(page, "positions")).toContainText("KITE");
+  await draft(page, "Buy", "10", "1.9");
+  await page.getByRole("button", { name: "Buy KITE" }).click();
+  await expect(newest(page)).toContainText("Resting");
 
   await devnet.decree("--settle KITE=2.01");
   await expect(page.getByText("KITE was settled at 2.01")).toBeVisible();
+  await test.step("nothing calls the settlement a liquidation or a deleveraging", async () => {
+    await page.goto(`${devnet.url()}/#/trade/BTC`);
+    await expect.soft(newest(page)).toContainText("KITE has been settled");
+    await showTable(page, "Fills");
+    const closing = rows(page, "fills").filter({ hasText: "Sell" });
+    await expect.soft(closing).toContainText("Taker, settlement");
+    await closing.getByRole("link", { name: "✓ Final" }).click();
+    await expect.soft(fact(page, "Kind")).toHaveText("Settlement");
+    await fact(page, "Block").getByRole("link").click();
+    await expect.soft(page.getByRole("cell", { name: "Settlement" })).toBeVisible();
+    await expect(() => {
+      expect(devnet.halyard("fills bob")).toContain("settled");
+      for (const command of ["fills --all", "history fills", "history trades KITE", "statement"])
+        expect(devnet.halyard(command), command).toContain("settlement");
+    }).toPass({ timeout: 30_000 });
+  });
   await page.getByRole("link", { name: "Network" }).click();
   await expect(rows(page, "decrees")).toContainText(["KITE is settled at $2.01.", "KITE is listed, with margins of 5% initial"]);
   expect(complaints.filter((complaint) => complaint.startsWith("uncaught"))).toEqual([]);

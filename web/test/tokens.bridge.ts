@@ -1,35 +1,12 @@
 // Tokens go in and come out, on a devnet with a real EVM chain. "make test-bridge" runs this.
 
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
-import { expect, type Page, test as base } from "@playwright/test";
-import { Contract, JsonRpcProvider, Wallet } from "ethers";
-import { Devnet, fact, place, rows } from "./devnet";
+import { expect } from "@playwright/test";
+import { button, chainOf, field, status, test, USD } from "./bridged";
+import { fact, place, rows } from "./devnet";
 import { TestWallet } from "./wallet";
 
-const USD = 1_000_000n;
-
-const test = base.extend<{ devnet: Devnet }>({
-  devnet: async ({}, use) => {
-    const devnet = await Devnet.start(["--no-bots", "--bridge", join(import.meta.dirname, "../../contracts")]);
-    await use(devnet);
-    await devnet.stop();
-  },
-});
-
-const button = (page: Page, name: string) => page.getByRole("dialog").getByRole("button", { name, exact: true });
-const field = (page: Page, name: string) => page.getByRole("dialog").getByRole("textbox", { name });
-const status = (page: Page) => page.getByRole("dialog").getByRole("status");
-
 test("a wallet deposits, trades, withdraws and holds its tokens again", async ({ page, devnet }) => {
-  const { bridge } = JSON.parse(readFileSync(devnet.file("network.json"), "utf8")) as {
-    bridge: { rpc: string; contract: string };
-  };
-  const node = new JsonRpcProvider(bridge.rpc, undefined, { cacheTimeout: -1 });
-  const key = new Wallet(readFileSync(devnet.file("wallet.key"), "utf8").trim(), node);
-  const token = (await new Contract(bridge.contract, ["function TOKEN() view returns (address)"], node).TOKEN!()) as string;
-  const tokens = async () =>
-    (await new Contract(token, ["function balanceOf(address) view returns (uint256)"], node).balanceOf!(key.address)) as bigint;
+  const { node, key, tokens } = await chainOf(devnet);
   const before = await tokens();
   await devnet.pinIndex("BTC", "65000");
   devnet.halyard("keys new maker");

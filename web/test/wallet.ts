@@ -1,7 +1,7 @@
 // An EIP-1193 wallet for a page under test. It signs with a library that shares no EIP-712 code with the screen.
 
 import type { Page } from "@playwright/test";
-import { type BaseWallet, type JsonRpcProvider, type TypedDataField, Wallet } from "ethers";
+import { type BaseWallet, type JsonRpcProvider, type TransactionRequest, type TypedDataField, Wallet } from "ethers";
 
 const CHAIN_ID = 42161;
 
@@ -13,16 +13,21 @@ interface TypedData {
 }
 
 export class TestWallet {
-  readonly #key: BaseWallet;
+  /** The account in use, which its owner may change. */
+  key: BaseWallet;
   readonly address: string;
   #chainId = CHAIN_ID;
   /** What its owner has signed, oldest first. */
   readonly signed: TypedData[] = [];
   /** Whether its owner turns down what it is asked to sign. */
   declines = false;
+  /** Sends a transaction that the page asks for, and gives the hash that the page is told. */
+  send = async (request: TransactionRequest) => (await this.key.sendTransaction(request)).hash;
+  /** Changes what its node answers to a call of a contract. */
+  distort = (_calldata: string, answer: string) => answer;
 
   private constructor(key: BaseWallet) {
-    this.#key = key;
+    this.key = key;
     this.address = key.address.toLowerCase();
   }
 
@@ -46,24 +51,25 @@ export class TestWallet {
   }
 
   async #useChain(node: JsonRpcProvider, method: string, params: unknown[]) {
-    const request = params[0] as { chainId: string };
+    const request = params[0] as { chainId: string; data: string };
     if (method === "wallet_switchEthereumChain") {
       this.#chainId = Number(request.chainId);
       return { result: null };
     }
     if (this.#chainId !== Number((await node.getNetwork()).chainId))
       return { error: { code: 4901, message: "on another chain" } };
+    if (method === "eth_call") return { result: this.distort(request.data, (await node.send(method, params)) as string) };
     if (method !== "eth_sendTransaction") return { result: (await node.send(method, params)) as unknown };
     if (this.declines) return { error: { code: 4001, message: "User rejected the request." } };
-    return { result: (await this.#key.sendTransaction(request)).hash };
+    return { result: await this.send(request) };
   }
 
   async #answer(method: string, params: string[]) {
     const [signer, json] = params;
-    if (method === "eth_requestAccounts") return { result: [this.#key.address] };
+    if (method === "eth_requestAccounts") return { result: [this.key.address] };
     if (method === "eth_chainId") return { result: `0x${this.#chainId.toString(16)}` };
-    if (method !== "eth_signTypedData_v4" && this.#key.provider)
-      return this.#useChain(this.#key.provider as JsonRpcProvider, method, params);
+    if (method !== "eth_signTypedData_v4" && this.key.provider)
+      return this.#useChain(this.key.provider as JsonRpcProvider, method, params);
     if (method !== "eth_signTypedData_v4") return { error: { code: 4200, message: `${method} is not supported` } };
 
     const data = JSON.parse(json!) as TypedData;
@@ -72,6 +78,6 @@ export class TestWallet {
     if (this.declines) return { error: { code: 4001, message: "User rejected the request." } };
     this.signed.push(data);
     const { domain, types, primaryType, message } = data;
-    return { result: await this.#key.signTypedData(domain, { [primaryType]: types[primaryType]! }, message) };
+    return { result: await this.key.signTypedData(domain, { [primaryType]: types[primaryType]! }, message) };
   }
 }

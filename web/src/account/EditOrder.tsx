@@ -19,11 +19,13 @@ import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Field } from "../parts/Field";
 import { money, priceOf, sizeOf } from "../parts/format";
-import { attempt, figure } from "../parts/typed";
+import { attempt, figure, sizeInCoins } from "../parts/typed";
 import { useDepth } from "../trade/Book";
 import { wouldBeDropped } from "../trade/depth";
+import { checkExit, indexAtEntry, opposite, type TriggerKind } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
 import { checkSize } from "../trade/plan";
+import { useWaitingExits } from "./account";
 
 /** Stops, exits and TWAPs have terms that a price and a size do not cover. */
 export const isEditable = (order: api.OpenOrder) => !order.trigger && !order.schedule;
@@ -57,6 +59,14 @@ function stepsOf(market: Market, way: Way, replacement: Order, filled: Lots): St
   ];
 }
 
+/** Throws if an entry's new price is past one of its exits, which keep their own. */
+function checkExits(market: Market, { side, price }: Order, exits: api.OpenOrder[], index: Ticks) {
+  for (const exit of exits) {
+    const trigger = { kind: exit.trigger as TriggerKind, price: market.parsePrice(exit.triggerPrice) };
+    checkExit(market, opposite(side), trigger, indexAtEntry(side, price, index));
+  }
+}
+
 export function EditOrderDialog({ market, order }: { market: Market; order: api.OpenOrder }) {
   const { client, genesis } = useSession();
   const index = useProvedIndex(market);
@@ -75,6 +85,8 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
     },
     [],
   ).data;
+  const exits = useWaitingExits(order);
+  const problem = latest.problem ?? exits.problem;
   const now = latest.data?.orders.find(({ id }) => id === order.id);
   const filled = market.parseSize((now ?? order).filled);
   const [priceText, setPrice] = useState(order.price);
@@ -83,7 +95,7 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
   const { value: replacement, mistake } = attempt((): Order | undefined => {
     if (latest.data && !now) throw new Error("The order has ended.");
     const price = figure("Price", priceText, (text) => market.parsePrice(text));
-    const size = figure("Size", sizeText, (text) => market.parseSize(text));
+    const size = sizeInCoins(market, sizeText);
     if (!price || !size || (price === market.parsePrice(order.price) && size === market.parseSize(order.size))) return undefined;
     if (size <= filled) throw new Error(`Size must be more than the ${sizeOf(market, filled)} that has filled.`);
     const replacement: Order = {
@@ -98,7 +110,8 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
       clientId: order.clientId || undefined,
       replaces: Number(order.id),
     };
-    checkSize(genesis.rules, market, replacement);
+    checkSize(genesis.rules, market, replacement, index);
+    if (index && price !== market.parsePrice(order.price)) checkExits(market, replacement, exits.data ?? [], index);
     if (depth && wouldBeDropped(depth, replacement))
       throw new Error("The order is post-only, and this price would trade at once.");
     return replacement;
@@ -114,8 +127,8 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
       <SendForm
         label="Change the order"
         sending={sendingOf(client, `edit ${order.id}`)}
-        send={way && now && !latest.problem && index && isMeant ? send : undefined}
-        warning={latest.problem?.text ?? mistake}
+        send={way && now && exits.data && !problem && index && isMeant ? send : undefined}
+        warning={problem?.text ?? mistake}
       >
         <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />
         {question}

@@ -22,7 +22,7 @@ import { Fact, Facts } from "../parts/Facts";
 import { Field, Shares } from "../parts/Field";
 import { available, money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { Pending } from "../parts/Table";
-import { attempt, figure } from "../parts/typed";
+import { attempt, figure, sizeInCoins } from "../parts/typed";
 import { ExitFields } from "../trade/ExitFields";
 import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit, readTrigger } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
@@ -96,7 +96,7 @@ function Reduce({ market, position }: Props) {
   const [sizeText, setSize] = useState(market.formatSize(held));
   const [priceText, setPrice] = useState(position.indexPrice);
 
-  const { value: size, mistake: badSize } = attempt(() => figure("Size", sizeText, (text) => market.parseSize(text)));
+  const { value: size, mistake: badSize } = attempt(() => sizeInCoins(market, sizeText));
   const { value: price, mistake: badPrice } = attempt(() =>
     figure("Price", type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
   );

@@ -50,6 +50,25 @@ export function useOrdersCovering(
   return page?.nextAfterId ? undefined : page?.orders;
 }
 
+/** The exits that wait for an order to fill. */
+export function useWaitingExits(entry: api.OpenOrder): Answer<api.OpenOrder[]> {
+  return usePoll(
+    STEADY,
+    async (client, options) => {
+      const exits: api.OpenOrder[] = [];
+      if (entry.link !== "entry") return exits;
+      let afterId = 0n;
+      do {
+        const page = await client.query.getOpenOrders({ account: client.account, market: entry.market, afterId }, options);
+        exits.push(...page.orders.filter((order) => order.waiting && order.bracket === entry.bracket));
+        afterId = page.nextAfterId;
+      } while (afterId);
+      return exits;
+    },
+    [entry],
+  );
+}
+
 /** The side of an order that reduces a position. */
 export const closingSide = (position: api.Position): Side => (position.size.startsWith("-") ? "buy" : "sell");
 

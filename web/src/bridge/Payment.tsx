@@ -1,26 +1,58 @@
 // The steps of a withdrawal, from its receipt to the tokens.
 
+import type { Abortable, Client, Withdrawal } from "@halyard-exchange/client";
 import { STEADY, usePoll } from "../data/poll";
 import { Warning } from "../parts/Field";
 import type { Contract } from "./contract";
-import { messageOf, Steps, useContract } from "./Steps";
+import { isCredited } from "./credit";
+import { messageOf, Steps, useContract, WAITING_FOR_FINALITY } from "./Steps";
 
 const NAMES = ["Debited", "Signed", "Dispute period", "Paid"];
 
-async function progress(contract: Contract, number: bigint): Promise<{ at: number; text: string }> {
-  const [{ locked }, { state, due }] = await Promise.all([contract.status(), contract.payment(number)]);
-  if (state === "paid") return { at: 3, text: "Paid. The tokens have arrived." };
-  if (state === "returned") return { at: 0, text: "It could not be paid, so it is going back to your account as a deposit." };
+/** Whether a payment is that of a withdrawal, and does not only share its number. A destination that is no address pays zero. */
+function pays({ account, to, amount }: { account: string; to: string; amount: bigint }, withdrawal: Withdrawal): boolean {
+  const digits = /^(?:0x)?([0-9a-fA-F]{40})$/.exec(withdrawal.destination.trim())?.[1] ?? "0";
+  return account === withdrawal.account && amount === withdrawal.amount && BigInt(to) === BigInt(`0x${digits}`);
+}
+
+async function describeReturn(contract: Contract, client: Client, withdrawal: Withdrawal, options: Abortable): Promise<string> {
+  const number = await contract.returnOf(BigInt(withdrawal.number));
+  if (!number) return "It could not be paid, so the bridge returned it. Look for it as a deposit among the account's transfers.";
+  const isBack = await isCredited(contract, client, { ...withdrawal, number, above: withdrawal.height }, options);
+  return `It could not be paid, so it ${isBack ? "has gone" : "is going"} back to your account as a deposit.`;
+}
+
+async function progress(
+  contract: Contract,
+  client: Client,
+  withdrawal: Withdrawal,
+  options: Abortable,
+): Promise<{ at: number; text: string }> {
+  const number = BigInt(withdrawal.number);
+  const [{ locked }, final, latest] = await Promise.all([
+    contract.status(),
+    contract.payment(number, "finalized"),
+    contract.payment(number),
+  ]);
+  const isClosed = final.state === "paid" || final.state === "returned";
+  const payment = isClosed ? final : latest;
+  const { state, due } = payment;
+  if (state !== "none" && !pays(payment, withdrawal))
+    return { at: 0, text: "The bridge has another payment under this number, and has not paid this one. Tell the custodians." };
+  if (final.state === "paid") return { at: 3, text: "Paid. The tokens have arrived." };
+  if (final.state === "returned") return { at: 0, text: await describeReturn(contract, client, withdrawal, options) };
+  if (state === "paid" || state === "returned") return { at: 2, text: WAITING_FOR_FINALITY };
   const at = state === "queued" ? 2 : 1;
   if (locked) return { at, text: "A custodian has locked the bridge. The payment waits until it is unlocked." };
   if (state === "none") return { at, text: "The custodians are signing it." };
   return { at, text: `It can be paid from ${due.toLocaleTimeString()}. A custodian will send it, so you may close this.` };
 }
 
-export function Payment({ number }: { number: bigint }) {
+export function Payment({ withdrawal }: { withdrawal: Withdrawal }) {
   const contract = useContract()?.contract;
-  const look = async () => contract && progress(contract, number).catch((error: unknown) => ({ failure: messageOf(error) }));
-  const now = usePoll(STEADY, look, [contract, number]).data;
+  const look = async (client: Client, options: Abortable) =>
+    contract && progress(contract, client, withdrawal, options).catch((error: unknown) => ({ failure: messageOf(error) }));
+  const now = usePoll(STEADY, look, [contract, withdrawal]).data;
   if (!contract) return <p className="note">The bridge will pay it. With a wallet in this browser, this would show each step.</p>;
   if (!now) return null;
   if ("failure" in now) return <Warning>{`The bridge will pay it, but its steps cannot be shown. ${now.failure}`}</Warning>;

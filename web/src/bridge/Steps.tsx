@@ -3,6 +3,8 @@ import { useSession } from "../data/session";
 import { useWallets } from "../wallet/wallets";
 import { Contract } from "./contract";
 
+export const WAITING_FOR_FINALITY = "Waiting for its block to be final. On Ethereum that takes 13 to 19 minutes.";
+
 /** The contract through the wallet that is connected, or else any in this browser. */
 export function useContract() {
   const { bridge, genesis, login } = useSession();

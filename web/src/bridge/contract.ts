@@ -12,15 +12,27 @@ export interface BridgeSite {
 const SELECTORS = {
   status: "0x200d2ed2",
   payments: "0xeee2755c",
+  deposits: "0x008f8d8a",
   deposit: "0x29664ac6",
   approve: "0x095ea7b3",
   allowance: "0xdd62ed3e",
   balanceOf: "0x70a08231",
 };
 const DEPOSITED = "0x1cf75fbf194df3b1e795dee59211cfc2da3c783e50fd5187f8fd442e05bd6c62";
+const RETURNED = "0xbd321e99b79d96f14b70a87df9036c63f0d79a146dc5352395fb133c97cc975e";
 const STATES = ["none", "queued", "paid", "returned"] as const;
 const WORD_DIGITS = 64;
 const MINING_POLL_MS = 500;
+const DEPOSITS_PER_CALL = 256n;
+
+/** A reorganisation can undo the latest block, and not a finalized one. */
+export type BlockTag = "latest" | "finalized";
+
+export interface Deposit {
+  sender: Address;
+  account: Address;
+  amount: bigint;
+}
 
 const calldata = (name: keyof typeof SELECTORS, ...words: (bigint | string)[]) =>
   SELECTORS[name] + words.map((word) => BigInt(word).toString(16).padStart(WORD_DIGITS, "0")).join("");
@@ -29,7 +41,7 @@ const addressOf = (word: bigint) => `0x${word.toString(16).padStart(40, "0")}`;
 interface Receipt {
   status: string;
   blockNumber: string;
-  logs: { address: string; topics: string[] }[];
+  logs: { address: string; topics: string[]; data: string }[];
 }
 
 export class Contract {
@@ -43,9 +55,9 @@ export class Contract {
 
   #isOnChain = async () => Number(await this.#ask("eth_chainId")) === this.site.chainId;
 
-  async #read(to: string, data: string): Promise<bigint[]> {
+  async #read(to: string, data: string, at: BlockTag = "latest"): Promise<bigint[]> {
     if (!(await this.#isOnChain())) throw new Error(`Switch your wallet to chain ${this.site.chainId}.`);
-    const answer = await this.#ask<string>("eth_call", { to, data }, "latest");
+    const answer = await this.#ask<string>("eth_call", { to, data }, at);
     const words = answer.slice(2).match(new RegExp(`.{${WORD_DIGITS}}`, "g"));
     if (!words) throw new Error(`Your wallet's node knows no contract at ${to}.`);
     return words.map((word) => BigInt(`0x${word}`));
@@ -56,6 +68,9 @@ export class Contract {
 
   #receipt = (hash: string) => this.#ask<Receipt | null>("eth_getTransactionReceipt", hash);
 
+  /** The contract at another address, such as one that the network used before. */
+  at = (contract: Address) => new Contract(this.wallet, { ...this.site, contract }, this.genesis);
+
   /** Asks the wallet's owner to change to the bridge's chain, if it is on another. */
   async switchChain() {
     if (await this.#isOnChain()) return;
@@ -63,49 +78,119 @@ export class Contract {
   }
 
   /** Fails if the contract is another network's. */
-  async status() {
-    const [token, network, minDeposit, , cap, , , , locked] = await this.#read(this.site.contract, calldata("status"));
+  async status(at: BlockTag = "latest") {
+    const words = await this.#read(this.site.contract, calldata("status"), at);
+    const [token, network, minDeposit, , cap, lastWithdrawal, , , locked, lastDeposit, lastSettled] = words;
     if (network !== BigInt(`0x${this.genesis.hash}`)) throw new Error("This page names the bridge of another network.");
-    return { token: addressOf(token!), minDeposit: minDeposit!, cap: cap!, locked: locked === 1n };
+    return {
+      token: addressOf(token!),
+      minDeposit: minDeposit!,
+      cap: cap!,
+      locked: locked === 1n,
+      lastWithdrawal: lastWithdrawal!,
+      lastDeposit: lastDeposit!,
+      lastSettled: lastSettled!,
+    };
   }
 
   balance = async (token: string, holder: Address) => (await this.#read(token, calldata("balanceOf", holder)))[0]!;
 
+  /** How many transactions an address has sent. */
+  sentBy = async (sender: Address, at: BlockTag | "pending") => Number(await this.#ask("eth_getTransactionCount", sender, at));
+
+  /** A transaction's place among its sender's, if the node knows it. */
+  async nonceOf(hash: string): Promise<number | undefined> {
+    const transaction = await this.#ask<{ nonce: string } | null>("eth_getTransactionByHash", hash).catch(() => null);
+    return transaction ? Number(transaction.nonce) : undefined;
+  }
+
+  #allowance = async (token: string, from: Address) =>
+    (await this.#read(token, calldata("allowance", from, this.site.contract)))[0]!;
+
   /** Lets the contract take just that amount, and resolves once it may. */
   async approve(token: string, from: Address, amount: bigint) {
-    const allowed = async () => (await this.#read(token, calldata("allowance", from, this.site.contract)))[0]! >= amount;
-    if (await allowed()) return;
+    const allowance = await this.#allowance(token, from);
+    if (allowance >= amount) return;
+    const call = { from, to: token, data: calldata("approve", this.site.contract, amount) };
+    const wouldFail = () =>
+      this.#ask("eth_call", call, "latest").then(
+        () => false,
+        () => true,
+      );
+    // USDT changes an allowance only from zero.
+    if (allowance > 0n && (await wouldFail())) await this.#allow(token, from, 0n);
+    await this.#allow(token, from, amount);
+  }
+
+  async #allow(token: string, from: Address, amount: bigint) {
     const hash = await this.#send(from, token, calldata("approve", this.site.contract, amount));
     // A wallet that speeds a transaction up changes its hash, so the allowance is what counts.
     for (;;) {
       const isMined = await this.#receipt(hash);
-      if (await allowed()) return;
+      const allowance = await this.#allowance(token, from);
+      if (amount === 0n ? allowance === 0n : allowance >= amount) return;
       if (isMined) throw new Error("The token has not let the bridge take that much.");
       await new Promise((resolve) => setTimeout(resolve, MINING_POLL_MS));
     }
   }
 
   /** Gives the transaction's hash. */
-  deposit = (from: Address, account: Address, amount: bigint) =>
-    this.#send(from, this.site.contract, calldata("deposit", account, amount));
+  deposit = ({ sender, account, amount }: Deposit) =>
+    this.#send(sender, this.site.contract, calldata("deposit", account, amount));
 
-  /** A deposit has its number only once it is final. */
-  async depositIn(hash: string): Promise<"unmined" | "failed" | "unfinal" | bigint> {
+  /** What a transaction deposited, or undefined if it is not mined. Until it is final, that can change. */
+  async depositIn(hash: string) {
     await this.status();
     const final = await this.#ask<{ number: string }>("eth_getBlockByNumber", "finalized", false);
     const receipt = await this.#receipt(hash);
-    if (!receipt) return "unmined";
+    if (!receipt) return undefined;
     const event = receipt.logs.find(
       ({ address, topics }) => address.toLowerCase() === this.site.contract && topics[0] === DEPOSITED,
     );
-    if (!event) return "failed";
-    return BigInt(receipt.blockNumber) > BigInt(final.number) ? "unfinal" : BigInt(event.topics[1]!);
+    return {
+      isFinal: BigInt(receipt.blockNumber) <= BigInt(final.number),
+      hasFailed: Number(receipt.status) === 0,
+      made: event && { number: BigInt(event.topics[1]!), amount: BigInt(event.data) },
+    };
+  }
+
+  /** The numbers above `after` of the deposits that are just like this one. It may stop once it has `enough`. */
+  async numbersOf({ sender, account, amount }: Deposit, after: bigint, at: BlockTag, enough = Infinity): Promise<bigint[]> {
+    const { lastDeposit } = await this.status(at);
+    const wanted = [BigInt(account), amount, BigInt(sender)];
+    const numbers: bigint[] = [];
+    for (let first = after + 1n; first <= lastDeposit && numbers.length < enough; first += DEPOSITS_PER_CALL) {
+      const left = lastDeposit - first + 1n;
+      const count = left < DEPOSITS_PER_CALL ? left : DEPOSITS_PER_CALL;
+      const [, , ...words] = await this.#read(this.site.contract, calldata("deposits", first, count), at);
+      for (let i = 0; i < count; i++)
+        if (wanted.every((word, field) => words[i * wanted.length + field] === word)) numbers.push(first + BigInt(i));
+    }
+    return numbers;
   }
 
   /** A withdrawal's payment, or a deposit's refund. */
-  async payment(number: bigint) {
+  async payment(number: bigint, at: BlockTag = "latest") {
     const [listOffset, listLength] = [32n, 1n];
-    const [, , , , state, , due] = await this.#read(this.site.contract, calldata("payments", listOffset, listLength, number));
-    return { state: STATES[Number(state)]!, due: new Date(Number(due) * 1000) };
+    const [, , to, amount, state, account, due] = await this.#read(
+      this.site.contract,
+      calldata("payments", listOffset, listLength, number),
+      at,
+    );
+    return {
+      to: addressOf(to!),
+      amount: amount!,
+      state: STATES[Number(state)]!,
+      account: addressOf(account!),
+      due: new Date(Number(due) * 1000),
+    };
+  }
+
+  /** The number of the deposit that a returned payment became, or undefined if the node will not search so far back. */
+  async returnOf(number: bigint): Promise<bigint | undefined> {
+    const topics = [RETURNED, `0x${number.toString(16).padStart(WORD_DIGITS, "0")}`];
+    const filter = { address: this.site.contract, topics, fromBlock: "earliest", toBlock: "finalized" };
+    const [event] = await this.#ask<Receipt["logs"]>("eth_getLogs", filter).catch(() => []);
+    return event && BigInt(event.topics[2]!);
   }
 }

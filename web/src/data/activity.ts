@@ -9,6 +9,7 @@ import {
   type Result,
   type Rules,
   type Ticket,
+  WHOLE_POSITION,
 } from "@halyard-exchange/client";
 import { sizeOf, words } from "../parts/format";
 import { INDEX_IS_OLD, isOldIndex } from "./age";
@@ -76,14 +77,16 @@ export async function follow(client: Client, names: string[], stage: string, sen
   };
   try {
     const tickets = await send();
-    await Promise.all(tickets.map((ticket, i) => track(client, ticket, (progress) => show(i, progress, ticket.id))));
+    const entry = tickets.find(({ action }) => action.kind === "place" && action.link === "entry");
+    await Promise.all(tickets.map((ticket, i) => track(client, ticket, entry, (progress) => show(i, progress, ticket.id))));
   } catch (error) {
     for (const i of own.keys()) show(i, { stage: "Not sent", tone: "bad", didNothing: true, detail: problemOf(error).text });
   }
   return own;
 }
 
-function track(client: Client, ticket: Ticket, show: (progress: Progress) => void): Promise<void> {
+/** Shows each stage of a ticket. `entry` is the order with exits that was signed with it, if there is one. */
+function track(client: Client, ticket: Ticket, entry: Ticket | undefined, show: (progress: Progress) => void): Promise<void> {
   const { action } = ticket;
   const market = action.kind === "place" ? client.terms.markets[action.market] : undefined;
   let word: string | undefined; // of the validators that turned it away
@@ -91,7 +94,7 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
   const unknown = (why: string, tone: Progress["tone"]) =>
     show({ stage: "Unknown", tone, detail: `${why} Action ${ticket.id} may have happened, or may yet, so do not repeat it.` });
   const settle = (result: Result) => {
-    const progress = describe(result, client.terms.rules, market);
+    const progress = describe(result, client.terms.rules, market, wasShrunk(action, result));
     wasPlaced ||= result.status !== "dropped";
     const failed = result.status === "dropped" || result.status === "refused";
     progress.didNothing = failed && result.filled === 0n && !result.mayHaveFilledMore && !mayHaveCancelled(action, result);
@@ -103,6 +106,12 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
     show(word && wasNeverTaken ? { ...progress, stage: "Refused", tone: "bad", detail: `No block took it. ${word}` } : progress);
     // The cancel's entry says all that its order's would, unless that has a filled size to give.
     if (cancelledOrder && result.filled === 0n) activity.set(activity.get().filter((entry) => entry.id !== cancelledOrder));
+    const warnOfUnguarded = ({ filled }: Result) => {
+      if (!market || filled === 0n) return;
+      const detail = `Its order ended after ${sizeOf(market, filled)} ${market.name} had filled. That is now without this exit.`;
+      show({ ...progress, tone: "bad", detail });
+    };
+    if (result.reason === "entry_unfilled") entry?.final.then(warnOfUnguarded, () => {});
     refresh();
   };
   ticket.receipt.then(
@@ -122,18 +131,25 @@ function mayHaveCancelled(action: Action, { reason }: Result): boolean {
   return action.kind === "place" && Boolean(action.replaces) && reason !== "order_closed";
 }
 
+/** Whether an order is filled at less than it was signed for. */
+function wasShrunk(action: Action, { status, filled }: Result): boolean {
+  return status === "filled" && action.kind === "place" && action.size !== WHOLE_POSITION && filled < action.size;
+}
+
 function describe(
   { status, reason, filled, height, mayHaveFilledMore }: Result,
   rules: Rules,
   market: Market | undefined,
+  isShrunk: boolean,
 ): Progress {
-  const partly = market && filled > 0n && status !== "filled";
+  const partly = market && filled > 0n && (status !== "filled" || isShrunk);
   const caveat = mayHaveFilledMore && "No block gives its total, so check your fills before you place it again.";
   const detail = [partly && `${sizeOf(market, filled)} filled.`, reason && explainWithLimit(reason, rules, market), caveat]
     .filter(Boolean)
     .join(" ");
   // A ticket does not tell when an exit that waited for its entry is armed, so one word serves for both.
   if (status === "waiting" || status === "armed") return { stage: "Placed", tone: "plain", height };
+  if (isShrunk) return { stage: "Shrunk, then filled", tone: "good", detail, height };
   if (NO_LONGER_NEEDED.includes(reason)) return { stage: "Ended", tone: "plain", detail, height };
   if (status === "dropped" || status === "refused")
     return { stage: partly ? "Partly filled" : words(status), tone: "bad", detail, height };

@@ -27,7 +27,7 @@ const REASONS: Record<string, string> = {
   nothing_to_reduce: "Reduce-only, and no position is left to reduce.",
   position_closed: "Reduce-only, and its position has ended.",
   sibling_filled: "The other exit filled.",
-  entry_unfilled: "The order that it was attached to did not fill.",
+  entry_unfilled: "The order that it was attached to did not fill in full. This exit does not guard any part that did.",
   exit_refused: "One of its exits could not be placed.",
   outside_band: "Too far from the index price.",
   self_trade: "A newer order of yours met it.",
@@ -39,6 +39,8 @@ const REASONS: Record<string, string> = {
 
 /** The EIP-1193 code for a request that the wallet's owner turned down. */
 const DECLINED = 4001;
+
+export const wasDeclined = (error: unknown) => (Object(error) as { code?: unknown }).code === DECLINED;
 
 export const explain = (code: string) => REASONS[code] ?? `${words(code)}.`;
 
@@ -52,6 +54,7 @@ export function explainWithLimit(code: string, rules: Rules, market: Market | un
   if (code === "below_minimum") return `An account must keep ${least}, unless it has no positions and is emptied.`;
   if (code === "bad_amount")
     return `A transfer must be to another account, and one that opens an account must be at least ${least}.`;
+  if (code === "unknown_market" && market) return `${market.name} has been settled, and takes no orders.`;
   if (code === "outside_band" && market) return `${market.name} trades only within ${shareOf(market.band)} of its index.`;
   if (code === "open_interest_cap" && market)
     return `Open interest in ${market.name} is at its cap of ${money(market.openInterestCap)}. Positions can still be reduced.`;
@@ -61,8 +64,8 @@ export function explainWithLimit(code: string, rules: Rules, market: Market | un
 export function problemOf(error: unknown): Problem {
   if (!(error instanceof HalyardError)) {
     // A wallet's errors are plain objects.
-    const { code, message } = Object(error) as { code?: unknown; message?: unknown };
-    return { code: "", text: code === DECLINED ? "You declined it in your wallet." : String(message ?? error) };
+    const { message } = Object(error) as { message?: unknown };
+    return { code: "", text: wasDeclined(error) ? "You declined it in your wallet." : String(message ?? error) };
   }
   if (error.code === "unreachable") {
     const { cause } = error;

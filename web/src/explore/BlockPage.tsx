@@ -72,7 +72,7 @@ export function BlockPage({ height }: { height: number }) {
                   <a href={link.fill(block.height, fill.sequence)}>{`${block.height}.${fill.sequence}`}</a>
                 </td>
                 <td className="left">{fill.market}</td>
-                <td className="left">{words(fill.kind)}</td>
+                <td className="left">{words(fill.cause || fill.kind)}</td>
                 <td className={`left ${fill.takerSide}`}>{words(fill.takerSide)}</td>
                 <td>{priceOf(client.market(fill.market), fill.price)}</td>
                 <td>{sizeOf(client.market(fill.market), fill.size)}</td>

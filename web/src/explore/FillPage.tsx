@@ -1,4 +1,4 @@
-import { type Fill, formatMicros, splitFee } from "@halyard-exchange/client";
+import { causeOf, type Fill, formatMicros, splitFee } from "@halyard-exchange/client";
 import { useHead } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { link } from "../data/route";
@@ -40,6 +40,10 @@ export function FillPage({ height, sequence }: { height: number; sequence: numbe
 
 function Proved({ fill, time }: { fill: Fill; time: number }) {
   const market = useSession().genesis.markets[fill.market]!;
+  const needsCharters = fill.kind === "deleverage";
+  const charters = usePoll(ONCE, async (client, options) => (needsCharters ? client.charters(options) : { all: [] }), [
+    fill,
+  ]).data;
   const party = (role: "maker" | "taker", buys: boolean) => {
     const { account, order } = fill[role];
     const { fee, haircut } = splitFee(fill, role);
@@ -60,7 +64,7 @@ function Proved({ fill, time }: { fill: Fill; time: number }) {
         <Fact label="Block">
           <a href={link.block(fill.height)}>{fixed(fill.height)}</a> · {dateTime(time)}
         </Fact>
-        <Fact label="Kind">{words(fill.kind)}</Fact>
+        <Fact label="Kind">{charters ? words(causeOf(fill, market, charters)) : "–"}</Fact>
         <Fact label="Market">
           <a href={link.trade(market.name)}>{market.name}</a>
         </Fact>

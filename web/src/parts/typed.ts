@@ -1,5 +1,6 @@
 // Reading what a trader has typed.
 
+import type { Lots, Market } from "@halyard-exchange/client";
 import { problemOf } from "../data/problem";
 
 /** Digits in groups of three, with one kind of mark between them. */
@@ -10,7 +11,12 @@ const GROUPED = /^[1-9]\d{0,2}([ ',.])\d{3}(\1\d{3})*$/;
  * other, a space or an apostrophe. A guess at "1,000" could be out by a factor of a thousand, so that is a mistake.
  */
 function plain(typed: string): string {
-  const text = typed.normalize("NFKC").replaceAll("’", "'").replace("$", "").trim();
+  const text = typed
+    .normalize("NFKC")
+    .replaceAll("’", "'")
+    .trim()
+    .replace(/^\$|\$$/, "")
+    .trim();
   if (/^[-−]/.test(text)) throw new Error("It cannot be negative.");
   if (/^[1-9]\d{0,2},\d{3}$/.test(text))
     throw new Error(`“${text}” can be read in two ways. For thousands, leave the comma out. For decimals, add a 0.`);
@@ -45,6 +51,12 @@ export function optionalFigure(name: string, text: string, parse: Parse): bigint
   const value = read(name, text, parse);
   if (value === 0n) throw new Error(`${name} cannot be 0. For none, leave it empty.`);
   return value;
+}
+
+/** Reads a size in a market's coin. With a dollar sign it could mean coins or dollars, so that is a mistake. */
+export function sizeInCoins(market: Market, text: string): Lots {
+  if (text.normalize("NFKC").includes("$")) throw new Error(`Size: This field counts ${market.name}, and not dollars.`);
+  return figure("Size", text, (text) => market.parseSize(text));
 }
 
 /** Runs a reader that throws at a mistake, and gives its value or the mistake in words. */

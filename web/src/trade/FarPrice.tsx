@@ -20,6 +20,9 @@ function isFar(order: Order, index: Ticks): boolean {
   return excess * 100n > reference * FAR_PERCENT;
 }
 
+/** Whether a price is so low that it, and not the size, is why an order is worth little. */
+export const isFarBelow = (order: Order, index: Ticks) => isFar({ ...order, side: "sell", timeInForce: "limit" }, index);
+
 export const findFarOrder = (steps: Step[], index: Ticks): Order | undefined =>
   steps.flatMap(({ action }) => (action.kind === "place" ? [action] : [])).find((order) => isFar(order, index));
 

@@ -9,12 +9,14 @@ export interface Depth {
 /** The levels that an order on this side would take. */
 export const against = (depth: Depth, side: Side) => (side === "buy" ? depth.asks : depth.bids);
 
-/** How much of an order would trade at once, and the sum of its lots times their prices. */
-export function sweep(depth: Depth, side: Side, limit: Ticks, size: Lots): { lots: Lots; steps: bigint } {
+/** How much of an order would trade at once, and the sum of its lots times their prices, once the best `gone` lots are taken. */
+export function sweep(depth: Depth, side: Side, limit: Ticks, size: Lots, gone: Lots = 0n): { lots: Lots; steps: bigint } {
   let [lots, steps] = [0n, 0n];
   for (const level of against(depth, side)) {
     if (lots === size || (side === "buy" ? level.price > limit : level.price < limit)) break;
-    const taken = level.size < size - lots ? level.size : size - lots;
+    const left = level.size > gone ? level.size - gone : 0n;
+    gone -= level.size - left;
+    const taken = left < size - lots ? left : size - lots;
     lots += taken;
     steps += taken * level.price;
   }

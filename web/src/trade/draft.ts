@@ -5,10 +5,10 @@ import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exc
 import type { Step } from "../data/activity";
 import { INDEX_IS_OLD } from "../data/age";
 import { cents, priceOf, sizeOf, usd, words } from "../parts/format";
-import { figure, optionalFigure } from "../parts/typed";
-import { type ExitPrices, firesAt, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
+import { figure, optionalFigure, sizeInCoins } from "../parts/typed";
+import { type ExitPrices, firesAt, indexAtEntry, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
-import { checkSize, type Intent, orderOf, type Setting } from "./plan";
+import { checkSize, type Intent, orderOf, rungsOf, type Setting } from "./plan";
 
 export const TYPES = { market: "Market", limit: "Limit", trigger: "Stop", scale: "Scale", twap: "TWAP" };
 
@@ -64,7 +64,7 @@ const readPrice = (market: Market, name: string, text: string) => figure(name, t
 
 function readCount(text: string, what: string, least: number, most: number): number {
   const count = Number(text);
-  if (!Number.isInteger(count) || count < least || count > most) throw new Error(`Give from ${least} to ${most} ${what}.`);
+  if (!/^\d+$/.test(text.trim()) || count < least || count > most) throw new Error(`Give from ${least} to ${most} ${what}.`);
   return count;
 }
 
@@ -85,9 +85,10 @@ export function readTerms({ market, index }: Setting, draft: Draft): Omit<Intent
       return price ? { ...terms, later: price } : undefined;
     }
     case "scale": {
-      // Its orders are of one size and evenly spaced, so it is estimated as one order at their middle.
       const [first, last] = [readPrice(market, "From", draft.price), readPrice(market, "To", draft.lastPrice)];
-      return first && last ? { ...terms, limit: { price: (first + last) / 2n, timeInForce: draft.timeInForce } } : undefined;
+      if (!first || !last) return undefined;
+      const scale = { first, last, rungs: BigInt(readCount(draft.rungs, "orders", 2, MAX_RUNGS)) };
+      return { ...terms, scale, limit: { price: (first + last) / 2n, timeInForce: draft.timeInForce } };
     }
   }
 }
@@ -98,7 +99,7 @@ const lotValue = ({ market, index }: Setting, terms: Omit<Intent, "size"> | unde
 
 /** A size in dollars is rounded down to whole lots. */
 export function readSize(setting: Setting, draft: Draft, terms: Omit<Intent, "size"> | undefined): Lots {
-  if (!draft.inDollars) return figure("Size", draft.size, (text) => setting.market.parseSize(text));
+  if (!draft.inDollars) return sizeInCoins(setting.market, draft.size);
   const [dollars, lot] = [figure("Size", draft.size, parseMicros), lotValue(setting, terms)];
   if (dollars > 0n && dollars < lot)
     throw new Error(`Size: The least is one lot, which is worth ${usd(writeSize(setting, true, terms, 1n))}.`);
@@ -115,7 +116,7 @@ export function stepsOf(setting: Setting, draft: Draft, intent: Intent): Step[] 
   const restsOnIndex = draft.type === "market" || (draft.type === "twap" && draft.inDollars);
   if (restsOnIndex && setting.indexIsOld) throw new Error(INDEX_IS_OLD);
   const steps = stepsOfType(setting, draft, intent);
-  for (const { action } of steps) if (action.kind === "place") checkSize(setting.rules, setting.market, action);
+  for (const { action } of steps) if (action.kind === "place") checkSize(setting.rules, setting.market, action, setting.index);
   return restsOnIndex ? steps.map((step) => ({ ...step, indexCameAt: setting.indexCameAt })) : steps;
 }
 
@@ -138,9 +139,7 @@ function nameOf(market: Market, { side, size }: Pick<Intent, "side" | "size">, p
 }
 
 function readExits({ market, stake }: Setting, draft: Draft, { side, limit }: Intent): Exit[] {
-  // The exits are armed when the entry fills, and an entry that rests fills when the market has come to its price.
-  const rests = limit && (side === "buy" ? limit.price < stake.index : limit.price > stake.index);
-  const from = rests ? limit.price : stake.index;
+  const from = indexAtEntry(side, limit?.price, stake.index);
   return TRIGGER_KINDS.flatMap((kind) => readExit(market, opposite(side), kind, draft.exits[kind], from) ?? []);
 }
 
@@ -156,20 +155,12 @@ function triggerStep({ market, stake }: Setting, draft: Draft, intent: Intent): 
   return { what, action: { ...order, trigger, reduceOnly } };
 }
 
-function scaleSteps({ market }: Setting, draft: Draft, { side, size, reduceOnly }: Intent): Step[] {
-  const rungs = BigInt(readCount(draft.rungs, "orders", 2, MAX_RUNGS));
-  if (size < rungs) throw new Error("The size is too small for so many orders.");
-  const [first, last] = [readPrice(market, "From", draft.price), readPrice(market, "To", draft.lastPrice)];
-  const steps: Step[] = [];
-  for (let rung = 0n; rung < rungs; rung++) {
-    const price = first + ((last - first) * rung) / (rungs - 1n);
-    const lots = (size * (rung + 1n)) / rungs - (size * rung) / rungs;
-    steps.push({
-      what: nameOf(market, { side, size: lots }, price),
-      action: { kind: "place", market: market.index, side, size: lots, price, timeInForce: draft.timeInForce, reduceOnly },
-    });
-  }
-  return steps;
+function scaleSteps({ market }: Setting, { timeInForce }: Draft, { side, size, reduceOnly, scale }: Intent): Step[] {
+  if (size < scale!.rungs) throw new Error("The size is too small for so many orders.");
+  return rungsOf(scale!, size).map(({ price, size }) => ({
+    what: nameOf(market, { side, size }, price),
+    action: { kind: "place", market: market.index, side, size, price, timeInForce, reduceOnly },
+  }));
 }
 
 function twapStep({ market }: Setting, draft: Draft, { side, size, reduceOnly }: Intent): Step {

@@ -29,14 +29,24 @@ export const firesAt = (index: Ticks, side: Side, { kind, price }: Exit["trigger
 export const readTrigger = (market: Market, kind: TriggerKind, text: string) =>
   optionalFigure(EXIT_NAMES[kind], text, (text) => market.parsePrice(text));
 
+/** The index when an entry fills and arms its exits. One that rests fills when the market has come to its limit. */
+export function indexAtEntry(side: Side, limit: Ticks | undefined, index: Ticks): Ticks {
+  const rests = limit && (side === "buy" ? limit < index : limit > index);
+  return rests ? limit : index;
+}
+
+/** Throws if an exit, whose `side` closes the position, would fire with the index at `from`. */
+export function checkExit(market: Market, side: Side, trigger: Exit["trigger"], from: Ticks) {
+  if (!firesAt(from, side, trigger)) return;
+  const where = waitsForRise(side, trigger.kind) ? "above" : "below";
+  throw new Error(`${EXIT_NAMES[trigger.kind]} must be ${where} ${priceOf(market, from)}, or it would fire at once.`);
+}
+
 /** Reads one exit, whose `side` closes the position. It throws if the exit would fire with the index at `from`. */
 export function readExit(market: Market, side: Side, kind: TriggerKind, text: string, from: Ticks): Exit | undefined {
   const price = readTrigger(market, kind, text);
   if (price === undefined) return undefined;
-  if (firesAt(from, side, { kind, price })) {
-    const where = waitsForRise(side, kind) ? "above" : "below";
-    throw new Error(`${EXIT_NAMES[kind]} must be ${where} ${priceOf(market, from)}, or it would fire at once.`);
-  }
+  checkExit(market, side, { kind, price }, from);
   return marketExit(side, { kind, price }, TRIGGER_SLIPPAGE);
 }
 

@@ -153,10 +153,16 @@ function drawForNewLots(before: Health, after: Health, held: bigint, change: big
   return isDue(before) ? undefined : max(0n, lacking - max(0n, before.initial - before.equity));
 }
 
+export const feeOn = (paid: bigint, feeRate: bigint) => ceil(abs(paid) * feeRate, MILLION);
+
 /** Previews a fill of `change` lots, negative to sell, that costs `paid` in all: negative too for a sale. */
 export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint, feeRate: bigint): Preview {
+  return previewWithFee(terms, stake, change, paid, feeOn(paid, feeRate));
+}
+
+/** Is `preview` for fills at several rates, whose fees come to `fee`. */
+export function previewWithFee(terms: Terms, stake: Stake, change: bigint, paid: bigint, fee: bigint): Preview {
   const { index, cross, position: before } = stake;
-  const fee = ceil(abs(paid) * feeRate, MILLION);
   const reduces = change < 0n === before.size > 0n && abs(change) <= abs(before.size);
   const rest = before.isolated ? NOTHING : add(cross, health(terms, before, index), -1n);
 

@@ -2,9 +2,10 @@
 
 import { type api, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
 import type { Rules, Side, Ticks, TimeInForce } from "@halyard-exchange/client";
-import { money, sizeOf } from "../parts/format";
+import { money, priceOf, sizeOf } from "../parts/format";
 import { against, type Depth, sweep } from "./depth";
-import { abs, atIndex, lastWhere, MILLION, type Preview, preview, type Stake, type Terms } from "./margin";
+import { isFarBelow } from "./FarPrice";
+import { abs, atIndex, feeOn, lastWhere, MILLION, type Preview, preview, previewWithFee, type Stake, type Terms } from "./margin";
 
 /** How far past the best price a market order may trade, in millionths. */
 export const SLIPPAGE = 10_000n;
@@ -25,11 +26,27 @@ export interface Setting {
   depth: Depth;
 }
 
+export interface Scale {
+  first: Ticks;
+  last: Ticks;
+  rungs: bigint;
+}
+
+/** A scale's orders, in the order in which they are sent. They are evenly spaced, and as equal as lots allow. */
+export function rungsOf({ first, last, rungs }: Scale, size: Lots): Pick<Order, "price" | "size">[] {
+  return Array.from({ length: Number(rungs) }, (_, i) => {
+    const rung = BigInt(i);
+    return { price: first + ((last - first) * rung) / (rungs - 1n), size: (size * (rung + 1n)) / rungs - (size * rung) / rungs };
+  });
+}
+
 export interface Intent {
   side: Side;
   size: Lots;
   /** A market order has none. */
   limit?: { price: Ticks; timeInForce: TimeInForce };
+  /** For a scale, whose limit is the middle of its prices. */
+  scale?: Scale;
   /** For an order that takes liquidity later, by a trigger or a schedule: the price to expect then. */
   later?: Ticks;
   reduceOnly: boolean;
@@ -113,14 +130,26 @@ export function orderOf(setting: Setting, { side, size, limit, reduceOnly }: Int
   return { ...marketOrder({ market: market.index, side, size, reference, slippage: SLIPPAGE }), reduceOnly };
 }
 
-/** Throws if no block could take an order of this size. A TWAP's price says nothing of its value. */
-export function checkSize(rules: Rules, market: Market, { price, size, reduceOnly, schedule }: Order) {
+/** Throws if no block could take an order of this size. A TWAP's slices are valued at the index. */
+export function checkSize(rules: Rules, market: Market, order: Order, index: Ticks | undefined) {
+  const { price, size, reduceOnly, schedule } = order;
+  const least = money(rules.minOrderValue);
+  const isTooSmall = (price: Ticks, size: Lots) => !reduceOnly && market.notional(price, size) < rules.minOrderValue;
   const value = market.notional(price, size);
   if (size > MAX_ORDER_LOTS) throw new Error(`Size: An order is for at most ${sizeOf(market, MAX_ORDER_LOTS)} ${market.name}.`);
-  if (schedule) return;
+  if (schedule) {
+    const slice = size / BigInt(schedule.slices);
+    if (slice === 0n || (index && isTooSmall(index, slice)))
+      throw new Error(
+        `Size: Each of the ${schedule.slices} slices must be ${reduceOnly ? "at least a lot" : `worth at least ${least}`}. Trade more, or for less time.`,
+      );
+    return;
+  }
   if (value > MAX_ORDER_VALUE) throw new Error(`Size: An order may be worth at most ${money(MAX_ORDER_VALUE)}.`);
-  if (value < rules.minOrderValue && !reduceOnly)
-    throw new Error(`Size: An order must be worth at least ${money(rules.minOrderValue)}.`);
+  if (!isTooSmall(price, size)) return;
+  if (index && isFarBelow(order, index) && !isTooSmall(index, size))
+    throw new Error(`Price: ${priceOf(market, price)} is far below the index, and leaves the order worth less than ${least}.`);
+  throw new Error(`Size: An order must be worth at least ${least}.`);
 }
 
 /** How much of the position an order on this side would close. */
@@ -140,12 +169,20 @@ export function estimate(setting: Setting, intent: Intent): Estimate | undefined
     const after = preview(terms, then, sign * size, paid, market.takerFee);
     return { ...after, lots: size, taken: 0n, averagePrice: intent.later * market.tick };
   }
-  const { lots: taken, steps } = sweep(depth, side, price, size);
-  const value = (steps + (size - taken) * price) * terms.stepValue;
+  const orders = intent.scale ? rungsOf(intent.scale, size) : [{ price, size }];
+  let [taken, takenValue, leftValue] = [0n, 0n, 0n];
+  for (const order of orders) {
+    const { lots, steps } = sweep(depth, side, order.price, order.size, taken);
+    taken += lots;
+    takenValue += steps * terms.stepValue;
+    leftValue += market.notional(order.price, order.size - lots);
+  }
+  const value = takenValue + leftValue;
+  const mayRest = timeInForce === "limit" || timeInForce === "post_only";
+  const fee = mayRest ? feeOn(takenValue, market.takerFee) + feeOn(leftValue, market.makerFee) : feeOn(value, market.takerFee);
   // An order that rests is met when the market has come to its price.
-  const rests = taken === 0n && (timeInForce === "limit" || timeInForce === "post_only");
-  const [at, fee] = rests ? [atIndex(terms, stake, price), market.makerFee] : [stake, market.takerFee];
-  const after = preview(terms, at, sign * size, sign * value, fee);
+  const at = mayRest && taken === 0n ? atIndex(terms, stake, price) : stake;
+  const after = previewWithFee(terms, at, sign * size, sign * value, fee);
   // But it is accepted only if it could fill now, at the index and with no fee.
   const atOnce = preview(terms, stake, sign * size, sign * size * stake.index * terms.stepValue, 0n);
   const accepted = atOnce.allowed || atOnce.drainsStalePool; // Stale positions count only against a fill.

@@ -3,6 +3,7 @@
 import { type Address, formatMicros, parseMicros } from "@halyard-exchange/client";
 import { useState } from "react";
 import { useAccount } from "../account/account";
+import { useBridgeTerms } from "../bridge/terms";
 import { useExchange, useOwnAccount } from "../data/live";
 import { useSession } from "../data/session";
 import { Dialog, openDialog, SendForm, sendingOf } from "../parts/Dialog";
@@ -63,11 +64,16 @@ function WithdrawDialog() {
   const most = parseMicros(account?.withdrawable ?? "0");
   const fee = parseMicros(exchange?.withdrawalFee || "0");
   const { value: amount, mistake } = attempt(() => (text.trim() === "all" ? ALL_WITHDRAWABLE : readAmount(text, most)));
-  const { value: payee, mistake: badPayee } = attempt(() =>
-    bridge
-      ? readBridgePayee(destination.trim(), login?.wallet ? undefined : client.account)
-      : readDestination(destination.trim()),
-  );
+  const terms = useBridgeTerms();
+  const { value: payee, mistake: badPayee } = attempt(() => {
+    const typed = destination.trim();
+    if (!bridge) return readDestination(typed);
+    if (!typed || !account || !terms) return undefined;
+    if (terms.obstacle) throw new Error(terms.obstacle);
+    if (amount && amount !== ALL_WITHDRAWABLE && terms.cap && amount > terms.cap)
+      throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
+    return readBridgePayee(typed, account, Boolean(login?.wallet), [bridge.contract, terms.token]);
+  });
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const withdraw = () =>

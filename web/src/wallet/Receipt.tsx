@@ -62,7 +62,7 @@ function Receipt({ account, id }: Props) {
         </Fact>
       </Facts>
       {bridge ? (
-        <Payment number={BigInt(withdrawal.number)} />
+        <Payment withdrawal={withdrawal} />
       ) : (
         <p className="note">
           Give this file to a custodian to be paid. To get it again, see the Transfers table, or search for “receipt{" "}

@@ -1,6 +1,6 @@
 // Reading whom to pay. A payment cannot be taken back, so whatever is surely a slip is refused.
 
-import { type Address, parsePayee } from "@halyard-exchange/client";
+import { type Address, type api, checkDestination, parsePayee } from "@halyard-exchange/client";
 
 /** Reads the receiver of a transfer from an account with those trading keys. */
 export function readPayee(text: string, account: Address | undefined, keys: readonly { address: Address }[]): Address {
@@ -11,9 +11,6 @@ export function readPayee(text: string, account: Address | undefined, keys: read
   return payee;
 }
 
-/** Some chains' addresses are 32 bytes long, and have no checksum. */
-const LONG_ADDRESS = /^0x[0-9a-f]{64}$/i;
-
 const MAX_DESTINATION_BYTES = 128;
 
 /** A withdrawal may name any text that the custodians understand. What looks like an address must be one. */
@@ -21,13 +18,26 @@ export function readDestination(text: string): string {
   const bytes = new TextEncoder().encode(text).length;
   if (bytes > MAX_DESTINATION_BYTES)
     throw new Error(`Pay to: It may be ${MAX_DESTINATION_BYTES} bytes long, and is ${bytes}. A plain letter is one byte.`);
-  if (/^0x\w*$/i.test(text) && !LONG_ADDRESS.test(text)) parsePayee(text);
+  checkDestination(text);
   return text;
 }
 
-/** A bridge pays only addresses on its chain. An account that is not a wallet's has an address for which no wallet has the key. */
-export function readBridgePayee(text: string, keyless: Address | undefined): string {
-  if (text && parsePayee(text) === keyless)
+/**
+ * A bridge pays only addresses on its chain, where no wallet has the key of an address that was made for Halyard.
+ * `contracts` are the bridge's own and its token's, as far as they are known.
+ */
+export function readBridgePayee(
+  text: string,
+  own: api.GetAccountResponse,
+  isWallets: boolean,
+  contracts: (string | undefined)[],
+): Address {
+  const payee = parsePayee(text);
+  if (!isWallets && [own.account, own.owner].includes(payee))
     throw new Error("That is this account's Halyard address. No wallet could spend from it.");
-  return text;
+  if (own.keys.some(({ address }) => address === payee))
+    throw new Error("That is one of this account's trading keys. Give the address of a wallet.");
+  if (contracts.includes(payee))
+    throw new Error("That is the contract of the bridge or of its token. Give the address of a wallet.");
+  return payee;
 }

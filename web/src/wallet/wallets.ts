@@ -37,11 +37,14 @@ export async function accountsOf(wallet: Wallet): Promise<Address[]> {
   return accounts.map(parseAddress);
 }
 
+export function checkOffered(accounts: Address[], account: Address) {
+  if (!accounts.includes(account)) throw new Error(`Switch your wallet to ${account}, and try again.`);
+}
+
 /** The wallet with that id, ready to sign for an account. */
 export async function unlock(id: string, account: Address): Promise<Wallet> {
   const wallet = [...announced.get(), ...injected()].find((wallet) => wallet.id === id);
   if (!wallet) throw new Error("The wallet that you connected is no longer in this browser.");
-  const accounts = await accountsOf(wallet.provider);
-  if (!accounts.includes(account)) throw new Error(`Switch your wallet to ${account}, and try again.`);
+  checkOffered(await accountsOf(wallet.provider), account);
   return wallet.provider;
 }

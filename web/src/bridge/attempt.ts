@@ -1,0 +1,119 @@
+// A deposit that the wallet was asked for. It is saved before the wallet's prompt, which outlives the page, and can be found
+// without its hash, which a reload loses and a wallet changes when it speeds a transaction up.
+
+import type { Abortable, Address, Client } from "@halyard-exchange/client";
+import { useMemo, useSyncExternalStore } from "react";
+import { money } from "../parts/format";
+import type { BlockTag, Contract, Deposit } from "./contract";
+import { isCredited, type NumberedDeposit } from "./credit";
+import { WAITING_FOR_FINALITY } from "./Steps";
+
+/** What tells a deposit from all others in the contract's list. Its big numbers are text, for JSON. */
+interface Marks {
+  contract: Address;
+  sender: Address;
+  amount: string;
+  /** The last deposit that was final beforehand. */
+  after: string;
+  /** How many deposits just like this one came between that and it. */
+  twins: number;
+  /** The ledger's height beforehand, and its time. */
+  height: number;
+  time: number;
+}
+
+export interface Attempt {
+  /** Earlier releases saved only a hash. */
+  marks?: Marks;
+  hash?: string;
+  nonce?: number;
+  /** How it ended, once that is known. */
+  ending?: Progress;
+}
+
+export interface Progress {
+  at: number;
+  text: string;
+  isOver?: boolean;
+}
+
+const UNFINAL = { at: 2, text: WAITING_FOR_FINALITY };
+
+function onStorage(listener: () => void) {
+  addEventListener("storage", listener);
+  return () => removeEventListener("storage", listener);
+}
+
+/** Like `useState`, for an account's latest attempt. Every dialog and tab has the same. */
+export function useAttempt({ genesis, account }: Client): [Attempt | null, (attempt: Attempt | null) => void] {
+  const key = `halyard.saved.deposit.${genesis.hash}.${account}`;
+  const text = useSyncExternalStore(onStorage, () => localStorage.getItem(key));
+  const attempt = useMemo(() => {
+    const saved = JSON.parse(text ?? "null") as Attempt | string | null;
+    return typeof saved === "string" ? { hash: saved } : saved;
+  }, [text]);
+  const save = (attempt: Attempt | null) => {
+    localStorage.setItem(key, JSON.stringify(attempt));
+    dispatchEvent(new StorageEvent("storage", { key })); // the browser tells only the other tabs
+  };
+  return [attempt, save];
+}
+
+/** Reads the marks of a deposit that is about to be sent to the contract at `address`. */
+export async function marksOf(contract: Contract, address: Address, client: Client, deposit: Deposit): Promise<Marks> {
+  const { sender, amount } = deposit;
+  if ((await contract.sentBy(sender, "pending")) > (await contract.sentBy(sender, "latest")))
+    throw new Error("Your wallet has a transaction on its way, which may be a deposit. Wait until that is mined.");
+  const after = (await contract.status("finalized")).lastDeposit;
+  const twins = (await contract.numbersOf(deposit, after, "latest")).length;
+  const { height, time } = await client.head();
+  return { contract: address, sender, amount: String(amount), after: String(after), twins, height, time };
+}
+
+export async function progressOf(
+  current: Contract,
+  client: Client,
+  { marks, hash, nonce }: Attempt,
+  options: Abortable,
+): Promise<Progress> {
+  const contract = marks ? current.at(marks.contract) : current;
+  const own = { account: client.account!, above: marks?.height ?? 0 };
+  const unmined = { at: 1, text: "Waiting for the transaction to be mined." };
+  const mined = hash ? await contract.depositIn(hash) : undefined;
+  if (mined?.hasFailed) return { at: 1, text: "The transaction failed, and took no tokens.", isOver: mined.isFinal };
+  if (mined && !mined.isFinal) return UNFINAL;
+  if (mined?.made) return progressOnceFinal(contract, client, { ...own, ...mined.made }, options);
+  if (!marks) return mined ? { at: 1, text: `Transaction ${hash} made no deposit in this bridge.`, isOver: true } : unmined;
+
+  const deposit = { ...own, sender: marks.sender, amount: BigInt(marks.amount) };
+  const numberAt = async (at: BlockTag) =>
+    (await contract.numbersOf(deposit, BigInt(marks.after), at, marks.twins + 1))[marks.twins];
+  // This is read first, so that a deposit that becomes final meanwhile is not taken for a cancelled one.
+  const isNonceUsed = nonce !== undefined && (await contract.sentBy(marks.sender, "finalized")) > nonce;
+  const number = await numberAt("finalized");
+  if (number) return progressOnceFinal(contract, client, { ...deposit, number }, options);
+  if (await numberAt("latest")) return UNFINAL;
+  if (isNonceUsed)
+    return { at: 1, text: "Your wallet sent another transaction in its place, so this deposit was not made.", isOver: true };
+  if (hash) return unmined;
+  return {
+    at: 1,
+    text: `Your wallet was asked to deposit ${money(deposit.amount)}, and may have sent that or may yet. Look there before you make another.`,
+  };
+}
+
+async function progressOnceFinal(
+  contract: Contract,
+  client: Client,
+  deposit: NumberedDeposit,
+  options: Abortable,
+): Promise<Progress> {
+  const { number, amount } = deposit;
+  if ((await contract.payment(number)).state !== "none") {
+    const isBack = (await contract.payment(number, "finalized")).state === "paid";
+    if (isBack) return { at: 0, text: "The ledger refused the deposit. The tokens are back in your wallet.", isOver: true };
+    return { at: 3, text: "The ledger refused the deposit. It is being refunded to your wallet." };
+  }
+  if (await isCredited(contract, client, deposit, options)) return { at: 3, text: `Credited ${money(amount)}.`, isOver: true };
+  return { at: 3, text: `The custodians are crediting deposit ${number}.` };
+}
