@@ -278,10 +278,7 @@ func (f *changeFlags) addPayouts(a *charter.Amendment) error {
 	return nil
 }
 
-// CheckAddress refuses an address, with or without its 0x, that is to be given money and is surely a slip.
-func CheckAddress(text string) error { return checkPayee("0x" + strings.TrimPrefix(text, "0x")) }
-
-// checkPayeesIn does that for a file of changes, whose addresses lose their capitals when they are parsed.
+// checkPayeesIn is CheckAddress for a file of changes, whose addresses lose their capitals when they are parsed.
 func checkPayeesIn(text []byte) error {
 	var file struct {
 		Payouts []struct {

@@ -21,7 +21,12 @@ func checkPayee(text string) error {
 		return nil
 	}
 	owner, _, _ := strings.Cut(text, "/")
-	_, err := client.ParsePayee(owner)
+	return CheckAddress(owner)
+}
+
+// CheckAddress refuses an address, with or without its 0x, that is to be given money and is surely a slip.
+func CheckAddress(text string) error {
+	_, err := client.ParsePayee(text)
 	return asSlip(err)
 }
 
