@@ -208,6 +208,7 @@ describe("on a devnet of four validators", { concurrency: 4, timeout: 180_000 },
     const owner = connect(t, { key });
     assert.equal((await owner.do({ kind: "open_subaccount", number: 1, amount: parseMicros("500") })).status, "done");
     const sub = connect(t, { key, account: subaccount(key.address, 1) });
+    await assert.rejects(sub.send({ kind: "withdraw", amount: 1n, destination: "0x123" }), { code: "malformed" });
     const { id, status } = await sub.do({ kind: "withdraw", amount: parseMicros("12.5"), destination: "Zürich" });
     assert.equal(status, "done");
     const { receipt } = await sub.withdrawalReceipt(sub.account!, id);
