@@ -156,5 +156,6 @@ func TestOldBlocksThatFewHoldDoNotWaitForThoseThatAllHold(t *testing.T) {
 		l.start()
 		time.Sleep(2*pieceWait - pageGap)
 		require.True(t, l.has(archive.Blocks, 2))
+		require.False(t, l.has(archive.Blocks, 10), "it came with the others, and not before them")
 	})
 }
