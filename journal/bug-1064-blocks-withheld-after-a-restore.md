@@ -9,3 +9,4 @@
 **The cost.** Each round looks again at the records that have no transactions.
 
 **The tests.** `TestABlockWhoseRecordAndTransactionsAreHereApartIsOfferedToPeers`.
+The script that showed it could no longer be set up, since validators that have all gone back now wait for a go-ahead. A copy that gives one, and is otherwise the same, passes.

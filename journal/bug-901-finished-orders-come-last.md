@@ -11,3 +11,4 @@ The window is now about a second, and cannot be closed: what only the lost disks
 **The cost.** Old blocks come more slowly while the other parts share the pages. The whole takes as long as before.
 
 **The tests.** `TestEveryPartOfTheNewestHeightsComesBeforeOlderBlocks`, `TestOldBlocksThatFewHoldDoNotWaitForThoseThatAllHold`.
+Seed 718544 lost nothing of the past in three whole runs. The first two broke P39, which is [bug 1020](bug-1020-a-slow-return-from-one-survivor.md).

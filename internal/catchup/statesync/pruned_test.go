@@ -174,3 +174,21 @@ func TestAHaltedChainIsNotKeptWaitingForABlockThatNobodyHas(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyDiskDoesNotKeepAHaltedChainWaiting(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := testkit.Genesis(4, 1, "ana")
+		all, state := newLedgerNetwork(t, g), ledger.New(g)
+		seeker, survivor := all[0], all[1]
+		defer survivor.shelf.Close()
+		survivor.onWant(seeker.Self, &transfer.Want{})
+		survivor.shelf.Restock(survivor.prepare(Snapshot{haltedAt, state}, true))
+
+		ctx, cancel := context.WithTimeout(t.Context(), haltedAfter)
+		defer cancel()
+		if _, err := seeker.Seek(ctx, hopefulChain{haltedChain{state.Root()}, true}, 4*haltedAt); err != nil {
+			t.Errorf("it has not jumped after %v: %v", haltedAfter, err)
+		}
+		time.Sleep(time.Second) // for the messages that are on their way
+	})
+}

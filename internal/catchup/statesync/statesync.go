@@ -26,6 +26,8 @@ const (
 	// haltedAfter is how long a head must stand for the chain to count as halted.
 	// The head itself is then offered: those who restarted have no earlier ledger.
 	haltedAfter = 3 * time.Second
+	// emptyHaltedAfter takes its place for an asker with no block at all, to which a needless jump costs nothing.
+	emptyHaltedAfter = time.Second
 	// freshOffersAfter is how long it takes for peers to hear a want, write out a ledger, and offer it.
 	// Until then they offer only what they wrote for earlier askers, whose blocks they may have pruned since.
 	freshOffersAfter = 3 * peering.AskEvery / 2
@@ -236,7 +238,8 @@ func (l *Service) behind(chain Chain, need *jumpNeed) (blocks uint64, stranded b
 	blocks, stranded = chain.Behind()
 	now := time.Now()
 	need.noteTop(l.Head.Load().Height+unit.Height(blocks), now)
-	waitsInVain := blocks > 0 && need.hasHalted(now) && chain.NextBlockIsGone()
+	hasHalted := need.hasHalted(now) || l.Head.Load().Height == 0 && now.Sub(need.topSince) >= emptyHaltedAfter
+	waitsInVain := blocks > 0 && hasHalted && chain.NextBlockIsGone()
 	return blocks, stranded || waitsInVain && !l.mayHaveOrders()
 }
 
