@@ -31,3 +31,6 @@ A lane that has more than its quota uncommitted, as the busiest has at the peak,
 
 In one storm on loopback, with four validators and an observer, a cancel's receipt took 114 ms at the median and 367 ms at the 99th percentile. An order's, which is what a cancel's used to take, took 6 and 101 ms.
 At the observer they took 118 and 310 ms, against 12 and 148 ms. Long links add their round trip. Among 60, where a peer advertises every 600 ms, arithmetic gives about 0.25 s and a round trip, or 0.65 s and a round trip with 19 down and 20 lagging.
+
+Under the storm's `races`, with links of 150 ms, the receipt took 404 ms at the median and 620 ms at the 99th percentile, against 4 and 33 ms with the last release. At an observer it took 820 and 1,199 ms, against 319 and 775 ms.
+That run passed. The same run on the last release had 80 fills that passed a received cancel.

@@ -86,3 +86,8 @@ so cancels wait in the sockets behind placements that will be refused. Useful ca
 
 We found nothing small that would end it. An overloaded lane already carries no cancel of a refused order and no repeat, and checks no signature of what it refuses. Making the largest item free would give the rest only half as much time again.
 A cure would have to let cancels pass placements before either is read, as on a connection of their own. That changes the API and the clients.
+
+## Looked at again, and not changed
+
+Now that [a received cancel is one on which witnesses insist](assured-cancels.md), a series of slow blocks need not begin the cancel-only time again. That would make the expected failure pass, by a new protocol.
+It was not built. The cancels of this bug wait unread in the sockets, so trading sooner would only take more of their quotes.

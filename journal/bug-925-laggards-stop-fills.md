@@ -27,3 +27,9 @@ It changes no verdict that validators must agree on, so it needs no protocol. Th
 
 **Tests.** `TestLaggardsAndTimelyValidatorsFindEachOthersCutsLevel` fails without the fix, and `TestLateLanesOfLiarsAndOneMoreDoNotMakeAValidatorExcuseItsOwn` holds its limit. The case of four now has at most 3.5 s without a fill.
 The lab's `trading` check no longer excuses a stall because gossip is late.
+
+**The two seeds that first showed it** ran once each, on four cores.
+
+- `faults-in-brief`, seed 601394, passes under that check. Its longest wait for a fill is 4.3 s, where it was 16.4 s.
+- `lying-and-lagging`, seed 679678, still has gaps of over 15 s, so that check would now fail it. While gossip was late, blocks with fills were 21 s apart, which is [bug 742](bug-742-liars-that-stop-voting.md).
+  It also had 34 s without a fill in its second part, where five of 13 get no orders at all and four lie. That leaves four witnesses of the five needed, and [no rule can trade on that](bug-118-laggards-are-waited-for.md).

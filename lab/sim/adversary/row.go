@@ -54,6 +54,7 @@ type row struct {
 
 	malingerers []*machine
 	spoilers    *spoilers // or nil
+	deserts     bool      // once some lag, they send honest validators no vote after round 0
 
 	proposer int       // the last liar whose turn has begun, or -1
 	sendAt   time.Time // the last moment for its block
@@ -150,6 +151,8 @@ func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	switch {
 	case r.spoilers != nil && r.spoilers.withholds(to, m):
+		return true
+	case r.deserts && len(r.laggards) > 0 && !to.liar && m.Vote() != nil && m.Vote().Round > 0:
 		return true
 	case to.liar || r.waste == falsify || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false

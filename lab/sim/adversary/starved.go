@@ -17,7 +17,12 @@ const gossipLag = 3 * time.Second
 
 // runStarved has f liars propose false blocks while a third of the validators lag, on hosts so slow that a failed round
 // takes over a second. The liars never rest. Each honest turn that follows theirs must still trade.
-func (w *world) runStarved() {
+func (w *world) runStarved() { w.starve(&row{world: w, waste: falsify}) }
+
+// runDeserted is runStarved with liars that vote only in a height's first round, so that proposers count on them in vain.
+func (w *world) runDeserted() { w.starve(&row{world: w, waste: falsify, deserts: true}) }
+
+func (w *world) starve(liars *row) {
 	const settle, watchFor = 20 * time.Second, 60 * time.Second
 	w.corrupt(false)
 	for _, m := range w.machines {
@@ -25,7 +30,7 @@ func (w *world) runStarved() {
 	}
 	costs := w.drawCosts(300 * time.Millisecond)
 	w.slowness = func(m *machine, _ *ledger.State) time.Duration { return costs[m] }
-	w.row = &row{world: w, waste: falsify}
+	w.row = liars
 	go w.reportOften()
 	w.begin()
 	time.Sleep(settle)
