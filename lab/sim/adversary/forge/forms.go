@@ -112,6 +112,7 @@ type (
 		Version, API                []byte
 		NewestProtocol              uint64
 		IsFetchingPast              bool
+		WholeFrom                   unit.Height
 	}
 	askVouch struct {
 		Question []byte
