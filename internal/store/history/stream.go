@@ -97,7 +97,10 @@ func (s *stream) await(ctx context.Context, h unit.Height) error {
 // follow returns only an error.
 func (s *stream) follow(ctx context.Context) error {
 	for worked := time.Duration(0); ; {
-		hasCome, err := awaitWithin(ctx, s.untilMending(), func(ctx context.Context) error { return s.ready(ctx, s.height+1) })
+		s.working.Lock()
+		next, wait := s.height+1, s.untilMending()
+		s.working.Unlock()
+		hasCome, err := awaitWithin(ctx, wait, func(ctx context.Context) error { return s.ready(ctx, next) })
 		if err != nil && !notKept(err) && unlessUnavailable(err) != nil {
 			return err
 		}
@@ -111,7 +114,7 @@ func (s *stream) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if hasCome && s.height+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
+		if hasCome && next+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
 			worked = 0
 		} else if worked += time.Since(began); worked > restAfter {
 			_, worked = watch.Sleep(ctx, worked), 0 // if ctx ends, ready says so
