@@ -59,7 +59,7 @@ func (x *exchange) GetRate(ctx context.Context, request *connect.Request[pb.GetA
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.Rate, error) { return x.rate(address) })
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.Rate, error) { return x.rate(address) })
 }
 
 func (x *exchange) rate(address unit.Address) (*pb.Rate, error) {

@@ -89,9 +89,11 @@ const (
 	// maxSearches bounds the searches for one order. They take turns apart from other queries, since one may read much of a busy account's history.
 	maxSearches = 2
 	// maxReplays bounds the streams and sessions that read an old block from the disk at once, and maxRenders
-	// the streams that make a page of much of a new block. Others wait for as long as it takes.
+	// the streams that make a page of much of a new block. See replays.go.
 	maxReplays = 2
 	maxRenders = 4
+	// maxStoreReads bounds the queries, searches and replays that read from the cold store. They hold no other turn meanwhile.
+	maxStoreReads = 4
 )
 
 // maxRequestBytes bounds one message: the largest submission, in JSON's base64.
@@ -109,8 +111,10 @@ type exchange struct {
 
 	followed, orderFeeds, accountStreams *Bound
 	queries, searches, replays, renders  *turns
+	storeReads                           *turns
+	sharedReplays                        sharedTurns
 	stallTimeout, maxPause               time.Duration
-	messageTimeout                       time.Duration
+	messageTimeout, replayWait           time.Duration
 
 	patience patience
 }
@@ -123,8 +127,8 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        NewBound(maxFollowed), orderFeeds: NewBound(maxOrderFeeds), accountStreams: NewBound(maxAccountStreams),
 		queries: newTurns(maxQueries), searches: newTurns(maxSearches),
-		replays: newTurns(maxReplays), renders: newTurns(maxRenders),
-		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout,
+		replays: newTurns(maxReplays), renders: newTurns(maxRenders), storeReads: newTurns(maxStoreReads),
+		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout, replayWait: replayWait,
 	}
 	if node.CatchingUp() {
 		x.patience.exhaust(time.Now())

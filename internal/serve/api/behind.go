@@ -50,8 +50,8 @@ func (x *exchange) GetIndex(
 	if height == 0 {
 		return nil, refusal.Errorf(refusal.BadRequest, "heights start at 1")
 	}
-	return query(ctx, x, func() (*pb.GetIndexResponse, error) {
-		record, err := x.committed(height)
+	return query(ctx, x, func(ctx context.Context) (*pb.GetIndexResponse, error) {
+		record, err := x.committed(ctx, height)
 		if err != nil {
 			return nil, err
 		}

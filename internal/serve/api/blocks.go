@@ -34,9 +34,9 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 			return nil, err
 		}
 	}
-	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.GetBlockResponse, error) {
 		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)
-		record, err := x.committed(height)
+		record, err := x.committed(ctx, height)
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +52,10 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 	})
 }
 
-func (x *exchange) committed(height unit.Height) (*archive.Record, error) {
+func (x *exchange) committed(ctx context.Context, height unit.Height) (*archive.Record, error) {
+	if err := x.checkMayRead(ctx, height); err != nil {
+		return nil, err
+	}
 	record, err := x.archive.Block(height)
 	if errors.Is(err, archive.ErrNotYet) {
 		return nil, refusal.Errorf(refusal.NotKept, "block %d is still to come; this validator is at %d", height, x.archive.Height())
@@ -65,8 +68,8 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 	if height == 0 {
 		return nil, refusal.Errorf(refusal.BadRequest, "heights start at 1")
 	}
-	return query(ctx, x, func() (*pb.GetFillResponse, error) {
-		record, err := x.committed(height)
+	return query(ctx, x, func(ctx context.Context) (*pb.GetFillResponse, error) {
+		record, err := x.committed(ctx, height)
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +87,7 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 }
 
 func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
-	return query(ctx, x, func() (*pb.GetWithdrawalResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.GetWithdrawalResponse, error) {
 		height := x.archive.Height()
 		mayLackIt := x.archive.MayLackReceipt(request.Msg.Number)
 		record, index, err := x.findWithdrawal(request.Msg)
@@ -125,7 +128,10 @@ func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.Fi
 	if err != nil {
 		return nil, err
 	}
-	return query(ctx, x, func() (*pb.ListFillsResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.ListFillsResponse, error) {
+		if err := x.checkMayRead(ctx, span.start.height); err != nil {
+			return nil, err
+		}
 		l, err := list(span, s.fillPages, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
 		return &pb.ListFillsResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
 	})
@@ -140,7 +146,10 @@ func (x *exchange) ListOutcomes(ctx context.Context, request *connect.Request[pb
 	if err != nil {
 		return nil, err
 	}
-	return query(ctx, x, func() (*pb.ListOutcomesResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.ListOutcomesResponse, error) {
+		if err := x.checkMayRead(ctx, span.start.height); err != nil {
+			return nil, err
+		}
 		l, err := list(span, s.outcomePages, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
 		return &pb.ListOutcomesResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
 	})

@@ -40,7 +40,7 @@ func (x *exchange) GetDepth(ctx context.Context, request *connect.Request[pb.Get
 	if levels > maxLevels {
 		return nil, refusal.Errorf(refusal.BadRequest, "%d levels; ask for at most %d", levels, maxLevels)
 	}
-	return queryBook(ctx, x, func() (*pb.GetDepthResponse, error) {
+	return queryBook(ctx, x, func(ctx context.Context) (*pb.GetDepthResponse, error) {
 		bids, asks, height, err := x.node.Depth(market, int(levels))
 		m := &x.terms().Markets[market]
 		return &pb.GetDepthResponse{Height: uint64(height), Bids: describeLevels(m, bids), Asks: describeLevels(m, asks)}, err
@@ -72,7 +72,7 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 	if limit > maxOrders {
 		return nil, refusal.Errorf(refusal.BadRequest, "a page of %d orders; ask for at most %d", limit, maxOrders)
 	}
-	return queryBook(ctx, x, func() (*pb.GetOpenOrdersResponse, error) {
+	return queryBook(ctx, x, func(ctx context.Context) (*pb.GetOpenOrdersResponse, error) {
 		orders, height, err := x.node.OpenOrders(account)
 		page := &pb.GetOpenOrdersResponse{Height: uint64(height)}
 		for i := range orders {

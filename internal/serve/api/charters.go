@@ -29,8 +29,8 @@ func (x *exchange) GetCharters(ctx context.Context, _ *connect.Request[pb.GetCha
 	if err := x.archive.AwaitBlock(ctx, height); err != nil {
 		return nil, err
 	}
-	return query(ctx, x, func() (*pb.GetChartersResponse, error) {
-		record, err := x.lastWithHeader(height)
+	return query(ctx, x, func(ctx context.Context) (*pb.GetChartersResponse, error) {
+		record, err := x.lastWithHeader(ctx, height)
 		if err != nil {
 			return nil, err
 		}
@@ -42,9 +42,9 @@ func (x *exchange) GetCharters(ctx context.Context, _ *connect.Request[pb.GetCha
 }
 
 // lastWithHeader is the newest block up to a height that is not empty.
-func (x *exchange) lastWithHeader(height unit.Height) (*archive.Record, error) {
+func (x *exchange) lastWithHeader(ctx context.Context, height unit.Height) (*archive.Record, error) {
 	for back := range min(height, maxEmptyBlocks) {
-		if record, err := x.committed(height - back); err != nil || !record.Empty() {
+		if record, err := x.committed(ctx, height-back); err != nil || !record.Empty() {
 			return record, err
 		}
 	}

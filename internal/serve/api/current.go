@@ -67,7 +67,7 @@ func (x *exchange) confirmBook(ctx context.Context) (unit.Height, error) {
 
 // queryNow is a query about the present, which a validator that is behind cannot
 // answer. The past, being final, it can serve as far as it has it.
-func queryNow[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+func queryNow[R any](ctx context.Context, x *exchange, read func(context.Context) (*R, error)) (*connect.Response[R], error) {
 	if _, err := x.confirmCurrent(ctx); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func queryNow[R any](ctx context.Context, x *exchange, read func() (*R, error)) 
 }
 
 // queryBook is a query about the present book.
-func queryBook[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+func queryBook[R any](ctx context.Context, x *exchange, read func(context.Context) (*R, error)) (*connect.Response[R], error) {
 	if _, err := x.confirmBook(ctx); err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ const maxHandovers = 64
 
 // ListHandovers answers even while the node is catching up, since a handover proves itself and is never out of date.
 func (x *exchange) ListHandovers(ctx context.Context, request *connect.Request[pb.ListHandoversRequest]) (*connect.Response[pb.ListHandoversResponse], error) {
-	return query(ctx, x, func() (*pb.ListHandoversResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.ListHandoversResponse, error) {
 		history, next := x.node.Handovers(), unit.Height(request.Msg.FromHeight)
 		response := new(pb.ListHandoversResponse)
 		for i, h := range history.From(next) {
@@ -36,20 +36,20 @@ func (x *exchange) GetAncestry(ctx context.Context, request *connect.Request[pb.
 	if height == 0 || from != 0 && from <= height {
 		return nil, refusal.Errorf(refusal.BadRequest, "height must be at least 1, and from_height above it or 0")
 	}
-	return query(ctx, x, func() (*pb.GetAncestryResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.GetAncestryResponse, error) {
 		if from == 0 {
-			newest, err := x.committed(max(x.archive.Height(), 1))
+			newest, err := x.committed(ctx, max(x.archive.Height(), 1))
 			if err != nil {
 				return nil, err
 			}
 			return &pb.GetAncestryResponse{Headers: [][]byte{newest.Commit}}, nil
 		}
 		if from > x.archive.Height() {
-			if _, err := x.committed(from); err != nil {
+			if _, err := x.committed(ctx, from); err != nil {
 				return nil, err
 			}
 		}
-		headers, err := x.archive.Ancestry(from, height)
+		headers, err := x.archive.AncestryWithin(ctx, from, height)
 		return &pb.GetAncestryResponse{Headers: headers}, err
 	})
 }

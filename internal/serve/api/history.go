@@ -59,7 +59,7 @@ func (x *exchange) ListAccountFills(ctx context.Context, request *connect.Reques
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.ListAccountFillsResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListAccountFillsResponse, error) {
 		fills, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Fills, x.describeAccountFill)
 		return &pb.ListAccountFillsResponse{Fills: fills, Coverage: coverage}, err
 	})
@@ -85,7 +85,7 @@ func (x *exchange) ListTrades(ctx context.Context, request *connect.Request[pb.M
 		return nil, err
 	}
 	m := &x.terms().Markets[market]
-	return queryNow(ctx, x, func() (*pb.ListTradesResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListTradesResponse, error) {
 		trades, coverage, err := listHistory(ctx, market, request.Msg.Range, x.node.History().Trades, func(t *history.Trade) *pb.Trade {
 			return &pb.Trade{
 				Height: uint64(t.Height), Sequence: t.Sequence, Time: int64(t.Time), Kind: t.Kind.String(), TakerSide: t.TakerSide.String(),
@@ -102,7 +102,7 @@ func (x *exchange) ListOrders(ctx context.Context, request *connect.Request[pb.A
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.ListOrdersResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListOrdersResponse, error) {
 		orders, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Orders, x.describePastOrder)
 		return &pb.ListOrdersResponse{Orders: orders, Coverage: coverage}, err
 	})
@@ -117,7 +117,7 @@ func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.Get
 	if noBook != nil && !errors.Is(noBook, errBookBehind) {
 		return nil, noBook
 	}
-	return readInTurn(ctx, x.searches, func() (*pb.GetOrderResponse, error) {
+	return readInTurn(ctx, x, x.searches, func(ctx context.Context) (*pb.GetOrderResponse, error) {
 		order, found, err := x.findOrder(ctx, account, request.Msg)
 		isFinal := found && order.Status.Ends() && request.Msg.Id != 0 // a client ID may since have been used again
 		switch {
@@ -165,7 +165,7 @@ func (x *exchange) ListCandles(ctx context.Context, request *connect.Request[pb.
 	read := func(ctx context.Context, market unit.Market, p history.Page) (history.List[history.Candle], error) {
 		return x.node.History().Candles(ctx, market, unit.Time(request.Msg.IntervalSeconds)*unit.Second, p)
 	}
-	return queryNow(ctx, x, func() (*pb.ListCandlesResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListCandlesResponse, error) {
 		candles, coverage, err := listHistory(ctx, market, request.Msg.Range, read, func(c *history.Candle) *pb.Candle {
 			return describeCandle(&x.terms().Markets[market], c)
 		})
@@ -174,7 +174,7 @@ func (x *exchange) ListCandles(ctx context.Context, request *connect.Request[pb.
 }
 
 func (x *exchange) GetDay(ctx context.Context, _ *connect.Request[pb.GetDayRequest]) (*connect.Response[pb.GetDayResponse], error) {
-	return queryNow(ctx, x, func() (*pb.GetDayResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.GetDayResponse, error) {
 		days, err := x.node.History().Days(ctx)
 		response := &pb.GetDayResponse{Coverage: &pb.Coverage{Height: uint64(days.Height), Gaps: describeGaps(days.Gaps)}}
 		state, _ := x.node.Ledger()
@@ -193,7 +193,7 @@ func describeCandle(m *genesis.Market, c *history.Candle) *pb.Candle {
 }
 
 func (x *exchange) ListFunding(ctx context.Context, request *connect.Request[pb.ListFundingRequest]) (*connect.Response[pb.ListFundingResponse], error) {
-	return queryNow(ctx, x, func() (*pb.ListFundingResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListFundingResponse, error) {
 		funding, coverage, err := x.listFunding(ctx, request.Msg)
 		return &pb.ListFundingResponse{Funding: funding, Coverage: coverage}, err
 	})
@@ -234,7 +234,7 @@ func (x *exchange) ListTransfers(ctx context.Context, request *connect.Request[p
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.ListTransfersResponse, error) {
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListTransfersResponse, error) {
 		transfers, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Transfers, func(t *history.Transfer) *pb.Transfer {
 			return &pb.Transfer{
 				Height: uint64(t.Height), Time: int64(t.Time), Kind: transferNames[t.Kind], Id: uint64(t.ID), From: addressIfAny(t.From), To: addressIfAny(t.To),

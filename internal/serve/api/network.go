@@ -14,7 +14,7 @@ import (
 // GetNetwork answers even while the validator is catching up or the chain has
 // halted, since that is when it is most wanted.
 func (x *exchange) GetNetwork(ctx context.Context, _ *connect.Request[pb.GetNetworkRequest]) (*connect.Response[pb.GetNetworkResponse], error) {
-	return query(ctx, x, func() (*pb.GetNetworkResponse, error) {
+	return query(ctx, x, func(ctx context.Context) (*pb.GetNetworkResponse, error) {
 		return describeNetwork(x.genesis, x.node.Status(), x.node.Network()), nil
 	})
 }

@@ -61,15 +61,16 @@ func (p *Port) Render(ctx context.Context, work func()) bool {
 	return p.exchange.renders.run(ctx, work)
 }
 
-// Query runs a costly read when its turn comes, or refuses as overloaded.
-func (p *Port) Query(ctx context.Context, read func() error) error {
-	_, err := query(ctx, p.exchange, func() (*struct{}, error) { return nil, read() })
+// Query runs a costly read when its turn comes, or refuses as overloaded. read must use the context that it is
+// given, and may be run twice: see readInTurn.
+func (p *Port) Query(ctx context.Context, read func(context.Context) error) error {
+	_, err := query(ctx, p.exchange, func(ctx context.Context) (*struct{}, error) { return nil, read(ctx) })
 	return err
 }
 
 // Search is Query for a search for one order. However many of those wait, they hold up no other query.
-func (p *Port) Search(ctx context.Context, read func() error) error {
-	_, err := readInTurn(ctx, p.exchange.searches, func() (*struct{}, error) { return nil, read() })
+func (p *Port) Search(ctx context.Context, read func(context.Context) error) error {
+	_, err := readInTurn(ctx, p.exchange, p.exchange.searches, func(ctx context.Context) (*struct{}, error) { return nil, read(ctx) })
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -17,17 +18,17 @@ import (
 
 // query runs a costly read when its turn comes, so that readers cannot take the
 // cores that consensus needs.
-func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
-	return readInTurn(ctx, x.queries, read)
+func query[R any](ctx context.Context, x *exchange, read func(context.Context) (*R, error)) (*connect.Response[R], error) {
+	return readInTurn(ctx, x, x.queries, read)
 }
 
-func readInTurn[R any](ctx context.Context, among *turns, read func() (*R, error)) (*connect.Response[R], error) {
-	wait, cancel := context.WithTimeout(ctx, queryWait)
-	defer cancel()
-	var response *R
-	var err error
-	if !among.run(wait, func() { response, err = read() }) {
-		return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
+// readInTurn never waits for the cold store in a turn that answers about the present need. If read turns out
+// to need the store, it is run again among the store's own turns. So it must use the context that it is given.
+func readInTurn[R any](ctx context.Context, x *exchange, among *turns, read func(context.Context) (*R, error)) (*connect.Response[R], error) {
+	local, neededStore := coldstore.Forbid(ctx)
+	response, err := readOnce(local, among, read)
+	if neededStore() {
+		response, err = readOnce(ctx, x.storeReads, read)
 	}
 	if err != nil {
 		return nil, err
@@ -35,8 +36,25 @@ func readInTurn[R any](ctx context.Context, among *turns, read func() (*R, error
 	return connect.NewResponse(response), nil
 }
 
+func readOnce[R any](ctx context.Context, among *turns, read func(context.Context) (*R, error)) (response *R, err error) {
+	wait, cancel := context.WithTimeout(ctx, queryWait)
+	defer cancel()
+	if !among.run(wait, func() { response, err = read(ctx) }) {
+		return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
+	}
+	return response, err
+}
+
+// checkMayRead must come before a query reads blocks from a height on.
+func (x *exchange) checkMayRead(ctx context.Context, from unit.Height) error {
+	if x.isStored(from) {
+		return coldstore.CheckAllowed(ctx)
+	}
+	return nil
+}
+
 func (x *exchange) GetGenesis(ctx context.Context, _ *connect.Request[pb.GetGenesisRequest]) (*connect.Response[pb.GetGenesisResponse], error) {
-	return query(ctx, x, x.genesisResponse)
+	return query(ctx, x, func(context.Context) (*pb.GetGenesisResponse, error) { return x.genesisResponse() })
 }
 
 func describeGenesis(g *genesis.Genesis) (*pb.GetGenesisResponse, error) {
@@ -120,7 +138,7 @@ func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.G
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.GetAccountResponse, error) { return x.account(address) })
+	return queryNow(ctx, x, func(ctx context.Context) (*pb.GetAccountResponse, error) { return x.account(address) })
 }
 
 func (x *exchange) account(address unit.Address) (*pb.GetAccountResponse, error) {

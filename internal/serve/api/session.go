@@ -129,8 +129,9 @@ func (x *exchange) sendUpdates(ctx context.Context, s *session, conn connect.Str
 		var update *pb.SessionUpdate
 		var more bool
 		var failure error
-		if !x.inTurn(ctx, s.nextStatement, s.filter, func() { update, more, failure = s.nextUpdate() }) {
-			return context.Cause(ctx)
+		read := func(end unit.Height) { update, more, failure = s.nextUpdate(end) }
+		if err := x.inTurn(ctx, s.nextStatement, s.filter, read); err != nil {
+			return err
 		}
 		if len(update.Blocks) > 0 || len(update.Statements) > 0 {
 			if err := conn.Send(update); err != nil {
@@ -160,12 +161,16 @@ func (x *exchange) sendUpdates(ctx context.Context, s *session, conn connect.Str
 	}
 }
 
-// nextUpdate takes what the archive has from the session's cursors on, and reports whether it may have more.
+// nextUpdate takes what the archive has from the session's cursors on, below the height end, and reports whether it may have more.
 // An update that comes with an error holds what came before the error.
-func (s *session) nextUpdate() (update *pb.SessionUpdate, more bool, err error) {
+func (s *session) nextUpdate(end unit.Height) (update *pb.SessionUpdate, more bool, err error) {
 	update = new(pb.SessionUpdate)
-	moreBlocks, blockErr := s.addBlocks(update)
-	moreStatements, statementErr := s.addStatements(update)
+	blocksEnd := s.nextStatement + maxBlocksAhead
+	if s.waitingSince.IsZero() { // Otherwise fills run ahead of the outcomes that are awaited.
+		blocksEnd = min(blocksEnd, end)
+	}
+	moreBlocks, blockErr := s.addBlocks(update, blocksEnd)
+	moreStatements, statementErr := s.addStatements(update, end)
 	blocksHaveRoom := s.nextBlock-s.nextStatement < maxBlocksAhead
 	more = moreStatements || (moreBlocks && blocksHaveRoom)
 	if statementErr != nil {
@@ -174,9 +179,10 @@ func (s *session) nextUpdate() (update *pb.SessionUpdate, more bool, err error) 
 	return update, more, blockErr
 }
 
-func (s *session) addBlocks(update *pb.SessionUpdate) (more bool, err error) {
-	for size := 0; size < updateBytes && len(update.Blocks) < updateHeights; {
-		if s.nextBlock-s.nextStatement >= maxBlocksAhead {
+func (s *session) addBlocks(update *pb.SessionUpdate, end unit.Height) (more bool, err error) {
+	began := time.Now()
+	for size := 0; size < updateBytes && len(update.Blocks) < updateHeights && s.nextBlock < end; {
+		if time.Since(began) >= maxBookLag { // Blocks from a slow store are sent as they come.
 			break
 		}
 		record, err := s.archive.Block(s.nextBlock)
@@ -202,9 +208,9 @@ func (s *session) addBlocks(update *pb.SessionUpdate) (more bool, err error) {
 	return true, nil
 }
 
-func (s *session) addStatements(update *pb.SessionUpdate) (more bool, err error) {
+func (s *session) addStatements(update *pb.SessionUpdate, end unit.Height) (more bool, err error) {
 	for size := 0; s.nextStatement < s.nextBlock; s.nextStatement++ {
-		if size >= updateBytes {
+		if size >= updateBytes || s.nextStatement >= end {
 			return true, nil
 		}
 		record, err := s.archive.Block(s.nextStatement)

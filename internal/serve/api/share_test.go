@@ -36,12 +36,12 @@ func TestOneAddressReadsOldBlocksOneAtATime(t *testing.T) {
 	}
 	oneAccount := filter{accounts: map[unit.Address]bool{{1}: true}}
 	greedy := callFrom(t, "192.0.2.1")
-	x.inTurn(greedy, 1, oneAccount, func() {
+	x.inTurn(greedy, 1, oneAccount, func(unit.Height) {
 		brief, cancel := context.WithTimeout(greedy, 50*time.Millisecond)
 		defer cancel()
-		equal(t, "its second read of an old block runs", x.inTurn(brief, 1, oneAccount, func() {}), false)
-		equal(t, "its read of the newest block runs", x.inTurn(greedy, v.Archive.Height(), oneAccount, func() {}), true)
-		equal(t, "another's read of an old block runs", x.inTurn(callFrom(t, "192.0.2.2"), 1, oneAccount, func() {}), true)
+		equal(t, "its second read of an old block runs", x.inTurn(brief, 1, oneAccount, func(unit.Height) {}) == nil, false)
+		equal(t, "its read of the newest block runs", x.inTurn(greedy, v.Archive.Height(), oneAccount, func(unit.Height) {}) == nil, true)
+		equal(t, "another's read of an old block runs", x.inTurn(callFrom(t, "192.0.2.2"), 1, oneAccount, func(unit.Height) {}) == nil, true)
 	})
 	equal(t, "lines remembered", len(x.replays.lines), 0)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -132,7 +133,7 @@ func (x *exchange) subscribeToOutcomes(request *pb.OutcomesRequest) (subscriptio
 
 // follow sends the pages of each height in turn, until the call ends. History
 // and live blocks take this one path, so there is no seam at which a page could
-// be lost or repeated, and all that a subscriber holds is its cursor and one page.
+// be lost or repeated, and all that a subscriber holds is its cursor and the pages of one turn.
 func follow[P any](
 	ctx context.Context, x *exchange, stream *connect.ServerStream[P], s subscription, from *pb.Cursor,
 	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
@@ -158,41 +159,63 @@ func follow[P any](
 	if err := send[P](call, stream, nil); err != nil {
 		return err
 	}
-	for isFirst := true; ; {
-		page, err := awaitPage(ctx, x, s.filter, at, await, pagesAt)
+	r := &pageReader[P]{pagesAt: pagesAt, at: at, isFirst: true}
+	for {
+		pages, err := r.await(ctx, x, s.filter, await)
 		if err != nil {
 			return err
 		}
-		next := placeInHeight(page, at, isFirst)
-		if err := sendCharged(call, stream, page); err != nil {
+		if err := sendCharged(call, stream, pages...); err != nil {
 			return err
 		}
-		at, isFirst = next, next.height != at.height
 	}
 }
 
-// awaitPage makes the page at a cursor, in its turn, once the archive has what it needs.
+// A pageReader is a stream's place in the archive.
+type pageReader[P any] struct {
+	pagesAt func(cursor) (iter.Seq[*P], error)
+	at      cursor
+	isFirst bool // The stream has had no page of that height.
+}
+
+// await makes the next pages, in their turn, once the archive has what the first needs.
 // To wait for a block's outcomes is to read the block, out of turn. So for an old one it waits only if it must.
-func awaitPage[P any](
-	ctx context.Context, x *exchange, f filter, at cursor,
-	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
-) (*P, error) {
-	read := func() (page *P, err error) {
-		if !x.inTurn(ctx, at.height, f, func() { page, err = firstPage(pagesAt, at) }) {
-			return nil, ctx.Err()
-		}
-		return page, err
+func (r *pageReader[P]) await(ctx context.Context, x *exchange, f filter, await func(context.Context, unit.Height) error) ([]*P, error) {
+	read := func() (pages []*P, err error) {
+		noTurn := x.inTurn(ctx, r.at.height, f, func(end unit.Height) {
+			pages, err = r.read(func(h unit.Height) bool { return h < end && x.isOld(h) })
+		})
+		return pages, cmp.Or(noTurn, err)
 	}
-	if x.isOld(at.height) {
-		page, err := read()
+	if x.isOld(r.at.height) {
+		pages, err := read()
 		if !errors.Is(err, archive.ErrNotYet) {
-			return page, err
+			return pages, err
 		}
 	}
-	if err := await(ctx, at.height); err != nil {
+	if err := await(ctx, r.at.height); err != nil {
 		return nil, err
 	}
 	return read()
+}
+
+// read makes one page, and more for as long as they are small, come quickly, and are of heights that the turn covers.
+func (r *pageReader[P]) read(isCovered func(unit.Height) bool) (pages []*P, _ error) {
+	for size, began := int64(0), time.Now(); ; {
+		page, err := firstPage(r.pagesAt, r.at)
+		if err != nil && len(pages) > 0 {
+			return pages, nil // The next read meets the error.
+		} else if err != nil {
+			return nil, err
+		}
+		next := placeInHeight(page, r.at, r.isFirst)
+		r.at, r.isFirst = next, next.height != r.at.height
+		pages = append(pages, page)
+		size += memoryOf(any(page).(proto.Message))
+		if size >= freeBytes/2 || time.Since(began) >= listTime || !isCovered(next.height) {
+			return pages, nil
+		}
+	}
 }
 
 // firstPage keeps nothing of the block, which takes far more memory than a page, and a send may wait long.
@@ -227,39 +250,23 @@ func placeInHeight(page any, at cursor, isFirst bool) cursor {
 	return cursor{unit.Height(next.Height), next.Sequence}
 }
 
-const (
-	// recentHeights is how many of the newest blocks the archive holds in memory, with their outcomes.
-	recentHeights = 8
-	// fewAccounts is how many a filter may name and still cost next to nothing in a recent block.
-	fewAccounts = 64
-)
-
-// isOld reports whether a block must be read from the disk.
-func (x *exchange) isOld(height unit.Height) bool {
-	return height+x.genesis.Rules.Blocks(recentHeights) <= x.archive.Height()
-}
-
-// inTurn runs a stream's or a session's read of a height, in its turn if it is costly. It reports false if ctx ends first.
-func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func()) bool {
-	switch {
-	case x.isOld(height):
-		return x.replays.run(ctx, read)
-	case len(f.accounts) == 0 || len(f.accounts) > fewAccounts:
-		return x.renders.run(ctx, read)
-	}
-	read()
-	return true
-}
-
 // memoryOf is about what a message takes as Go values. Its encoding is charged apart, as it is written.
 func memoryOf(message proto.Message) int64 { return 2 * int64(proto.Size(message)) }
 
-// sendCharged charges a page to the budget of bytes for as long as its send waits.
-func sendCharged[P any](call longCall, stream *connect.ServerStream[P], page *P) error {
-	size := memoryOf(any(page).(proto.Message))
+// sendCharged charges pages to the budget of bytes for as long as their sends wait.
+func sendCharged[P any](call longCall, stream *connect.ServerStream[P], pages ...*P) error {
+	var size int64
+	for _, page := range pages {
+		size += memoryOf(any(page).(proto.Message))
+	}
 	if !call.hold(size) {
 		return errBusy
 	}
 	defer call.release(size)
-	return send(call, stream, page)
+	for _, page := range pages {
+		if err := send(call, stream, page); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -73,7 +73,7 @@ func (s *Server) wouldRest(t *ticket) bool {
 // namesOpenOrders reports whether each of e's actions would cancel an order that is open. It costs as much as a query, and waits its turn like one.
 func (s *Server) namesOpenOrders(ctx context.Context, e *envelope.Envelope) bool {
 	var open []match.OpenOrder
-	list := func() (err error) {
+	list := func(context.Context) (err error) {
 		open, _, err = s.Node.OpenOrders(e.Account)
 		return err
 	}

@@ -158,7 +158,7 @@ func (f *feed) prepare(ctx context.Context, t topic) (state any, _ *shownState, 
 	if err != nil {
 		return nil, nil, gate.ErrCatchingUp
 	}
-	err = f.Port.Query(ctx, func() (err error) {
+	err = f.Port.Query(ctx, func(ctx context.Context) (err error) {
 		state, err = c.state(f.presenter, p, t)
 		return err
 	})
@@ -172,7 +172,7 @@ func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (snapshot
 	if f.History.Await(patience, upTo) != nil {
 		return nil, errNoHistory
 	}
-	err = f.Port.Query(ctx, func() (err error) {
+	err = f.Port.Query(ctx, func(ctx context.Context) (err error) {
 		snapshot, err = channels[t.kind].backlog(f.presenter, ctx, t, upTo)
 		return err
 	})

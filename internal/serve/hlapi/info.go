@@ -152,7 +152,7 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 			return nil, err
 		}
 	}
-	answer := func() (err error) {
+	answer := func(ctx context.Context) (err error) {
 		if r.present, err = s.now(); err != nil {
 			return err
 		}
@@ -168,7 +168,7 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 	case how.costly:
 		err = s.Port.Query(ctx, answer)
 	default:
-		err = answer()
+		err = answer(ctx)
 	}
 	return text, err
 }

@@ -210,7 +210,7 @@ func (s *Server) askHistory(ctx context.Context, read func(upTo unit.Height) err
 	const attempts, pause = 5, 100 * time.Millisecond
 	_, upTo := s.Node.Ledger()
 	for attempt := 1; ; attempt++ {
-		err := s.Port.Query(ctx, func() error { return read(upTo) })
+		err := s.Port.Query(ctx, func(ctx context.Context) error { return read(upTo) })
 		if refusal.CodeOf(err) != refusal.CatchingUp || attempt == attempts || watch.Sleep(ctx, pause) != nil {
 			return err
 		}

@@ -44,8 +44,10 @@ const DefaultKeepOutcomes = time.Hour
 const (
 	recentBlocks   = 32 // beside those that are not yet saved
 	recentBooks    = 8
-	rereadRecords  = 4  // of each kind, read back from disk
 	unwrittenBooks = 32 // beyond this PublishBook waits for the disk
+
+	// RereadRecords is how many records of each kind stay decoded once they have been read back from disk.
+	RereadRecords = 32
 )
 
 var (
@@ -177,9 +179,9 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore), a.guardReads()); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
-	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), a.readBlock)
-	a.books = newShelf(lastBook, unit.Height(recentBooks*pace), a.readBook)
-	a.fetched = newShelf(lastFetched, unit.Height(recentBooks*pace), a.readFetched)
+	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), RereadRecords*pace, a.readBlock)
+	a.books = newShelf(lastBook, unit.Height(recentBooks*pace), RereadRecords*pace, a.readBook)
+	a.fetched = newShelf(lastFetched, unit.Height(recentBooks*pace), RereadRecords*pace, a.readFetched)
 	a.withdrewAt = lastBlock // A jump may have passed over one.
 	a.uncheckedTo = max(lastBook, lastFetched)
 	a.writer.Go(a.writeBooks)

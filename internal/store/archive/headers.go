@@ -7,6 +7,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"time"
 
@@ -20,10 +21,15 @@ const ancestryTime = 250 * time.Millisecond
 // Ancestry lists the headers that lead from one height down towards another, without their commits.
 // It begins with that of from, and may stop early. It fails only if it has not even that one.
 func (a *Archive) Ancestry(from, to unit.Height) (headers [][]byte, err error) {
+	return a.AncestryWithin(context.Background(), from, to)
+}
+
+// AncestryWithin is Ancestry for a caller whose context may forbid it to wait for the cold store.
+func (a *Archive) AncestryWithin(ctx context.Context, from, to unit.Height) (headers [][]byte, err error) {
 	began := time.Now()
 	for from > to && len(headers) < handover.MaxAncestry {
 		var header []byte
-		if header, err = a.header(from); err != nil {
+		if header, err = a.header(ctx, from); err != nil {
 			break
 		}
 		if from, err = handover.NextToward(header, from, to); err != nil {
@@ -42,12 +48,12 @@ func (a *Archive) Ancestry(from, to unit.Height) (headers [][]byte, err error) {
 
 // header prefers a block's record to a header of a restored copy, since only the record has a commit to be checked by.
 // But it does not go to a cold store for that, where a walk through protocol 1 would take days.
-func (a *Archive) header(h unit.Height) ([]byte, error) {
+func (a *Archive) header(ctx context.Context, h unit.Height) ([]byte, error) {
 	kept, err := a.ledgerStore.get(numbered(headerSpace, h))
 	if err != nil || kept != nil && (uint64(h) > a.distrustedTo.Load() || a.hasStore) {
 		return kept, err
 	}
-	record, err := a.blockOrReceipt(h)
+	record, err := a.blockOrReceipt(ctx, h)
 	switch {
 	case err == nil:
 		return handover.WithoutCommit(record.Commit), nil

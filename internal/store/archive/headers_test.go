@@ -17,7 +17,7 @@ import (
 // Every validator may have been given the same copy, and no client could then trace a receipt past that header.
 func TestAFalseHeaderInARestoredCopyDoesNotHideItsBlocks(t *testing.T) {
 	c := restoredChain(t, func(c *chain) { c.overwrite(c.ledgerStore, numbered(headerSpace, unit.Height(2)), []byte("false")) })
-	header, err := c.header(2)
+	header, err := c.header(t.Context(), 2)
 	require.NoError(t, err)
 	require.Equal(t, c.copyOf(2).Commit, header)
 }
@@ -34,7 +34,7 @@ func TestAHeaderInAStoreThatIsDownIsNotSaidToBeGone(t *testing.T) {
 	c.overwrite(c.ledgerStore, numbered(receiptSpace, unit.Height(1)), nil) // as if it had no withdrawal
 	c.reopen(options)
 	backend.Set(coldtest.Down)
-	_, err := c.header(1)
+	_, err := c.header(t.Context(), 1)
 	require.ErrorIs(t, err, coldstore.ErrUnavailable)
 }
 

@@ -29,8 +29,8 @@ type shelf[R any] struct {
 	raised  chan struct{} // closed when head rises
 }
 
-func newShelf[R any](head, keep unit.Height, read func(unit.Height) (R, error)) *shelf[R] {
-	older, _ := lru.New[unit.Height, R](rereadRecords) // fails only for a size below 1
+func newShelf[R any](head, keep unit.Height, reread int, read func(unit.Height) (R, error)) *shelf[R] {
+	older, _ := lru.New[unit.Height, R](reread) // fails only for a size below 1
 	return &shelf[R]{keep: keep, read: read, older: older, head: head, recent: map[unit.Height]R{}, raised: make(chan struct{})}
 }
 

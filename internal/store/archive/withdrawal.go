@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	record, err := a.blockOrReceipt(height)
+	record, err := a.blockOrReceipt(context.Background(), height)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -35,7 +36,15 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 	return record, index, nil
 }
 
-func (a *Archive) blockOrReceipt(h unit.Height) (*Record, error) {
+func (a *Archive) blockOrReceipt(ctx context.Context, h unit.Height) (*Record, error) {
+	if a.hasStore && h <= a.StoredUpTo() { // A receipt must not wait for the store.
+		if receipt, err := a.readReceipt(h); err == nil {
+			return receipt, nil
+		}
+		if err := coldstore.CheckAllowed(ctx); err != nil {
+			return nil, err
+		}
+	}
 	record, err := a.Block(h)
 	if _, notKept := errors.AsType[*NotKeptError](err); notKept || errors.Is(err, coldstore.ErrUnavailable) {
 		receipt, failure := a.readReceipt(h)

@@ -74,6 +74,9 @@ func (v *view) unbundle(reference []byte) ([]timedChunk, error) {
 	if err := v.ctx.Err(); err != nil {
 		return nil, err
 	}
+	if err := coldstore.CheckAllowed(v.ctx); err != nil {
+		return nil, err
+	}
 	encoded, err := v.index.volumes.Read(reference)
 	if errors.Is(err, volume.ErrDamaged) { // A new index would have the same stub.
 		v.index.options.Logger.Error("some old history cannot be read; halyard reindex makes it anew", "err", err)

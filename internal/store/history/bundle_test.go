@@ -60,6 +60,10 @@ func TestHistoryInTheStoreIsWhatHappened(t *testing.T) {
 		if usage := v.Usage(); usage.Local != 0 || usage.Stored == 0 {
 			t.Fatalf("the volumes are %+v", usage)
 		}
+		local, neededStore := coldstore.Forbid(t.Context())
+		if _, err := v.Trades(local, 1, Page{Oldest: true}); !errors.Is(err, coldstore.ErrUnavailable) || !neededStore() {
+			t.Fatalf("a query that may not wait for the store gives %v", err)
+		}
 		v.boot(withStore(backend))
 		backend.Set(coldtest.Wrong)
 		if l, err := v.run().Trades(t.Context(), 1, Page{Oldest: true}); !errors.Is(err, coldstore.ErrUnavailable) {

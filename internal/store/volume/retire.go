@@ -159,8 +159,12 @@ func checkedHash(file io.ReaderAt, size int64) ([]byte, error) {
 
 // StoredUpTo is the highest position of any value that has moved, or 0.
 func (s *Set) StoredUpTo() (position uint64) {
-	for _, v := range s.sorted(func(v *volume) bool { return v.isStored }) {
-		position = max(position, v.span.High)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.volumes {
+		if v.isStored {
+			position = max(position, v.span.High)
+		}
 	}
 	return position
 }

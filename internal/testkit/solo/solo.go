@@ -22,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -46,6 +47,8 @@ type Chain struct {
 	Quorum atomic.Pointer[chan struct{}]
 	// DepthReads counts the calls of Depth.
 	DepthReads atomic.Int64
+	// A test sets Store to give the archive a cold store from the next Restart on.
+	Store *coldstore.Store
 
 	t       testing.TB
 	disk    vfs.FS
@@ -80,7 +83,7 @@ func New(t testing.TB, g *genesis.Genesis) *Chain {
 
 func (c *Chain) load() {
 	var err error
-	if c.Archive, err = archive.Open("data", archive.Options{FS: c.disk}); err != nil {
+	if c.Archive, err = archive.Open("data", archive.Options{FS: c.disk, Store: c.Store}); err != nil {
 		c.t.Fatal(err)
 	}
 	if c.state, c.height, err = c.Archive.LoadLedger(c.Genesis); err != nil {
