@@ -309,6 +309,7 @@ func (o *observer) Status() api.Status {
 
 func (o *observer) describe() *health.Observer {
 	described := &health.Observer{Delay: o.follower.Delay(), WorstDelay: o.follower.WorstDelay(), Tier: int(o.upstreams.Tier())}
+	described.TakesNoOrders = o.upstreams.TakeNoOrders()
 	for _, u := range o.upstreams.States() {
 		described.Upstreams = append(described.Upstreams, health.Upstream(u))
 	}
@@ -364,5 +365,6 @@ func (s observerSource) Standings(ctx context.Context, envelopes []unit.Fingerpr
 func (s observerSource) Status() follow.Status {
 	status := s.statusForObservers(!s.CatchingUp() || s.KeepsUp())
 	status.Tier = s.upstreams.Tier()
+	status.TakesNoOrders = s.upstreams.TakeNoOrders()
 	return status
 }

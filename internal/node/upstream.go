@@ -112,7 +112,9 @@ func (s validatorSource) Standings(ctx context.Context, envelopes []unit.Fingerp
 }
 
 func (s validatorSource) Status() follow.Status {
-	return s.statusForObservers(s.KeepsUp())
+	status := s.statusForObservers(s.KeepsUp())
+	status.TakesNoOrders = s.IsLeaving()
+	return status
 }
 
 func (n *node) statusForObservers(current bool) follow.Status {

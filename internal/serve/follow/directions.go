@@ -63,7 +63,7 @@ func isInternal(host netip.Addr) bool { return host.IsPrivate() || sharedAddress
 
 // directions is the answer to /directions. Like a Status, it is only used to choose among upstreams.
 type directions struct {
-	hasPlace  bool // for the asker, and the node is current
+	hasPlace  bool // for the asker, and the node is current and takes orders
 	tier      uint8
 	referrals []referral
 }
@@ -90,7 +90,7 @@ func (s *Server) serveDirections(w http.ResponseWriter, r *http.Request) {
 	status := s.Source.Status()
 	answer := directions{tier: status.Tier}
 	answer.hasPlace, answer.referrals = s.downstreams.direct(key)
-	answer.hasPlace = answer.hasPlace && status.Current
+	answer.hasPlace = answer.hasPlace && status.Current && !status.TakesNoOrders
 	encoded := answer.Append(nil)
 	w.Header().Set("Connection", "close")
 	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))

@@ -43,6 +43,10 @@ const (
 	// redialPause is the wait once every upstream has failed in turn.
 	redialPause = 200 * time.Millisecond
 
+	// An upstream that is withheldBlocks ahead, and keeps saying that the next block is not there yet, has that block
+	// in a cold store that fails. The observer does not wait for the store.
+	withheldBlocks = 32
+
 	// keptDelays is how many blocks WorstDelay looks back.
 	keptDelays = 32
 
@@ -170,7 +174,7 @@ func (f *Follower) Run(ctx context.Context) (statesync.Snapshot, error) {
 
 	ups := f.cfg.Upstreams
 	var failures int                // in a row, with no block applied
-	dropped := map[*upstream]bool{} // those that say that they no longer keep the next block
+	dropped := map[*upstream]bool{} // those that say that they cannot give the next block
 	for ctx.Err() == nil {
 		u := ups.source.Load()
 		before := f.cfg.Head.Load().Height
@@ -186,7 +190,8 @@ func (f *Follower) Run(ctx context.Context) (statesync.Snapshot, error) {
 		failures++
 
 		// A jump costs the book, so one upstream's word that a block is gone is not enough while others are up.
-		dropped[u] = errors.Is(err, errNotKept)
+		isFarAhead := unit.Height(u.height.Load()) > f.cfg.Head.Load().Height+withheldBlocks
+		dropped[u] = errors.Is(err, errNotKept) || errors.Is(err, errNotYet) && isFarAhead && rounds > 1
 		mayHold := func(u *upstream) bool { return !dropped[u] && u.standing() != down }
 		stranded := dropped[u] && (!slices.ContainsFunc(ups.all, mayHold) || rounds > 1)
 		if stranded || errors.Is(err, errFarBehind) {

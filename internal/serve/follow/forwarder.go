@@ -302,6 +302,7 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 			continue
 		}
 		err := f.send(ctx, u, lot)
+		u.noteOrdersAnswer(err)
 		f.ups.noteOrdersTook(u, time.Since(began))
 		if err != nil {
 			if ctx.Err() == nil {

@@ -256,10 +256,13 @@ func (m *cancelStandings) Read(r *wire.Reader) {
 // Status is how an upstream says that it is doing, and what it hears of the validators. It is only ever shown,
 // or used to choose among upstreams.
 type Status struct {
-	Current   bool // it takes orders
+	Current   bool // it keeps up with the chain
 	Height    unit.Height
 	Tier      uint8 // 0 for a validator: see tree.go
 	Bulletins []census.Relayed
+	// TakesNoOrders says that the node is a validator that is leaving, or an observer that has only such upstreams.
+	// An earlier release does not send it.
+	TakesNoOrders bool
 }
 
 // Append encodes m.
@@ -267,7 +270,8 @@ func (m *Status) Append(b []byte) []byte {
 	b = wire.AppendBool(b, m.Current)
 	b = wire.AppendUint(b, m.Height)
 	b = wire.AppendUint(b, m.Tier)
-	return wire.AppendList(b, m.Bulletins)
+	b = wire.AppendList(b, m.Bulletins)
+	return wire.AppendBool(b, m.TakesNoOrders)
 }
 
 // Read decodes m.
@@ -276,4 +280,5 @@ func (m *Status) Read(r *wire.Reader) {
 	m.Height = wire.Uint[unit.Height](r)
 	m.Tier = wire.Uint[uint8](r)
 	m.Bulletins = wire.List[census.Relayed](r, genesis.MaxValidators)
+	m.TakesNoOrders = len(r.Rest()) > 0 && r.Bool()
 }

@@ -370,7 +370,7 @@ func (t *tracker) resend(x *tracked, now unit.Time) *parcel {
 // anyUpBut reports whether an upstream other than those is up.
 func (t *tracker) anyUpBut(those []*upstream) bool {
 	return slices.ContainsFunc(t.ups.all, func(u *upstream) bool {
-		return !slices.Contains(those, u) && u.standing() != down
+		return !slices.Contains(those, u) && u.standing() > closed
 	})
 }
 

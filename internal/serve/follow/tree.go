@@ -79,7 +79,7 @@ func (u *upstream) leansOn() bool {
 }
 
 func (ups *Upstreams) leansOnOtherThan(u *upstream) bool {
-	return slices.ContainsFunc(ups.all, func(other *upstream) bool { return other != u && other.leansOn() })
+	return slices.ContainsFunc(ups.all, func(other *upstream) bool { return other != u && other.leansOn() && other.standing() != closed })
 }
 
 // judgeTier notes the tier that an upstream claims, and returns errSunk if it should be left for that.
@@ -244,6 +244,9 @@ func (ups *Upstreams) adopt(u *upstream, l lead) bool {
 	defer ups.adopting.Unlock()
 	isKnown := func(other *upstream) bool {
 		known := other.address.Load()
+		if other == u && !u.leansOn() { // A parent that is down may have come back with a new key, or at a new address.
+			return *known == l.address
+		}
 		return known.Key == l.address.Key || known.HostPort == l.address.HostPort
 	}
 	if int(l.tier) > ups.lowestTierFor(u) || l.address.Key == ups.self || slices.ContainsFunc(ups.all, isKnown) {

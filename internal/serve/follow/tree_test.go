@@ -8,11 +8,15 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // A member is a node's two ends of the link, with no chain behind them.
@@ -21,13 +25,15 @@ type member struct {
 	ups     *Upstreams // nil in a validator
 	address Address
 	kill    func()
+
+	isLeaving atomic.Bool
 }
 
 func (m *member) Status() Status {
 	if m.ups == nil {
-		return Status{Current: true}
+		return Status{Current: true, TakesNoOrders: m.isLeaving.Load()}
 	}
-	return Status{Current: m.ups.LevelWith(0), Tier: m.ups.Tier()}
+	return Status{Current: m.ups.LevelWith(0), Tier: m.ups.Tier(), TakesNoOrders: m.ups.TakeNoOrders()}
 }
 
 func startMember(t *testing.T, name string, places int, seeds ...Address) *member {
@@ -142,4 +148,69 @@ func TestAReferralCannotPointIntoAnotherNetwork(t *testing.T) {
 			}
 		}
 	}
+}
+
+func awaitParents(t *testing.T, ups *Upstreams, wanted ...*member) {
+	t.Helper()
+	lacks := func(m *member) bool {
+		return !slices.ContainsFunc(ups.States(), func(s UpstreamState) bool { return s.Address == m.address.HostPort && s.Trouble == "" })
+	}
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(wanted, lacks) }, 40*time.Second, 20*time.Millisecond)
+}
+
+func TestAParentThatTakesNoOrdersIsReplaced(t *testing.T) {
+	t.Parallel()
+	first, second, third := startMember(t, "first", 1), startMember(t, "second", 1), startMember(t, "third", 1)
+	third.isLeaving.Store(true) // so that it offers no place yet
+	hub := startMember(t, "hub", 1, first.address, second.address, third.address)
+	awaitParents(t, hub.ups, first, second)
+	edge := startMember(t, "edge", 0, hub.address)
+	awaitParents(t, edge.ups, hub)
+
+	first.isLeaving.Store(true)
+	second.isLeaving.Store(true)
+	require.Eventually(t, edge.ups.TakeNoOrders, 40*time.Second, 20*time.Millisecond)
+	third.isLeaving.Store(false)
+	awaitParents(t, hub.ups, third)
+	awaitParents(t, edge.ups, hub)
+}
+
+func TestAnUpstreamThatKeepsRefusingIsClosedUnlessTheChainHasHalted(t *testing.T) {
+	for blocksBetween, want := range map[uint64]standing{0: good, 2: closed} {
+		ups, err := NewUpstreams(testkit.Genesis(1, 1), testkit.Key("observer"), []Address{{}}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		u := ups.all[0]
+		ups.note(u, nil)
+		for range maxRefusals {
+			u.height.Add(blocksBetween)
+			u.noteOrdersAnswer(errBehind)
+		}
+		require.Equal(t, want, u.standing())
+		u.noteOrdersAnswer(nil)
+		require.Equal(t, good, u.standing())
+	}
+}
+
+func TestTheStatusOfAnEarlierReleaseIsRead(t *testing.T) {
+	encoded := (&Status{Current: true, Height: 7, TakesNoOrders: true}).Append(nil)
+	status, err := wire.DecodeMessage[Status](encoded[:len(encoded)-1])
+	require.NoError(t, err)
+	require.True(t, status.Current && !status.TakesNoOrders)
+}
+
+func TestAParentThatReturnsWithANewKeyIsFollowedAgain(t *testing.T) {
+	t.Parallel()
+	first, second := startMember(t, "first", 1), startMember(t, "second", 1)
+	ups := startMember(t, "observer", 0, first.address, second.address).ups
+	awaitParents(t, ups, first, second)
+
+	// To the observer, it is the same if the key that it remembers changes. That needs no port to be bound twice.
+	u := ups.all[0]
+	shown := *u.address.Load()
+	u.address.Store(&Address{HostPort: shown.HostPort, Key: unit.Key{1}})
+	require.Eventually(t, func() bool {
+		u.client.CloseIdleConnections()
+		return *u.address.Load() == shown
+	}, 40*time.Second, 20*time.Millisecond)
+	awaitParents(t, ups, first, second)
 }

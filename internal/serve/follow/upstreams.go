@@ -78,6 +78,7 @@ type upstream struct {
 
 // grudges are what an observer holds against an upstream.
 type grudges struct {
+	closure
 	shunnedUntil time.Time // for a lie
 	losingUntil  time.Time // it is shunned for lost envelopes, which are no proof
 	sparedUntil  time.Time // it has been taken back, and is not shunned for those again
@@ -117,7 +118,11 @@ func (u *upstream) open(ctx context.Context, path string, request []byte) (*http
 	if err := checkVersion(response.Header); err != nil {
 		return nil, err
 	}
-	return nil, fmt.Errorf("it answers %d: %q", response.StatusCode, strings.TrimSpace(string(complaint)))
+	reason := strings.TrimSpace(string(complaint))
+	if reason == errNotYet.Error() {
+		return nil, errNotYet
+	}
+	return nil, fmt.Errorf("it answers %d: %q", response.StatusCode, reason)
 }
 
 // call makes a call whose answer is one message, of at most limit bytes.
@@ -251,7 +256,8 @@ func (ups *Upstreams) noteOrdersTook(u *upstream, took time.Duration) {
 type standing int
 
 const (
-	down standing = iota
+	down   standing = iota
+	closed          // to orders: see closed.go
 	shunned
 	slow // to answer about orders
 	far  // it is a spare, in another region
@@ -264,6 +270,8 @@ func (u *upstream) standing() standing {
 	switch {
 	case u.trouble != nil:
 		return down
+	case u.isClosed():
+		return closed
 	case time.Now().Before(u.shunnedUntil), time.Now().Before(u.losingUntil):
 		return shunned
 	case time.Now().Before(u.slowUntil):
@@ -394,6 +402,7 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	}
 	if err == nil {
 		u.height.Store(uint64(status.Height))
+		u.noteSaysClosed(status.TakesNoOrders)
 	}
 	if err == nil && !status.Current {
 		err = errBehind
@@ -513,6 +522,8 @@ func (ups *Upstreams) States() (states []UpstreamState) {
 	for _, u := range ups.all {
 		state := UpstreamState{Address: u.String(), Source: u == ups.source.Load()}
 		switch u.standing() {
+		case closed:
+			state.Trouble = "it takes no orders, as when a validator has retired"
 		case shunned:
 			state.Trouble = "it has lately lied, or lost orders"
 		case slow:

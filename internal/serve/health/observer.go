@@ -14,6 +14,8 @@ type Observer struct {
 	WorstDelay time.Duration `json:"worst_delay_ns"`
 	// Tier is how many links lie between it and the validators.
 	Tier int `json:"tier"`
+	// TakesNoOrders says that every upstream that is up is closed to orders.
+	TakesNoOrders bool `json:"takes_no_orders,omitempty"`
 }
 
 // Upstream is one node that an observer may follow.
@@ -42,6 +44,8 @@ func (r *Report) whyNotServing() string {
 		return "none of its upstreams is of use"
 	case !r.Ledger.Current:
 		return fmt.Sprintf("it is catching up, or the chain has halted: it is at block %d", r.Ledger.Height)
+	case r.Observer.TakesNoOrders:
+		return "none of its upstreams takes orders"
 	case r.bookKeepsUp():
 		return ""
 	}
@@ -69,7 +73,7 @@ func (r *Report) describeObserver(line func(label, format string, args ...any)) 
 
 func (e exporter) observer(o *Observer) {
 	e.gauge("observer_upstreams", "Upstreams that this observer is given, and its places for those that it finds.", float64(len(o.Upstreams)))
-	e.gauge("observer_upstreams_up", "Those that are up, and have not lately lied or lost orders.", float64(o.Up()))
+	e.gauge("observer_upstreams_up", "Those that are up and take orders, and have not lately lied or lost orders.", float64(o.Up()))
 	e.gauge("observer_delay_seconds", "How long after its votes the newest block was applied.", o.Delay.Seconds())
 	e.gauge("observer_worst_delay_seconds", "The longest such delay of the last 32 blocks.", o.WorstDelay.Seconds())
 	e.gauge("observer_tier", "How many links lie between this observer and the validators.", float64(o.Tier))
