@@ -3,6 +3,7 @@ package trader
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -196,6 +197,16 @@ func (f *fillsFlags) search(ctx context.Context, s *session) (fills []fillView, 
 		to := from - 1
 		from -= min(step, to)
 		blocks, err := s.client.PastFills(ctx, from, to, f.accounts...)
+		gone, isGone := errors.AsType[*client.NotKeptError](err)
+		if isGone && from < gone.KeptFrom && gone.KeptFrom <= to {
+			from = gone.KeptFrom
+			blocks, err = s.client.PastFills(ctx, from, to, f.accounts...)
+			_, isGone = errors.AsType[*client.NotKeptError](err)
+		}
+		if isGone && to < head.Height { // What has been found is reported as a search that stopped short.
+			from = to + 1
+			break
+		}
 		if err != nil {
 			return nil, 0, err
 		}

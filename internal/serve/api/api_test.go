@@ -53,7 +53,7 @@ func TestATradeInEveryProtocol(t *testing.T) {
 				t.Fatal(fills.Err())
 			}
 			want := &pb.Fill{
-				Height: 1, Kind: "trade", Market: "M0", TakerSide: "buy", Price: "1000.5", Size: "1",
+				Height: 1, Kind: "trade", Cause: "trade", Market: "M0", TakerSide: "buy", Price: "1000.5", Size: "1",
 				Maker: &pb.Party{Account: ana, OrderId: uint64(sell.Nonce), Fee: "0.10005"},
 				Taker: &pb.Party{Account: buy.Account.String(), OrderId: uint64(buy.Nonce), Fee: "0.350175"},
 			}

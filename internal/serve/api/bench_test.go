@@ -82,7 +82,7 @@ func BenchmarkOutcomeFormats(b *testing.B) {
 	h.add(peakOutcomes-peakAccounts, peakAccounts)
 	for format := range pb.Format(len(pb.Format_name)) {
 		b.Run(format.String(), func(b *testing.B) {
-			s, size := must(newExchange(h, h.Archive).subscribe(nil, nil, format)), 0
+			s, size := must(newExchange(h, h.Archive).subscribe(b.Context(), nil, nil, format)), 0
 			for b.Loop() {
 				for page := range must(s.outcomePages(cursor{height: 1})) {
 					size += len(must(proto.Marshal(page)))

@@ -120,7 +120,7 @@ func (x *exchange) findWithdrawal(request *pb.GetWithdrawalRequest) (*archive.Re
 }
 
 func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.FillsRequest]) (*connect.Response[pb.ListFillsResponse], error) {
-	s, err := x.subscribe(request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
+	s, err := x.subscribe(ctx, request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.Fi
 }
 
 func (x *exchange) ListOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest]) (*connect.Response[pb.ListOutcomesResponse], error) {
-	s, err := x.subscribeToOutcomes(request.Msg)
+	s, err := x.subscribeToOutcomes(ctx, request.Msg)
 	if err != nil {
 		return nil, err
 	}

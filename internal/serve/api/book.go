@@ -32,7 +32,7 @@ var (
 )
 
 func (x *exchange) GetDepth(ctx context.Context, request *connect.Request[pb.GetDepthRequest]) (*connect.Response[pb.GetDepthResponse], error) {
-	market, err := parseMarket(x.terms(), request.Msg.Market)
+	market, err := x.parseMarket(ctx, request.Msg.Market)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 	if request.Msg.Market != "" {
 		markets = append(markets, request.Msg.Market)
 	}
-	wanted, err := parseFilter(x.terms(), nil, markets)
+	wanted, err := x.parseFilter(ctx, nil, markets)
 	if err != nil {
 		return nil, err
 	}

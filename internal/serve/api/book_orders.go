@@ -39,7 +39,7 @@ func (x *exchange) followOrders(ctx context.Context, market unit.Market) (*mirro
 }
 
 func (x *exchange) StreamBookOrders(ctx context.Context, request *connect.Request[pb.BookOrdersRequest], stream *connect.ServerStream[pb.BookOrdersPage]) error {
-	market, err := parseMarket(x.terms(), request.Msg.Market)
+	market, err := x.parseMarket(ctx, request.Msg.Market)
 	if err != nil {
 		return err
 	}

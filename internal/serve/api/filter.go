@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sort"
 
@@ -25,7 +26,7 @@ type filter struct {
 	complete bool
 }
 
-func parseFilter(g *genesis.Genesis, accounts, markets []string) (filter, error) {
+func (x *exchange) parseFilter(ctx context.Context, accounts, markets []string) (filter, error) {
 	if len(accounts) > maxFilterAccounts || len(markets) > genesis.MaxMarkets {
 		return filter{}, refusal.Errorf(refusal.TooLarge, "a filter may name %d accounts and %d markets", maxFilterAccounts, genesis.MaxMarkets)
 	}
@@ -38,7 +39,7 @@ func parseFilter(g *genesis.Genesis, accounts, markets []string) (filter, error)
 		f.accounts[account] = true
 	}
 	for _, name := range markets {
-		market, err := parseMarket(g, name)
+		market, err := x.parseMarket(ctx, name)
 		if err != nil {
 			return filter{}, err
 		}
@@ -55,8 +56,15 @@ func parseAddress(text string) (unit.Address, error) {
 	return address, nil
 }
 
-func parseMarket(g *genesis.Genesis, name string) (unit.Market, error) {
-	market, ok := g.MarketNamed(name)
+// parseMarket denies a market only at a confirmed height, since a node that is behind may lack the decree that lists it.
+func (x *exchange) parseMarket(ctx context.Context, name string) (unit.Market, error) {
+	if market, ok := x.terms().MarketNamed(name); ok {
+		return market, nil
+	}
+	if err := x.confirmLedger(ctx); err != nil {
+		return 0, err
+	}
+	market, ok := x.terms().MarketNamed(name)
 	if !ok {
 		return 0, refusal.Errorf(refusal.UnknownMarket, "no market is named %.50q; GetMarkets lists them", name)
 	}

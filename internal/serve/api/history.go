@@ -80,7 +80,7 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 }
 
 func (x *exchange) ListTrades(ctx context.Context, request *connect.Request[pb.MarketHistoryRequest]) (*connect.Response[pb.ListTradesResponse], error) {
-	market, err := parseMarket(x.terms(), request.Msg.Market)
+	market, err := x.parseMarket(ctx, request.Msg.Market)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.Get
 		case !found:
 			return &pb.GetOrderResponse{Height: uint64(height)}, err
 		}
-		return &pb.GetOrderResponse{Order: x.describePastOrder(&order), Height: uint64(max(height, order.Height))}, nil
+		return &pb.GetOrderResponse{Order: x.describePastOrder(&order), Height: uint64(max(height, order.Height, order.OpenAt))}, nil
 	})
 }
 
@@ -158,7 +158,7 @@ func (x *exchange) describePastOrder(o *history.Order) *pb.Order {
 }
 
 func (x *exchange) ListCandles(ctx context.Context, request *connect.Request[pb.ListCandlesRequest]) (*connect.Response[pb.ListCandlesResponse], error) {
-	market, err := parseMarket(x.terms(), request.Msg.Market)
+	market, err := x.parseMarket(ctx, request.Msg.Market)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (x *exchange) listFunding(ctx context.Context, request *pb.ListFundingReque
 		return nil, nil, refusal.Errorf(refusal.BadRequest, "name either a market, for its rates, or an account, for its payments")
 	}
 	if request.Account == "" {
-		market, err := parseMarket(x.terms(), request.Market)
+		market, err := x.parseMarket(ctx, request.Market)
 		if err != nil {
 			return nil, nil, err
 		}

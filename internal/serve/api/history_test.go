@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"testing"
 
+	index "github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -73,4 +75,38 @@ func TestABookThatTrailsCallsNoOrderOpen(t *testing.T) {
 	v.Lag.Store(int64(maxBookLag))
 	equal(t, "once it trails", refusalIn(failure(t, c.GetOrder, byID(open.ID(0)))).GetCode(), "catching_up")
 	equal(t, "an order that has ended", call(t, c.GetOrder, byID(filled.ID(0))).Order.Status, "filled")
+}
+
+func TestANodeThatIsBehindDeniesNoMarket(t *testing.T) {
+	v := start(t, nil)
+	c := v.client()
+	for behind, code := range map[bool]string{false: "unknown_market", true: "catching_up"} {
+		v.Behind.Store(behind)
+		for _, err := range []error{
+			failure(t, c.GetDepth, &pb.GetDepthRequest{Market: "KITE"}),
+			failure(t, c.ListTrades, &pb.MarketHistoryRequest{Market: "KITE"}),
+			failure(t, c.ListFills, &pb.FillsRequest{Markets: []string{"KITE"}}),
+		} {
+			equal(t, "the refusal", refusalIn(err).GetCode(), code)
+		}
+	}
+}
+
+// lateBlockNode commits a block after a question's height has been confirmed, and before its history is read.
+type lateBlockNode struct{ *validator }
+
+func (n lateBlockNode) History() *index.Index {
+	n.Commit()
+	return n.validator.History()
+}
+
+func TestAnOpenOrderIsGivenWithTheHeightOfItsBook(t *testing.T) {
+	v := start(t, func(x *exchange, _ *http.Server) { x.node = lateBlockNode{x.node.(*validator)} })
+	v.openIndex()
+	c, ask := v.client(), v.sign("ana", order(unit.Sell, 4, 100_000))
+	v.Commit(ask)
+	equal(t, "the taker", submit(t, c, v.sign("ben", order(unit.Buy, 2, 100_000)).Raw), "received")
+	answer := call(t, c.GetOrder, &pb.GetOrderRequest{Account: testkit.Address("ana").String(), Id: uint64(ask.ID(0))})
+	equal(t, "filled", answer.Order.Filled, "0.02")
+	equal(t, "the height", answer.Height, uint64(v.Archive.Height()))
 }

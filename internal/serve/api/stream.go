@@ -17,7 +17,7 @@ import (
 )
 
 func (x *exchange) StreamBlocks(ctx context.Context, request *connect.Request[pb.StreamBlocksRequest], stream *connect.ServerStream[pb.Block]) error {
-	s, err := x.subscribe(nil, nil, request.Msg.Format)
+	s, err := x.subscribe(ctx, nil, nil, request.Msg.Format)
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (x *exchange) StreamBlocks(ctx context.Context, request *connect.Request[pb
 }
 
 func (x *exchange) StreamFills(ctx context.Context, request *connect.Request[pb.FillsRequest], stream *connect.ServerStream[pb.FillsPage]) error {
-	s, err := x.subscribe(request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
+	s, err := x.subscribe(ctx, request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (x *exchange) StreamFills(ctx context.Context, request *connect.Request[pb.
 }
 
 func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest], stream *connect.ServerStream[pb.OutcomesPage]) error {
-	s, err := x.subscribeToOutcomes(request.Msg)
+	s, err := x.subscribeToOutcomes(ctx, request.Msg)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[
 }
 
 func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.DepthRequest], stream *connect.ServerStream[pb.DepthPage]) error {
-	s, err := x.subscribe(nil, request.Msg.Markets, pb.Format_FORMAT_DECODED)
+	s, err := x.subscribe(ctx, nil, request.Msg.Markets, pb.Format_FORMAT_DECODED)
 	if err != nil {
 		return err
 	}
@@ -117,16 +117,16 @@ func (x *exchange) awaitOutcomes(ctx context.Context, height unit.Height) error 
 	return err
 }
 
-func (x *exchange) subscribe(accounts, markets []string, format pb.Format) (s subscription, err error) {
+func (x *exchange) subscribe(ctx context.Context, accounts, markets []string, format pb.Format) (s subscription, err error) {
 	s.archive = x.archive
-	if s.filter, err = parseFilter(x.terms(), accounts, markets); err == nil {
+	if s.filter, err = x.parseFilter(ctx, accounts, markets); err == nil {
 		s.render, err = newRenderer(x.charters, format)
 	}
 	return s, err
 }
 
-func (x *exchange) subscribeToOutcomes(request *pb.OutcomesRequest) (subscription, error) {
-	s, err := x.subscribe(request.Accounts, nil, request.Format)
+func (x *exchange) subscribeToOutcomes(ctx context.Context, request *pb.OutcomesRequest) (subscription, error) {
+	s, err := x.subscribe(ctx, request.Accounts, nil, request.Format)
 	s.filter.complete = request.Complete && s.render.leaves
 	return s, err
 }

@@ -58,9 +58,25 @@ func (k *socket) answerChanges(ctx context.Context, first *change) {
 		err := c.invalid
 		if c.subscribes() {
 			err = k.feed.subscribe(ctx, k, c)
+		} else if c.method == "subscribe" && refusal.CodeOf(err) == refusal.UnknownMarket {
+			err = k.confirmUnknownCoin(ctx, c)
 		}
 		c = k.finishChange(c, err)
 	}
+}
+
+var errJustListed = refusal.Errorf(refusal.CatchingUp, "this node has only now heard of that coin; subscribe again")
+
+// confirmUnknownCoin returns the refusal of a subscription whose coin was unknown when it came. A node that is behind
+// may lack the decree that lists the coin. It is too late to join then, as an action may have overtaken the subscription.
+func (k *socket) confirmUnknownCoin(ctx context.Context, c *change) error {
+	if _, err := k.Port.ConfirmCurrent(ctx); err != nil {
+		return err
+	}
+	if _, err := k.parseTopic(c.subscription); err != nil {
+		return err
+	}
+	return errJustListed
 }
 
 // finishChange takes the first change out of the line, and returns the next, if any.

@@ -141,7 +141,13 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 		q.Coin, q.Interval, q.span = q.Req.Coin, q.Req.Interval, q.Req.span
 	}
 	r := request{query: q}
-	if r.topic, err = s.topicOf(q, how.takes); err != nil {
+	r.topic, err = s.topicOf(q, how.takes)
+	if refusal.CodeOf(err) == refusal.UnknownMarket { // A node that is behind may lack the decree that lists it.
+		if _, err = s.Port.ConfirmCurrent(ctx); err == nil {
+			r.topic, err = s.topicOf(q, how.takes)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	if r.confirmed, err = s.confirm(ctx, q, how.takes); err != nil {

@@ -103,7 +103,7 @@ func (s *Server) findFirstCopy(ctx context.Context, e *envelope.Envelope, code r
 		_, wasIdle := s.findClosedAccount(ctx, e.Account, e.Nonce.Time())
 		return 0, wasIdle
 	}
-	if canMeetARepeat(code) || gate.RestsOnIndex(e, code) {
+	if canMeetARepeat(code) || gate.RestsOnIndex(e, code) || s.placesInSettledMarket(e) {
 		used, isWhole := s.search(ctx, e)
 		state, _ := s.Node.Ledger()
 		// The cancel in a modification can take effect alone, and the history does not say whose cancel ended an order.
@@ -113,6 +113,14 @@ func (s *Server) findFirstCopy(ctx context.Context, e *envelope.Envelope, code r
 		by = s.searchWithinRate(ctx, e).by
 	}
 	return by, true
+}
+
+// placesInSettledMarket reports whether a request is refused for a settlement, which may have come after a first copy.
+func (s *Server) placesInSettledMarket(e *envelope.Envelope) bool {
+	markets := s.terms().Markets
+	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool {
+		return a.Kind == envelope.Place && int(a.Order.Market) < len(markets) && markets[a.Order.Market].IsSettled()
+	})
 }
 
 // searchWithinRate is search within lookupRate. Beyond that it finds nothing.

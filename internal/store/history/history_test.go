@@ -153,7 +153,7 @@ func TestEveryOrderIsFound(t *testing.T) {
 	}
 	for _, open := range c.matcher.OpenOrders(ana) {
 		o := latest[open.ID]
-		o.Place, o.Filled = Place{}, open.Filled
+		o.Place, o.Filled, o.OpenAt = Place{}, open.Filled, c.height()
 		o.Size = open.Order.Size        // a reduce-only order may have been cut
 		o.Envelope = unit.Fingerprint{} // an open order is read from the book, which keeps none
 		latest[open.ID] = o

@@ -79,3 +79,19 @@ func TestAnIndexThatIsAheadOutlastsAJumpOverTheSameBlocks(t *testing.T) {
 	v.whole(Page{})
 	require.False(t, v.exists("history"+AsideSuffix+"1"))
 }
+
+func TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched(t *testing.T) {
+	for keepBlocks, want := range map[uint64]Cause{0: Missed, 10: Forgone} {
+		c := newChain(t, 9, minute)
+		v := c.validator(forever)
+		v.keepBlocks = keepBlocks
+		c.grow(30)
+		v.jumpWhileFetching().Store(true)
+		for range 15 {
+			c.grow(1)
+			v.follow()
+		}
+		v.awaitMended()
+		require.Equal(t, want, must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause)
+	}
+}

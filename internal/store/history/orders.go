@@ -27,6 +27,8 @@ type Order struct {
 	block.Outcome
 	match.Terms
 	Cut unit.Lots // of an open order, as in match.OpenOrder
+	// OpenAt is the height of the book in which Order found it, if it is open.
+	OpenAt unit.Height
 }
 
 // Orders lists an account's finished orders, by when they ended.
@@ -97,7 +99,7 @@ func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted
 	awaitsOutcome := false
 	for _, o := range slices.Backward(open) {
 		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
-		order := Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order), Cut: o.Cut}
+		order := Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order), Cut: o.Cut, OpenAt: height}
 		if !wanted(&order) {
 			continue
 		}

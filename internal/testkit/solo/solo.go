@@ -47,8 +47,9 @@ type Chain struct {
 	Quorum atomic.Pointer[chan struct{}]
 	// DepthReads counts the calls of Depth.
 	DepthReads atomic.Int64
-	// A test sets Store to give the archive a cold store from the next Restart on.
-	Store *coldstore.Store
+	// A test sets these to give the archive a cold store, or have it prune, from the next Restart on.
+	KeepBlocks uint64
+	Store      *coldstore.Store
 
 	t       testing.TB
 	disk    vfs.FS
@@ -83,7 +84,7 @@ func New(t testing.TB, g *genesis.Genesis) *Chain {
 
 func (c *Chain) load() {
 	var err error
-	if c.Archive, err = archive.Open("data", archive.Options{FS: c.disk, Store: c.Store}); err != nil {
+	if c.Archive, err = archive.Open("data", archive.Options{FS: c.disk, Store: c.Store, KeepBlocks: c.KeepBlocks}); err != nil {
 		c.t.Fatal(err)
 	}
 	if c.state, c.height, err = c.Archive.LoadLedger(c.Genesis); err != nil {
