@@ -23,7 +23,10 @@ func withColdBlocks(t *testing.T) (*validator, *coldtest.Memory) {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- v.archive.Offload(ctx, 0, func(unit.Height) ([][]byte, error) { return nil, nil }) }()
-	eventually(t, "the blocks move", func() bool { return v.archive.StoredUpTo() > 0 })
+	eventually(t, "the blocks move", func() bool { // A small volume with no record in it may move first.
+		usage := v.archive.Usage()
+		return usage.Stored > usage.Local
+	})
 	cancel()
 	require.True(t, errors.Is(<-ended, context.Canceled))
 	c.grow(10)
