@@ -30,6 +30,7 @@ func TestStreamsOfOutcomesAndDepthDecodeNoOldBlockOutOfTurn(t *testing.T) {
 	var x *exchange
 	v := start(t, func(served *exchange, server *http.Server) {
 		x = served
+		x.replayWait = time.Hour // however slow the machine
 		port := server.Handler
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // as loopback has no line
 			stranger := context.WithValue(r.Context(), visitorKey{}, netip.MustParseAddr("192.0.2.1"))
