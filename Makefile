@@ -114,6 +114,7 @@ test-adversary:
 	@bin/halyard-adversary -extra=halts -seeds 3 -jobs $$(($(JOBS) < 3 ? $(JOBS) : 3))
 	@bin/halyard-adversary -extra=seats -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 	@bin/halyard-adversary -extra=decrees -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
+	@bin/halyard-adversary -extra=forgotten -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 	@bin/halyard-adversary -extra=starved -validators 9 -seeds 4 -jobs $$(($(JOBS) < 4 ? $(JOBS) : 4))
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard

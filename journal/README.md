@@ -18,6 +18,7 @@ things stood when it was written; [docs/](../docs/internals/architecture.md) say
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [a crowd of them](crowd-benchmark.md) |
 | Traders and operators | [a client that trusts no validator](client-trust.md), [resending cancels](resending.md), [the TypeScript client](typescript-client.md), [the trading screen](web-screen.md), [the bridge](bridge.md), [a wallet on the screen](web-wallet.md), [operators](operators.md), [decrees and rolling upgrades](decrees.md), [a new user's trial](new-user.md), [changing markets](changing-markets.md), [changing seats](changing-seats.md), [handovers](handovers.md), [old blocks and retired keys](old-blocks.md) |
 | The lab | [its load](lab-load.md), [its relays](lab-relays.md), [across machines](lab-across-machines.md), [long runs](lab-long-runs.md), [judging an overload](lab-overload.md), [drawn workloads](drawn-workloads.md), [what the tests cost](test-cost.md), [the engine's tests under load](engine-tests-under-load.md), [steadying the tests of the bridge and the screen](steady-bridge-and-browser-tests.md), [its checker](history-checker.md), [recovery and untold lies](lab-recovers.md), [every order type under faults](lab-variety.md) |
+| Correctness | [who sits](who-sits.md), [protocol 3](protocol-3.md), [a guard that fails closed](guard-fails-closed.md), [assured cancels](assured-cancels.md), [bugs that became limits](stated-limits.md), [what the fixes cost](cost-of-the-fixes.md), [leads](open-leads.md) |
 | Finding bugs | [the earlier checks of the promises](earlier-checks-of-promises.md), [a market maker's actions through faults](checking-desks.md), [fewer test rigs, and a stricter storm](test-rigs.md), [flaky Go tests](flaky-go-tests.md), [the simulator](simulator.md), [the adversary](adversary.md), [the thief](thief.md), [a surplus from haircuts](haircut-surplus.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [a second review of the protocol](second-protocol-review.md), [a third](third-protocol-review.md), [a review of the fault tests](fault-test-review.md), [tests that were changed](changed-tests.md), [a review of our own cryptography](signature-review.md), [the outside audit](audit.md), [attacks](attacks.md), [a second review of lanes and the budget](second-lanes-review.md), [every bug found](bugs.md), [what each lie gained](lies-as-measured.md) |
 
 ## The numbered bugs
@@ -158,8 +159,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 131 | [A witness that verifies late lets a taker pass an old cancel](bug-131-late-witness.md) | **open** |
 | 132 | [The command gave a wrong count for a cancel of many orders](bug-132-count-of-a-cancel-of-many.md) | fixed |
 | 133 | [After a step of its clock, a validator misjudged whether a quorum was silent](bug-133-silence-after-a-clock-step.md) | fixed |
-| 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | a stated limit |
-| 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | a stated limit |
+| 134 | [After a halt, trading resumes while one lane's cancels are still backed up](bug-134-one-lanes-backlog.md) | fixed |
+| 135 | [Cancels of open orders were refused once they had grown old on the way](bug-135-late-cancels.md) | **open** |
 | 136 | [Validators that are back from lost disks stop again if one peer falls silent](bug-136-second-height-in-doubt.md) | **open** |
 | 137 | [A validator with a lost record counted as heard before its remote signer had shown its lock](bug-137-heard-before-its-signer.md) | fixed |
 | 138 | [A client cancelled a stop that it did not know, when a replacement went stale](bug-138-client-cancels-an-unknown-stop.md) | fixed |
@@ -277,7 +278,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 250 | [Cancelling on the screen hid a partial fill in Activity](bug-250-cancel-hid-a-fill.md) | fixed |
 | 251 | [A transfer to a subaccount's subaccount lost the money](bug-251-subaccount-of-a-subaccount.md) | fixed |
 | 252 | [After a crash loop in a halt, cancels were called received and then waited a block for each restart](bug-252-crash-loop-delays-cancels.md) | fixed |
-| 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | a stated limit |
+| 253 | [A validator let an account's later envelopes overtake one that it held](bug-253-held-envelope-is-overtaken.md) | **open** |
 | 254 | [An observer sent an order again without its cancel](bug-254-order-resent-without-its-cancel.md) | fixed |
 | 255 | [An observer lost the orders of an upstream that was restarted at once](bug-255-quick-restart-of-an-upstream.md) | fixed |
 | 256 | [On a starved host, dials piled up until none could finish](bug-256-dials-pile-up.md) | fixed |
@@ -323,7 +324,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 731 | [A client could forget a retirement that it had seen](bug-731-a-forgotten-retirement.md) | fixed |
 | 732 | [Old charters passed for the present](bug-732-charters-of-the-retired.md) | fixed |
 | 733 | [Retired keys could vouch for an observer's book](bug-733-a-book-on-retired-keys.md) | fixed |
-| 734 | [Retired keys could give a validator a false book](bug-734-a-validators-book-on-retired-keys.md) | a stated limit |
+| 734 | [Retired keys could give a validator a false book](bug-734-a-validators-book-on-retired-keys.md) | fixed |
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 741 | [A cut that waits for laggards makes a slow block count as a halt](bug-741-a-lagging-cut-prolongs-a-halt.md) | fixed |
@@ -331,26 +332,133 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | fixed |
 | 751 | [When one disk of four survives, the first block can take over 10 s](bug-751-slow-start-after-one-survives.md) | fixed |
 | 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |
+| 800 | [Founders that lost their disks signed a second chain](bug-800-founders-begin-a-second-chain.md) | fixed |
+| 801 | [Founders that went back to before a decree reverted fills](bug-801-restored-founders-go-on.md) | fixed |
 | 802 | [A snapshot from before a move was trusted, and the chain forked](bug-802-snapshot-from-before-a-move.md) | fixed |
 | 803 | [`upgrade agree` vouched for a restored volume, and the chain forked](bug-803-agree-vouches.md) | fixed |
 | 804 | [Two signers ran on one folder, and the key signed twice](bug-804-two-signers-on-one-folder.md) | fixed |
+| 805 | [A hole in a cold store kept a node from every older block](bug-805-a-hole-in-a-cold-store.md) | fixed |
+| 806 | [A restart ended the warning that finished orders are missing](bug-806-a-restart-ends-the-warning.md) | fixed |
+| 807 | [A node said that it was whole before its history was](bug-807-ready-before-its-history.md) | fixed |
+| 808 | [A restore from a copy of a running validator drops every resting order](bug-808-a-torn-copy-drops-the-book.md) | **open** |
+| 809 | [A torn copy's newest blocks were given up in silence](bug-809-a-torn-copys-newest-blocks.md) | fixed |
+| 810 | [A second contract keeps deposits and credits none](bug-810-second-contract-swallows-deposits.md) | fixed |
+| 811 | [A low deposit base debits withdrawals and never pays them](bug-811-low-deposit-base.md) | fixed |
+| 812 | [The screen withdraws to the trader's own trading key](bug-812-withdrawal-to-a-trading-key.md) | fixed |
+| 813 | [After the wallet changes account, Deposit charges one and credits the other](bug-813-deposit-from-another-account.md) | fixed |
+| 814 | ["$500" in Size buys 500 coins](bug-814-dollars-read-as-coins.md) | fixed |
+| 815 | [The program replaces its operator's lock](bug-815-program-replaces-a-lock.md) | fixed |
+| 816 | [A program that restarts while finality stalls guards nothing](bug-816-restart-while-finality-stalls.md) | fixed |
+| 817 | [The guard keeps a dead connection](bug-817-dead-connection-to-the-evm-node.md) | fixed |
+| 818 | [One stale answer restarts the guard's clock](bug-818-stale-answer-restarts-the-guard.md) | fixed |
+| 819 | [A price source keeps a dead connection](bug-819-dead-connection-to-a-price-source.md) | fixed |
+| 820 | [A few refused sends stop a program's payments](bug-820-refused-sends-raise-the-fee.md) | fixed |
+| 821 | [A transaction that the endpoint refused counts as sent](bug-821-refused-send-counts-as-sent.md) | fixed |
+| 822 | [In a long queue the newest withdrawals are paid, and the oldest starve](bug-822-newest-payments-starve-the-oldest.md) | fixed |
+| 823 | [A recipient that the token blocks holds up others](bug-823-blocked-payee-holds-up-others.md) | fixed |
+| 824 | [After a void, paid withdrawals count as owed](bug-824-void-counts-paid-as-owed.md) | fixed |
+| 825 | [With USDT, an interrupted deposit blocks every larger one](bug-825-allowance-blocks-deposits.md) | fixed |
+| 826 | [The screen hides a paid deposit, waits for ever for one that was sped up, and shows an old one as new](bug-826-screen-loses-a-deposit.md) | fixed |
+| 827 | [Edit moves an entry past its own stop](bug-827-edit-passes-its-own-stop.md) | fixed |
+| 828 | [A deposit to an API wallet that was never used is credited to it](bug-828-deposit-to-an-unused-api-wallet.md) | **open** |
+| 829 | [A transfer to the treasury's address opens an account that nobody can spend](bug-829-treasury-address.md) | fixed |
+| 830 | [Two moves in one block fill more than the order had left](bug-830-second-move.md) | fixed |
+| 831 | [An order fills after its committed cancel, across a reset](bug-831-cancel-across-a-reset.md) | fixed |
+| 832 | [A stop fires on a new market's guessed price](bug-832-stop-on-a-guess.md) | fixed |
+| 833 | [A large settlement liquidates and charges the holders that it has yet to reach](bug-833-settlement-liquidates.md) | fixed |
+| 834 | [A shrink is `done`, and its order fills at its full size](bug-834-shrink-called-done.md) | fixed |
+| 835 | [Two payments are both `done`, and one is made](bug-835-two-payments-one-envelope.md) | fixed |
+| 836 | [A healthy validator holds a received cancel until a later taker has filled the quote](bug-836-held-cancel.md) | fixed |
+| 837 | [A validator whose lane is cut off calls cancels received](bug-837-received-while-cut-off.md) | fixed |
+| 838 | [A validator listed trades that are in no block](bug-838-trades-in-no-block.md) | fixed |
+| 839 | [Decreeing the present margins does not withdraw a rise](bug-839-rise-not-withdrawn.md) | fixed |
 | 840 | [Funding and ledger lists with no start give the oldest 2,000](bug-840-lists-give-the-oldest.md) | fixed |
 | 841 | [A stop of the whole position that has traded shows nothing filled](bug-841-stop-shows-nothing-filled.md) | fixed |
+| 842 | [With its cold store down, a node fetched and gave no receipts](bug-842-no-receipts-while-the-store-is-down.md) | fixed |
 | 843 | [Past 16,384 orders, an account's feeds freeze on a stale position](bug-843-frozen-account-feeds.md) | fixed |
+| 844 | [A validator that is a block behind denies a listed market for good](bug-844-market-denied.md) | fixed |
 | 846 | [`config.toml` is misread if a key comes again in another letter case](bug-846-key-in-another-case.md) | fixed |
+| 847 | [`halyard check` passed a home that cannot start](bug-847-check-passes-a-home-that-cannot-start.md) | fixed |
 | 849 | [`userFillsByTime` ignores `reversed`](bug-849-reversed-is-ignored.md) | fixed |
 | 850 | [A settlement is called a liquidation](bug-850-settlement-called-a-liquidation.md) | fixed |
+| 851 | [A settled market still shows depth](bug-851-settled-depth.md) | fixed |
+| 852 | [The screen shows a shrunk order as filled at its old size, and gives false reasons and estimates](bug-852-false-words-on-the-screen.md) | fixed |
 | 853 | [On Hyperliquid's socket a fill can come before its order](bug-853-fill-before-its-order.md) | fixed |
+| 854 | [A received cancel is lost if its validator is killed at once](bug-854-received-cancel-dies-with-its-validator.md) | fixed |
+| 860 | [Once the other founders had left, a wiped validator or a newcomer never caught up](bug-860-no-founder-left-to-ask.md) | fixed |
+| 861 | [The chain stayed halted if only a newcomer had the blocks](bug-861-only-a-newcomer-has-the-blocks.md) | fixed |
 | 862 | [After a short fault, Hyperliquid's stock clients never hear another fill](bug-862-deaf-after-a-fault.md) | fixed |
+| 863 | [Sessions that resume after a short gap never catch up](bug-863-resumed-sessions-never-catch-up.md) | fixed |
+| 864 | [One misconfigured bot stops another trader's cancels](bug-864-one-bot-shuts-out-cancels.md) | fixed |
+| 865 | [A slow cold store stops recent answers, and `halyard cancel`](bug-865-a-slow-store-stalls-recent-answers.md) | fixed |
 | 867 | [One market order closes half of the sockets that keep pace](bug-867-one-sweep-closes-sockets.md) | fixed |
+| 868 | [A node could not start with an empty `data/archive`, or with damage in a store that is a mount](bug-868-stores-that-are-mounts.md) | fixed |
+| 869 | [One wrong bit in a volume kept a validator down](bug-869-one-bit-passes-for-a-later-release.md) | fixed |
+| 870 | [A reindex that failed emptied the history, and it failed on relative paths](bug-870-a-failed-reindex-empties-the-history.md) | fixed |
+| 871 | [With blocks of 20 ms or less, a wiped validator never got a book](bug-871-no-book-at-the-fastest-blocks.md) | fixed |
 | 872 | [A candle feed is accepted and then silent](bug-872-silent-candle-feed.md) | fixed |
+| 873 | [A revoked trading key keeps its owner from quoting for an hour](bug-873-pause-outlives-its-key.md) | fixed |
+| 876 | [A withdrawal of "all" is refused while money is withdrawable](bug-876-withdraw-all.md) | fixed |
+| 877 | [A bucket with Object Lock took no volume](bug-877-object-lock.md) | fixed |
 | 878 | [A TLS file with a byte order mark is refused, with a false reason](bug-878-tls-byte-order-mark.md) | fixed |
 | 879 | [A parallel make installs the screen's packages twice at once](bug-879-parallel-make-races.md) | fixed |
 | 880 | [After a power cut, a sound database is taken for damaged](bug-880-power-cut-taken-for-damage.md) | fixed |
+| 901 | [Finished orders were lost when one disk survived](bug-901-finished-orders-come-last.md) | fixed |
+| 902 | [A wiped validator voted before it had the past](bug-902-vote-before-the-past.md) | fixed |
+| 903 | [A cold store alone gave nothing back](bug-903-a-cold-store-alone.md) | fixed |
+| 904 | [A rollback of every validator reverted fills that an observer held](bug-904-rollback-of-all.md) | fixed |
+| 906 | [With a small `keep_blocks`, the book was dropped though one disk had it](bug-906-small-keep-blocks-drops-the-book.md) | fixed |
+| 907 | [A receipt of protocol 1 can become impossible to prove](bug-907-receipts-of-protocol-1.md) | **open** |
+| 908 | [Candles vanished when pruning validators got new disks in turn](bug-908-replaced-disks-lose-candles.md) | fixed |
+| 909 | [After a short split, a taker passes a cancel that a cut-off validator received](bug-909-short-split.md) | fixed |
+| 912 | [A lying proposer can leave out a received cancel on which no witness insists](bug-912-cancels-that-no-witness-insists-on.md) | fixed |
+| 916 | [A copy's old blocks could be believed on their commits alone](bug-916-a-copys-past-on-commits-alone.md) | **open** |
+| 917 | [The bridge's guard can fail to lock](bug-917-guard-fails-to-lock.md) | fixed |
+| 918 | [Honest custodians lock the bridge for no cause](bug-918-locks-without-cause.md) | fixed |
+| 919 | [A stranger can hold up the bridge](bug-919-stranger-holds-up-the-bridge.md) | **open** |
 | 923 | [Liars or funded accounts can make blocks cancel-only](bug-923-forced-cancel-only.md) | **open** |
 | 924 | [A stranger can get in a trader's way for $10](bug-924-cheap-ways-to-block.md) | **open** |
+| 925 | [With f down and over a third lagging, nothing fills](bug-925-laggards-stop-fills.md) | fixed |
 | 928 | [The first height of a large fault can take seconds](bug-928-first-height-of-a-fault.md) | **open** |
+| 933 | [While over a third lag, a liar's lane can have them refuse honest cuts](bug-933-liars-lane-among-laggards.md) | **open** |
 | 934 | [Liars with turns in a row stop fills for 5 to 15 s](bug-934-liars-in-a-row.md) | **open** |
 | 936 | [Nobody trades while a very large bankruptcy is planned](bug-936-planning-stops-trading.md) | **open** |
 | 937 | [Many restarts in one halt stop fills for 15 to 20 s](bug-937-one-incarnation-a-block.md) | **open** |
 | 940 | [A TWAP's slices wait while other orders trade](bug-940-slices-wait.md) | **open** |
+| 1000 | [A fast clock or a trailing EVM node turns the check of backing off](bug-1000-old-block-turns-backing-off.md) | fixed |
+| 1001 | [A credit that is older than the validators' history is never found](bug-1001-credits-older-than-history.md) | fixed |
+| 1002 | [After a fast clock is put right, an old cancel of all is signed again over later orders](bug-1002-cancel-all-signed-over-later-order.md) | fixed |
+| 1003 | [One lying validator makes an honest custodian lock the bridge](bug-1003-one-liar-makes-the-bridge-lock.md) | fixed |
+| 1004 | [A client never leaves a liar that blames the request](bug-1004-liar-that-blames-is-never-left.md) | fixed |
+| 1006 | [A bridge's command exits with 1 although its transaction is mined](bug-1006-mined-transaction-exits-1.md) | fixed |
+| 1008 | [A replacement that is lost and then overtaken leaves the old order open](bug-1008-lost-replacement-leaves-old-order.md) | fixed |
+| 1009 | [An observer keeps parents that have retired, and passes on no order or cancel](bug-1009-an-observer-keeps-retired-parents.md) | fixed |
+| 1010 | [One intact validator that missed a handover lets the rest of its set sign a second chain](bug-1010-witness-missed-the-handover.md) | **open** |
+| 1011 | [A rollback of every validator to young snapshots reverts fills](bug-1011-young-snapshots-of-all.md) | **open** |
+| 1020 | [The chain took over 10 s to resume from one surviving disk](bug-1020-a-slow-return-from-one-survivor.md) | fixed |
+| 1030 | [The bridge's commands believe a block that is not final](bug-1030-commands-believe-blocks-that-are-not-final.md) | fixed |
+| 1040 | [A stop that is replaced every few seconds never gets past its hold](bug-1040-hold-begins-again.md) | fixed |
+| 1041 | [An order that is shrunk to below the minimum on its way is dropped, and not cancelled](bug-1041-shrink-below-minimum.md) | fixed |
+| 1042 | [The gate refuses a stop for margin](bug-1042-gate-tests-a-stop.md) | fixed |
+| 1043 | [Trades that tiers make free earn volume](bug-1043-free-volume.md) | fixed |
+| 1044 | [A cancel that was refused acts once its market is listed](bug-1044-refused-cancel-acts.md) | fixed |
+| 1045 | [A change of seats can leave too few to sign any decree](bug-1045-seats-end-decrees.md) | fixed |
+| 1050 | [An envelope whose placements were shed is called replayed when it comes again](bug-1050-shed-envelope-called-replayed.md) | fixed |
+| 1060 | [In empty blocks, nodes serve the old charter's terms](bug-1060-old-terms-in-empty-blocks.md) | fixed |
+| 1061 | [`GetOrder` gives an open order as of a later block than its `height`](bug-1061-get-order-mixes-heights.md) | fixed |
+| 1062 | [`GetOrder` denies an order that a block has cancelled](bug-1062-cancelled-order-denied.md) | fixed |
+| 1063 | [An observer never follows a parent again once that has a new key](bug-1063-a-parent-with-a-new-key.md) | fixed |
+| 1064 | [After a restore, validators withheld old blocks that they had, and those were lost](bug-1064-blocks-withheld-after-a-restore.md) | fixed |
+| 1065 | [`prices check` knows nothing of decrees](bug-1065-prices-check-ignores-decrees.md) | fixed |
+| 1066 | [A decree pays an address with a wrong checksum](bug-1066-payout-checksum.md) | fixed |
+| 1067 | [`decree show` calls a decree sendable that validators refuse](bug-1067-unsendable-decree.md) | fixed |
+| 1068 | [`decree draft` drops or misapplies repeated flags](bug-1068-repeated-flags.md) | fixed |
+| 1069 | [A new observer cannot start while its upstream's cold store fails](bug-1069-an-observer-waits-for-a-failing-store.md) | fixed |
+| 1070 | [`--wait spare` passed though a pending charter needed the validator](bug-1070-spare-ignores-a-pending-charter.md) | fixed |
+| 1071 | [An observer with one parent waited for its vacant place](bug-1071-a-vacant-place-is-waited-for.md) | fixed |
+| 1072 | [The restore of a whole copy emptied `data/` and restored nothing, if a store was a mount](bug-1072-no-restore-beside-a-mount.md) | fixed |
+| 1073 | [An observer that prunes refuses `userFills` to new accounts](bug-1073-a-pruning-observer-refuses-fills.md) | fixed |
+| 1074 | [A client whose clock is slow gives up a cancel in a short cut-off](bug-1074-slow-clock-gives-up-a-cancel.md) | fixed |
+| 1075 | [A node that is behind tells queries and streams that a decreed market does not exist](bug-1075-a-node-behind-denies-a-market.md) | fixed |
+| 1076 | [After a settlement, repeats of orders that filled are refused with `unknown_market`](bug-1076-a-repeat-after-a-settlement.md) | fixed |
+| 1090 | [Two equal requests to a wallet in one millisecond are one action](bug-1090-two-wallet-requests-one-envelope.md) | **open** |

@@ -15,7 +15,8 @@ export function quotes(j) {
     const endings = endingsOf(j, account.address);
     for (const order of endings.length ? account.orders.filter(isQuote) : [])
       for (const reason in RULES) {
-        const reaches = (e) => e.reason === reason && order.id < limitFor(e, order) && (e.market ?? order.market) === order.market;
+        const reaches = (e) =>
+          e.reason === reason && order.id < limitFor(e, order) && (e.market ?? order.market) === order.market;
         const ending = endings.find((e) => reaches(e) && !(order.outcomes[0]?.height > e.resetAt));
         if (ending) judge(j, order, ending);
       }
@@ -67,7 +68,13 @@ function endingsOf(j, address) {
       if (!counts || !protection.isReached(fill.size * lotValue(j.record.genesis.markets[fill.market], fill.price), header.time))
         continue;
       pulledAfter = fills.findLastIndex((f) => f.taker.account === fill.taker.account && f.taker.order === fill.taker.order);
-      endings.push({ reason: "protection", height, sequence: pulledAfter, below: pauseEnd(protection.terms, header), shortenings: [] });
+      endings.push({
+        reason: "protection",
+        height,
+        sequence: pulledAfter,
+        below: pauseEnd(protection.terms, header),
+        shortenings: [],
+      });
       j.figure("protections that pulled");
     }
   }
