@@ -70,6 +70,7 @@ type Client struct {
 	outboxChanged chan struct{}
 
 	session        atomic.Pointer[session] // the newest, which may have ended
+	sessionIsBusy  atomic.Bool             // it is bringing a large block, behind which receipts would wait
 	recentFills    recent[*Fills]
 	recentOutcomes recent[*Outcomes]
 

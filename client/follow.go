@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -24,10 +25,17 @@ const (
 
 	// spansPerOpinion is how many spans of patience go by between second opinions on a stream that looks well.
 	spansPerOpinion = 30
+
+	// stallsBeforeDoubt is how many validators in a row must fail to bring a block before the link is suspected.
+	stallsBeforeDoubt = 3
+	// maxGrace is the longest that one validator gets for one block.
+	maxGrace = 10 * time.Minute
 )
 
 // ErrStalled is why a Client leaves a validator that has stopped proving new blocks to it.
 var ErrStalled = errors.New("it is silent, or behind the others")
+
+var errFalseHeight = fmt.Errorf("%w: it named a height that the chain has not reached", ErrStalled)
 
 // These end the reading of a validator that has done nothing wrong.
 var (
@@ -79,6 +87,9 @@ type follower[B delivery[B]] struct {
 	lost   func(Block) B // stands in for a block of which only the header is kept; nil if that cannot be
 	skip   func(Block) B // stands in for a block and all before it, whose headers are gone too; nil if that is an error
 	leads  bool          // it stays with the preferred validator, and one that fails it is no longer preferred
+
+	stalls int           // the attempts at the next block that have run out of time
+	wasted time.Duration // how long those took whose validator was in reach, and had the block
 }
 
 func (f follower[B]) all(ctx context.Context) iter.Seq2[B, error] {
@@ -140,7 +151,11 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 	for r := f.client.newRota(); ; {
 		before := f.sub.From
 		proved := unit.Height(f.client.head.Load())
+		began := time.Now()
 		err := f.readFrom(ctx, r, yield)
+		if f.sub.From == before {
+			f.noteStall(ctx, r.conn(), time.Since(began))
+		}
 		if err == nil || errors.Is(err, ErrFork) || errors.Is(err, errCaughtUp) || errors.Is(err, errPassedOver) {
 			return err
 		}
@@ -176,6 +191,29 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 			return err
 		}
 	}
+}
+
+// noteStall takes an attempt that brought no block. If the validator has the block and answers promptly,
+// the block may be too large for the link to bring in that time.
+func (f *follower[B]) noteStall(ctx context.Context, conn *Conn, took time.Duration) {
+	patience := f.client.config.Patience
+	if took < patience {
+		return
+	}
+	if f.stalls++; f.stalls < stallsBeforeDoubt {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if head, err := conn.Block(ctx, 0); err == nil && head.Height >= f.sub.From.Height {
+		f.wasted += took
+	}
+}
+
+// grace is how long the next validator may take over its first block, whatever the patience. It grows with the time that
+// has been wasted. It grows more slowly with more validators, since a third of them may waste time on purpose.
+func (f *follower[B]) grace() time.Duration {
+	return min(2*f.wasted/time.Duration(len(f.client.conns)/3+1), maxGrace)
 }
 
 // An absence is the evidence that validators do not have what a stream needs next.
@@ -222,7 +260,10 @@ func (f *follower[B]) readFrom(ctx context.Context, r *rota, yield func(B) bool)
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer cancel(nil)
-	w := &watchdog{client: f.client, serving: r.index, patience: r.patience(), leads: f.leads}
+	w := &watchdog{client: f.client, serving: r.index, patience: r.patience(), leads: f.leads, first: uint64(f.sub.From.Height), grace: f.grace()}
+	if f.leads {
+		f.client.sessionIsBusy.Store(w.grace > 0)
+	}
 	w.next.Store(uint64(f.sub.From.Height))
 	w.suspect.Store(r.rounds() > 0)
 	watching.Go(func() { cancel(w.watch(ctx)) })
@@ -232,6 +273,10 @@ func (f *follower[B]) readFrom(ctx context.Context, r *rota, yield func(B) bool)
 			return errors.Join(context.Cause(ctx), err)
 		}
 		f.sub.From = Cursor{Height: unit.Height(w.next.Add(1))}
+		f.stalls, f.wasted = 0, 0
+		if f.leads {
+			f.client.sessionIsBusy.Store(false)
+		}
 		w.suspect.Store(time.Since(b.block().Time.Clock()) > f.client.config.Patience)
 		if !yield(b) {
 			break
@@ -249,6 +294,8 @@ type watchdog struct {
 	serving  int
 	patience time.Duration
 	leads    bool
+	first    uint64        // the height at which the stream began
+	grace    time.Duration // for which it waits for that block, whatever else it learns
 
 	next atomic.Uint64 // the height that the stream is to give next
 	// suspect is set if the stream's last block was old when it came, or if every validator has just failed.
@@ -265,6 +312,7 @@ type watchdog struct {
 func (w *watchdog) watch(ctx context.Context) error {
 	c := w.client
 	other := w.serving
+	began := time.Now()
 	for spans := rand.N(spansPerOpinion); ctx.Err() == nil; spans++ {
 		due := max(w.next.Load(), c.head.Load())
 		span, cancel := context.WithTimeout(ctx, w.patience)
@@ -286,6 +334,7 @@ func (w *watchdog) watch(ctx context.Context) error {
 		switch {
 		case err != nil:
 			return err
+		case w.next.Load() == w.first && time.Since(began) < w.grace:
 		case w.next.Load() <= due && !chainIsSlow:
 			return ErrStalled
 		case w.leads && c.preferred.Load() != int64(w.serving):
@@ -312,6 +361,11 @@ func (w *watchdog) confirmSlowChain(ctx context.Context, other int) (bool, error
 	ctx, cancel := context.WithTimeout(ctx, w.patience/2)
 	defer cancel()
 	answered, err := w.askOpinion(ctx, other)
+	// The height of a stream without proofs may be a lie. A true one is at most a block above the other's.
+	next := w.next.Load()
+	if hasGivenOne := next != w.first && next > 0; answered && hasGivenOne && next-1 > w.client.head.Load()+1 {
+		return false, errFalseHeight
+	}
 	return answered && !w.isBehind(), err
 }
 

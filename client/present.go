@@ -81,6 +81,9 @@ func (f *presentFollower[M]) run(ctx context.Context, yield func(M) bool) error 
 	for r := f.client.newRota(); ; {
 		before := f.reached
 		err := f.readFrom(ctx, r, yield)
+		if errors.Is(err, errFalseHeight) {
+			f.reached = min(before, unit.Height(f.client.head.Load()))
+		}
 		if f.reached > before {
 			r.failures, wasRefused = 0, false
 		}

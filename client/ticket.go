@@ -38,6 +38,9 @@ type Result struct {
 	// ended with no statement of its total, as in a reset of the book. Filled then adds up the fills that
 	// the session showed, and a liar can leave some out. A Complete subscription to Fills has them all.
 	MayHaveFilledMore bool
+	// MayHaveCancelled is for a replacement that was dropped with order_closed. It means that the old order may
+	// have ended by this very replacement, as when a move cannot tell what was left. Otherwise it changed nothing.
+	MayHaveCancelled bool
 }
 
 // Ticket follows one action to its end. It is safe for concurrent use.
@@ -350,11 +353,16 @@ func (k *tracker) apply(b *Outcomes) {
 	traded := k.totalsAfter(b.fills)
 	ended := map[unit.ID]refusal.Code{} // the reason of each action that ended in this block
 	for _, o := range b.Outcomes {
-		k.fresh = max(k.fresh, o.ID+1)
-		k.record(o)
 		if o.Status.Ends() {
 			ended[o.ID] = o.Reason
 		}
+	}
+	for _, t := range k.unsettled {
+		t.parted = t.parted || (t.replaces() && ended[t.target()] == refusal.Replaced)
+	}
+	for _, o := range b.Outcomes {
+		k.fresh = max(k.fresh, o.ID+1)
+		k.record(o)
 	}
 	k.giveFirstOutcomes(b.Outcomes)
 	for t, total := range traded {
@@ -380,8 +388,7 @@ func (k *tracker) apply(b *Outcomes) {
 			continue
 		}
 		t.doubtful = t.doubtful || b.Lost
-		reason, targetEnded := ended[t.target()]
-		t.parted = t.parted || (t.replaces() && targetEnded && reason == refusal.Replaced)
+		_, targetEnded := ended[t.target()]
 		if outcome, over := k.infer(t, &b.Block); over {
 			if outcome.Status == block.Expired {
 				k.noteUnread(t)
@@ -581,6 +588,7 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 }
 
 func (k *tracker) finish(t *Ticket, result Result, err error) {
+	result.MayHaveCancelled = t.replaces() && result.Reason == refusal.OrderClosed && (t.parted || t.doubtful)
 	t.answer(err)
 	t.first.give(result, err)
 	t.final.give(result, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -17,6 +18,9 @@ import (
 
 // pageSize is the most that a validator lists at once.
 const pageSize = 5000
+
+// maxHalvings bounds how often a list asks for smaller pages.
+const maxHalvings = 5
 
 // An entry is one fill, payment of funding or transfer. Its fields are exported for the sake of gob.
 type entry struct {
@@ -63,12 +67,17 @@ type list struct {
 	page     []entry // what is left of it
 	after    []byte
 	hasEnded bool
+	halvings int // of pageSize
 }
 
 // refill fetches the next page if the last is used up.
 func (l *list) refill(from unit.Time, upTo unit.Height) error {
 	for len(l.page) == 0 && !l.hasEnded {
-		page, coverage, err := l.fetch(&halyardv1.Range{From: int64(from), Limit: pageSize, OldestFirst: true, After: l.after})
+		page, coverage, err := l.fetch(&halyardv1.Range{From: int64(from), Limit: pageSize >> l.halvings, OldestFirst: true, After: l.after})
+		if ranOutOfTime := errors.Is(err, client.ErrUnreachable) && errors.Is(err, context.DeadlineExceeded); ranOutOfTime && l.halvings < maxHalvings {
+			l.halvings++ // The link may be too slow to bring such a page within the client's patience.
+			continue
+		}
 		if err := cmp.Or(err, checkWhole(coverage, upTo)); err != nil {
 			return err
 		}

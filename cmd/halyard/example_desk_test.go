@@ -118,6 +118,28 @@ func TestTheExampleDeskOutlastsAJumpAndItsValidator(t *testing.T) {
 	}
 }
 
+// The account is too small for the desk's message rate, so some of its last quotes reach no block.
+func TestTheExampleDeskCancelsItsQuotesThoughSomeWereRefused(t *testing.T) {
+	desk := testkit.Address("desk")
+	n := newNetworkWith(t, jumpingPrices(t, new(atomic.Bool)), fmt.Sprintf("--fund %v=200000", desk))
+	stopDesk := n.startDesk()
+	c, err := client.New(n.settings("alice"))
+	must(t, err)
+	defer c.Close()
+	hasQuotes := func(want bool) func() bool {
+		return func() bool {
+			open, err := c.OpenOrders(t.Context(), &halyardv1.GetOpenOrdersRequest{Account: desk.String(), Limit: 1})
+			return err == nil && (len(open.Orders) > 0) == want
+		}
+	}
+	n.await("quotes", hasQuotes(true))
+	time.Sleep(5 * time.Second) // in which it spends the allowance that it had saved up
+	if said := stopDesk(); !strings.Contains(said, "all quotes are cancelled") {
+		t.Fatal(said)
+	}
+	n.await("the end of the quotes", hasQuotes(false))
+}
+
 // jumpingPrices are the starting prices, and 3% more once they have jumped.
 func jumpingPrices(t *testing.T, hasJumped *atomic.Bool) string {
 	g := &genesis.Genesis{Markets: config.DefaultMarkets()}

@@ -25,6 +25,7 @@ const (
 
 	protectionLimit = 5000 * unit.USD // in a second
 	switchTimeout   = 5 * time.Second
+	leavingTime     = 10 * time.Second // for each step of leave
 )
 
 // A round is the tickets of one mass quote in every market.
@@ -166,11 +167,11 @@ func resultOf(t *client.Ticket) (result client.Result, hasEnded bool) {
 
 // leave compares the books, and waits for the block after which no quote can fill.
 func (d *desk) leave() error {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	if err := d.compareBooks(ctx); err != nil {
+	if err := d.compareBooks(); err != nil {
 		log.Print("the books were not compared: ", err)
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), leavingTime)
+	defer cancel()
 	result, err := d.client.Do(ctx, client.CancelAll())
 	if err != nil {
 		return fmt.Errorf("the quotes are left to the switch: %w", err)
@@ -180,9 +181,16 @@ func (d *desk) leave() error {
 }
 
 // compareBooks holds the tickets that are open against one validator's list. A fill meanwhile can make them differ.
-func (d *desk) compareBooks(ctx context.Context) error {
+func (d *desk) compareBooks() error {
+	ctx, cancel := context.WithTimeout(context.Background(), leavingTime)
+	defer cancel()
 	own := map[unit.ID]*envelope.Order{}
 	tickets := slices.Concat(d.rounds...)
+	for _, t := range tickets {
+		if err := t.Received(ctx); err != nil { // Only the end of the nonce window would settle it, and the quotes must not wait for that.
+			return err
+		}
+	}
 	for _, t := range tickets {
 		if _, err := t.First(ctx); err != nil {
 			return err

@@ -169,6 +169,9 @@ func (m *maker) quote(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if int(m.market) >= len(prices) {
+		return fmt.Errorf("%s is decreed, but not open yet", m.terms.Name)
+	}
 	index := prices[m.market].Price
 	position, limit := unit.Lots(m.position.Load()), maxQuotes*m.size
 	half := max(1, index*halfSpread/unit.Million)

@@ -21,7 +21,7 @@ import { type Key, Signer } from "./signer.js";
 import { type OpenSocket, openWebSocket } from "./socket.js";
 import { type Fills, Filter, type Outcomes, type Prices, readBlocks, readFills, readPrices } from "./stream.js";
 import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
-import { type Address, type ID, parseAddress } from "./unit.js";
+import { type Address, type ID, parseAddress, wholeNumber } from "./unit.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 import { signWithWallet, type Wallet, type WalletAction } from "./wallet.js";
 import { sleep } from "./wait.js";
@@ -358,12 +358,14 @@ export class Client {
   }
 
   /** Fetches and checks the block at a height. */
-  block(height: number, { signal }: Abortable = {}): Promise<Block> {
+  async block(height: number, { signal }: Abortable = {}): Promise<Block> {
+    height = wholeNumber(height, "a height");
     return this.#pool.ask((conn, signal) => conn.block(height, signal), signal);
   }
 
   /** Fetches and checks one fill, such as one that a validator's history names. */
-  fill(at: Cursor, { signal }: Abortable = {}): Promise<Fill> {
+  async fill({ height, sequence }: Cursor, { signal }: Abortable = {}): Promise<Fill> {
+    const at = { height: wholeNumber(height, "a height"), sequence: wholeNumber(sequence, "a sequence") };
     return this.#pool.ask((conn, signal) => conn.fill(at, signal), signal);
   }
 
@@ -376,8 +378,10 @@ export class Client {
       range.accounts,
       range.markets?.map((name) => this.market(name)),
     );
-    if (filter.complete) return this.#allFills(Math.max(range.from, 1), range.to, range.signal);
-    return new FillList(this.#pool, range.from, range.to, filter).read(range.signal);
+    const from = wholeNumber(Math.max(Number(range.from), 1), "a height");
+    const to = wholeNumber(range.to, "a height");
+    if (filter.complete) return this.#allFills(from, to, range.signal);
+    return new FillList(this.#pool, from, to, filter).read(range.signal);
   }
 
   /** Reads every block of a range, since a list passes over blocks with no proof that they have no fills. */
@@ -436,7 +440,8 @@ export class Client {
         await conn.explain(error, listed);
         return checkWith(listed);
       });
-      if (withdrawal.account !== owner || withdrawal.id !== id) throw badProof("the receipt is that of another withdrawal");
+      if (withdrawal.account !== owner || withdrawal.id !== Number(id))
+        throw badProof("the receipt is that of another withdrawal");
       return { receipt, withdrawal };
     }, signal);
   }

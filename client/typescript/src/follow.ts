@@ -4,7 +4,7 @@ import type { Block } from "./block.js";
 import { type Conn, reasonFor } from "./conn.js";
 import { blamesRequest, isFork, Refusal } from "./errors.js";
 import { type Pool, Rota } from "./pool.js";
-import type { Time } from "./unit.js";
+import { type Time, wholeNumber } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
 
 const ROUNDS_BEFORE_LOST = 2; // of asking every validator for a block that is known to exist
@@ -14,6 +14,10 @@ const PRUNING_MARGIN = 16;
 
 /** How many spans of patience go by between second opinions on a stream that looks well. */
 const SPANS_PER_OPINION = 30;
+/** How many validators in a row must fail to bring a block before the link is suspected. */
+const STALLS_BEFORE_DOUBT = 3;
+/** The longest that one validator gets for one block. */
+const MAX_GRACE_MS = 600_000;
 /** Ends the reading of a validator that has done nothing wrong. */
 const PASSED_OVER = new Error("another validator is now preferred");
 
@@ -52,7 +56,7 @@ export async function* follow<B extends { height: number; time?: Time }>(
 ): AsyncGenerator<B> {
   const life = pool.scope(signal);
   try {
-    yield* new Follower(pool, source, from, life.signal).blocks();
+    yield* new Follower(pool, source, wholeNumber(from, "a height"), life.signal).blocks();
     if (!signal?.aborted) pool.throwIfEnded();
   } finally {
     life.end();
@@ -105,6 +109,10 @@ class Follower<B extends { height: number; time?: Time }> {
   #suspect = false;
   /** How many validators have blamed the request since the last block. */
   #refusals = 0;
+  /** The attempts at the next block that have run out of time. */
+  #stalls = 0;
+  /** How long those took whose validator was in reach, and had the block. */
+  #wastedMs = 0;
 
   constructor(
     private readonly pool: Pool,
@@ -125,8 +133,11 @@ class Follower<B extends { height: number; time?: Time }> {
   async *blocks(): AsyncGenerator<B> {
     while (!this.signal.aborted) {
       const proved = this.pool.height;
+      const wanted = this.next;
+      const began = performance.now();
       const failure = yield* this.#readFrom(this.#rota.conn);
       if (isFork(failure)) this.pool.end(failure);
+      if (this.next === wanted && !this.source.unproved) await this.#noteStall(this.#rota.conn, performance.now() - began);
       if (this.signal.aborted) return;
       if (failure === PASSED_OVER) {
         this.#rota.conn = this.pool.preferred;
@@ -143,6 +154,26 @@ class Follower<B extends { height: number; time?: Time }> {
     }
   }
 
+  /**
+   * Takes an attempt that brought no block. If the validator has the block and answers promptly, the block may be too large
+   * for the link to bring in that time.
+   */
+  async #noteStall(conn: Conn, tookMs: number): Promise<void> {
+    const { patienceMs } = this.pool.options;
+    const ranOutOfTime = tookMs > patienceMs / 2; // A timer may fire a little early.
+    if (!ranOutOfTime || ++this.#stalls < STALLS_BEFORE_DOUBT) return;
+    const head = await this.pool.attempt((signal) => conn.block(0, signal), patienceMs, this.signal).catch(() => undefined);
+    if (head && head.height >= this.next) this.#wastedMs += tookMs;
+  }
+
+  /**
+   * How long a validator may take over its first block, whatever the patience. It grows with the time that has been wasted.
+   * It grows more slowly with more validators, since a third of them may waste time on purpose.
+   */
+  get #graceMs(): number {
+    return Math.min((2 * this.#wastedMs) / (Math.floor(this.pool.conns.length / 3) + 1), MAX_GRACE_MS);
+  }
+
   /** Follows one validator until it fails, and returns why. */
   async *#readFrom(conn: Conn): AsyncGenerator<B, unknown> {
     const scope = new Scope([this.signal]);
@@ -150,11 +181,12 @@ class Follower<B extends { height: number; time?: Time }> {
     const held = this.source.leads ? 0 : 1;
     conn.streams += held;
     this.#suspect = this.#rota.rounds > 0;
+    if (this.source.leads) this.pool.sessionIsBusy = this.#graceMs > 0;
     try {
       const wasPreferred = this.pool.preferred === conn;
       if (this.next === 0 || this.source.unproved) this.next = (await this.pool.head(scope.signal, conn)).height + 1;
       if (wasPreferred && this.pool.preferred !== conn) return PASSED_OVER; // it has just failed that question
-      void this.#watch(conn, scope);
+      this.#watch(conn, scope).catch((error) => scope.end(error));
       for await (const block of this.source.read(conn, this.next, scope.signal)) {
         scope.signal.throwIfAborted();
         this.#suspect = this.pool.now() - (block.time ?? 0) > 1000 * this.pool.options.patienceMs;
@@ -175,6 +207,9 @@ class Follower<B extends { height: number; time?: Time }> {
     if (height >= this.next) this.#rota.progressed();
     this.next = height + 1;
     this.#refusals = 0;
+    this.#stalls = 0;
+    this.#wastedMs = 0;
+    if (this.source.leads) this.pool.sessionIsBusy = false;
     this.#absence = new Absence(this.pool.conns.length);
   }
 
@@ -190,6 +225,7 @@ class Follower<B extends { height: number; time?: Time }> {
   async #watch(serving: Conn, stream: Scope): Promise<void> {
     const { pool } = this;
     const { patienceMs } = this.#rota;
+    const began = performance.now();
     const others = pool.conns.filter((conn) => conn !== serving);
     let opinions = pool.conns.indexOf(serving); // so the first to be asked is the next in the list
     for (let spans = Math.floor(Math.random() * SPANS_PER_OPINION); !stream.signal.aborted; spans++) {
@@ -201,6 +237,7 @@ class Follower<B extends { height: number; time?: Time }> {
         pool.attempt((signal) => other.block(0, signal), patienceMs, stream.signal).catch(() => {}); // it raises the pool's height
       }
       await sleep(patienceMs, stream.signal);
+      if (performance.now() - began < this.#graceMs) continue;
       const mayBeExcused = others.length > 0 && this.next <= due && !this.#isBehind;
       const chainIsSlow = mayBeExcused && (await this.#confirmSlowChain(others[opinions++ % others.length]!, stream));
       if (this.next <= due && !chainIsSlow) stream.end(new Error("it is silent, or behind the others"));
@@ -217,7 +254,9 @@ class Follower<B extends { height: number; time?: Time }> {
   async #confirmSlowChain(other: Conn, stream: Scope): Promise<boolean> {
     try {
       await this.pool.attempt((signal) => other.block(0, signal), this.#rota.patienceMs / 2, stream.signal);
-      return !this.#isBehind;
+      // The height of a stream without proofs may be a lie. A true one is at most a block above the other's.
+      const gaveFalseHeight = this.source.unproved && this.next - 1 > this.pool.height + 1;
+      return !this.#isBehind && !gaveFalseHeight;
     } catch {
       return false;
     }

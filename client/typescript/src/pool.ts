@@ -34,6 +34,8 @@ export const SLOW_PAUSE_MS = 10_000;
 
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {
+  /** The session is bringing a large block, behind which receipts would wait. */
+  sessionIsBusy = false;
   #preferred: Conn;
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();

@@ -216,7 +216,7 @@ export class Sender {
     const envelopes = parcels.map((p) => p.envelope);
     const { failures } = parcels[0]!;
     // Any validator but the session's, such as one that is asked for a second opinion, gets a call of its own.
-    const way = this.#session?.conn === conn ? this.#session : conn;
+    const way = this.#session?.conn === conn && !pool.sessionIsBusy ? this.#session : conn;
     const answers: unknown[] = await pool
       .attempt((signal) => way.submit(envelopes, signal), pool.patienceMsAfter(failures))
       .catch((error) => parcels.map(() => error));

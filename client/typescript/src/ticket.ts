@@ -27,6 +27,11 @@ export interface Result extends Outcome {
    * subscription to `fills` has them all.
    */
   mayHaveFilledMore?: true;
+  /**
+   * For a replacement that was dropped with `order_closed`: the old order may have ended by this very replacement, as when a
+   * move cannot tell what was left. Otherwise it changed nothing.
+   */
+  mayHaveCancelled?: true;
 }
 
 /**
@@ -230,17 +235,15 @@ export class Tracker {
     const traded = this.#totalsAfter(fills);
     const ended = new Map<ID | undefined, Outcome>();
     const newest = new Map<Entry, Result>();
-    for (const outcome of block.outcomes) {
-      this.#record({ ...outcome, inferred: false }, newest);
-      if (!isOpen(outcome)) ended.set(outcome.id, outcome);
-    }
+    for (const outcome of block.outcomes) if (!isOpen(outcome)) ended.set(outcome.id, outcome);
+    for (const entry of this.#open.values()) entry.parted ||= replaces(entry) && ended.get(entry.target)?.reason === "replaced";
+    for (const outcome of block.outcomes) this.#record({ ...outcome, inferred: false }, newest);
     // This waits for the block's end, because one block can arm a stop, fire it and drop it.
     for (const [entry, result] of newest) entry.first.give(result);
     for (const [entry, total] of traded) if (entry.taken && total > entry.filled) entry.filled = total;
     for (const entry of this.#open.values()) {
       entry.doubtful ||= block.lost;
       const target = ended.get(entry.target);
-      entry.parted ||= replaces(entry) && target?.reason === "replaced";
       const ending = this.#infer(entry, block);
       if (ending?.status === "expired") this.#noteUnread(entry);
       if (ending) this.#conclude(entry, block.height, ending);
@@ -362,7 +365,9 @@ export class Tracker {
     }
   }
 
-  #finish(entry: Entry, result: Result): void {
+  #finish(entry: Entry, ending: Result): void {
+    const mayHaveCancelled = replaces(entry) && ending.reason === "order_closed" && (entry.parted || entry.doubtful);
+    const result: Result = mayHaveCancelled ? { ...ending, mayHaveCancelled } : ending;
     entry.receipt.give();
     entry.first.give(result);
     entry.final.give(result);

@@ -25,6 +25,13 @@ export const MAX_INT64 = 2n ** 63n - 1n;
 /** The Time of a Date, or of milliseconds since the epoch. */
 export const timeOf = (when: Date | number): Time => Math.floor(Number(when) * 1000);
 
+/** Reads a height, sequence or ID. Queries give those as bigints, and nothing stops plain JavaScript from passing them on. */
+export function wholeNumber(value: number | bigint, what: string): number {
+  const number = Number(value);
+  if (!Number.isSafeInteger(number) || number < 0) throw new HalyardError("bad_request", `${value} is not ${what}`);
+  return number;
+}
+
 export function addressBytes(address: Address): Uint8Array {
   if (!/^0x[0-9a-f]{40}$/i.test(address)) throw malformed(`"${address}" is not an address: 0x and 40 hex digits`);
   return hexToBytes(address.slice(2));

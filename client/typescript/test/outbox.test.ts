@@ -250,3 +250,13 @@ test("a cancel outlives a block that is ahead of a slow clock", async () => {
   r.commit({ id: 7, status: "cancelled" });
   assert.equal((await ticket!.final).status, "cancelled");
 });
+
+test("a dropped move says whether it may have cancelled the old order", async () => {
+  for (const reason of ["replaced", ""]) {
+    const r = new Rehearsal();
+    const [ticket] = r.send({ ...order, replaces: 7 });
+    const envelope = fingerprintOf(r.run(1, receiving)[0]!.envelope.bytes);
+    r.commit({ id: 7, status: "cancelled", reason }, { id: ticket!.id, envelope, status: "dropped", reason: "order_closed" });
+    assert.equal(Boolean((await ticket!.final).mayHaveCancelled), reason === "replaced");
+  }
+});

@@ -45,7 +45,7 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 
 // checkMarketOf fails if an order is open in another market, whose lots would mean another size.
 func (s *session) checkMarketOf(ctx context.Context, id unit.ID, market string) error {
-	open, err := s.client.OpenOrders(ctx, &halyardv1.GetOpenOrdersRequest{Account: s.client.Account().String()})
+	open, err := s.client.OpenOrders(ctx, &halyardv1.GetOpenOrdersRequest{Account: s.client.Account().String(), AfterId: uint64(max(id, 1) - 1), Limit: 1})
 	if err != nil {
 		return err
 	}

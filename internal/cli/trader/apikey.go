@@ -139,7 +139,7 @@ func (s *session) adopt(ctx context.Context, stops []*halyardv1.OpenOrder) (err 
 	t := newTable("OLD ID", "NEW ID", "STATUS")
 	for i, ticket := range tickets {
 		result, err := awaitFirst(ctx, ticket)
-		if err == nil && result.Reason != refusal.None {
+		if err == nil && (result.Reason != refusal.None || exitHasFailed(result)) {
 			err = s.failure(&actions[i], result, fmt.Sprint("the copy of order ", stops[i].Id))
 		}
 		if failures = append(failures, err); err == nil {

@@ -1,6 +1,7 @@
 package trader
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"net/http/httptest"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -24,6 +26,8 @@ type servedChain struct {
 }
 
 type leftOut struct{ api.Node }
+
+func (c servedChain) Handovers() *handover.History { return handover.Founding(c.Genesis) }
 
 // A maker signs for one rich account of a chain.
 type maker struct {
@@ -37,6 +41,7 @@ func newMaker(t *testing.T) *maker {
 	g := testkit.Genesis(1, 1, "ana")
 	g.Accounts[0].Collateral = 100_000_000 * unit.USD
 	g.Rules.NonceBehind = 600 * unit.Second // however slow the machine
+	g.Rules.NonceAhead = 60 * unit.Second
 	return &maker{t: t, chain: solo.New(t, g), next: unit.ID(unit.TimeOf(time.Now()))}
 }
 
@@ -50,19 +55,25 @@ func bid(name byte, replaces unit.ID) envelope.Action {
 	return client.Place(envelope.Order{Price: 99_000, Size: 200, Expiry: 100, ClientID: unit.ClientID{name}, Replaces: replaces})
 }
 
+// connect serves the chain, and returns a client of it.
+func (m *maker) connect(key ed25519.PrivateKey) *client.Client {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = api.NewServer(api.Handler(servedChain{Chain: m.chain}, m.chain.Archive, slog.New(slog.DiscardHandler)))
+	server.Start()
+	m.t.Cleanup(server.Close)
+	c, err := client.New(client.Config{Genesis: m.chain.Genesis, Endpoints: []string{server.URL}, Key: key, Patience: time.Minute})
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.t.Cleanup(c.Close)
+	return c
+}
+
 // report commits a block that ends with a cancel of many orders, and returns what the command says of that cancel.
 func (m *maker) report(envelopes ...*envelope.Envelope) string {
 	cancel := envelopes[len(envelopes)-1]
 	height := m.chain.Commit(envelopes...).Header.Height
-	server := httptest.NewUnstartedServer(nil)
-	server.Config = api.NewServer(api.Handler(servedChain{Chain: m.chain}, m.chain.Archive, slog.New(slog.DiscardHandler)))
-	server.Start()
-	defer server.Close()
-	c, err := client.New(client.Config{Genesis: m.chain.Genesis, Endpoints: []string{server.URL}, Patience: time.Minute})
-	if err != nil {
-		m.t.Fatal(err)
-	}
-	defer c.Close()
+	c := m.connect(nil)
 
 	var out strings.Builder
 	done := client.Outcome{

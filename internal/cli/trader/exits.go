@@ -103,7 +103,7 @@ func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []strin
 	views, text, err := s.awaitExits(ctx, tickets, nil)
 	if len(views) == 0 {
 		if result, unknown := tickets[0].First(ctx); unknown == nil { // One block takes all the exits, and may have fired one.
-			err = errors.Join(err, s.checkSelfTrades(ctx, &tickets[0].Action.Order, result, result))
+			err = errors.Join(err, s.checkSelfTrades(ctx, &tickets[0].Action.Order, f.options.parsed, result, result))
 		}
 		return err
 	}
@@ -140,7 +140,7 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket, entr
 		}
 		hasNothingToGuard := entryEnd != nil && entryEnd.Filled == 0 && !entryEnd.MayHaveFilledMore
 		if exitHasFailed(result) && !hasNothingToGuard {
-			failures = append(failures, s.exitFailure(t, result, name))
+			failures = append(failures, s.failure(&t.Action, result, fmt.Sprintf("the %s, order %d,", name, t.ID)))
 			if result.Filled == 0 {
 				continue
 			}
@@ -178,15 +178,6 @@ func (s *session) exitAtEndOfEntry(ctx context.Context, exit *client.Ticket, ent
 		return await(ctx, exit, exit.Wait)
 	}
 	return await(ctx, exit, exit.First)
-}
-
-// exitFailure is the error for an exit that has failed. One that its own account cancelled has no reason to explain.
-func (s *session) exitFailure(exit *client.Ticket, r client.Result, name string) error {
-	what := fmt.Sprintf("the %s, order %d,", name, exit.ID)
-	if r.Status == block.Cancelled && r.Reason == refusal.None {
-		return fmt.Errorf("%s was cancelled at height %d", what, r.Height)
-	}
-	return s.failure(&exit.Action, r, what)
 }
 
 // exitHasFailed reports whether an exit has ended without doing its work, while that was still needed.

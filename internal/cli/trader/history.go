@@ -58,13 +58,13 @@ func marketHistory(name, short string, list lister[string]) *cobra.Command {
 func defineHistory[Subject any](cmd *cobra.Command, parse func(*session, string) (Subject, error), list lister[Subject]) *cobra.Command {
 	r, flags := new(halyardv1.Range), cmd.Flags()
 	from := flags.String("from", "", "the earliest `TIME`, such as 2025-06-01, 2025-06-01T12:00:00Z, or 2h for that long ago")
-	to := flags.String("to", "", "the latest `TIME`")
+	to := flags.String("to", "", "the latest `TIME`; a date includes that whole day")
 	flags.Uint32Var(&r.Limit, "limit", 20, "how many to show")
 	flags.BoolVar(&r.OldestFirst, "oldest", false, "show the oldest first")
 	flags.BytesBase64Var(&r.After, "after", nil, "go on from the `CURSOR` that the page before gave")
 	return define(cmd, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		subject, err := parse(s, optional(args, 0))
-		if err = cmp.Or(err, parseMoment(*from, &r.From), parseMoment(*to, &r.To)); err != nil {
+		if err = cmp.Or(err, parseMoment(*from, &r.From), parseLastMoment(*to, &r.To)); err != nil {
 			return err
 		}
 		page, t, err := list(ctx, s, subject, r)

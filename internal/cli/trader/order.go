@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -129,25 +130,34 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 	}
 	exits, aboutExits, exitsErr := s.awaitExits(ctx, tickets[1:], laterEnd)
 	fills := s.fillsOf(ctx, first.Height, &result)
-	endedBadly := result.Status == block.Dropped || result.Status == block.Refused || result.Inferred
+	endedBadly := first.Status.Ends() || result.Status == block.Dropped || result.Status == block.Refused || result.Inferred
 	if endedBadly && result.Filled == 0 && !result.MayHaveFilledMore {
 		failure := s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID))
-		return errors.Join(failure, s.checkSelfTrades(ctx, &ticket.Action.Order, first, result), exitsErr)
+		return errors.Join(failure, s.checkSelfTrades(ctx, &ticket.Action.Order, f.options.parsed, first, result), exitsErr)
 	}
 	return doneInPart(errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, f.options.describe()+aboutExits), exitsErr))
 }
 
 // checkSelfTrades fails if an order that filled nothing may have removed one of the account's own resting orders.
 // It reads every block from the order's first outcome to its last, since a slice or a trigger can do that and have no outcome.
-func (s *session) checkSelfTrades(ctx context.Context, o *envelope.Order, first, last client.Result) error {
+func (s *session) checkSelfTrades(ctx context.Context, o *envelope.Order, options envelope.Options, first, last client.Result) error {
 	neverMetTheBook := first.Inferred || o.TimeInForce == envelope.PostOnly
 	if neverMetTheBook {
 		return nil
 	}
-	outcomes, err := s.wholeOutcomes(ctx, first.Height, last.Height, first.Account)
+	accounts, isOwn := []unit.Address{first.Account}, map[unit.Address]bool{first.Account: true}
+	if options.Has(envelope.AcrossOwner) {
+		// Nothing lists an owner's subaccounts, so everyone's outcomes are read. Only the owner's key can remove another account's order.
+		accounts, isOwn[s.signer] = nil, true
+		for n := range math.MaxUint16 + 1 {
+			isOwn[s.signer.Subaccount(uint16(n))] = true
+		}
+	}
+	outcomes, err := s.wholeOutcomes(ctx, first.Height, last.Height, accounts...)
 	var removals []error
 	for _, own := range outcomes {
-		if own.Reason == refusal.SelfTrade && own.ID != first.ID {
+		isThisOrder := own.Account == first.Account && own.ID == first.ID
+		if own.Reason == refusal.SelfTrade && isOwn[own.Account] && !isThisOrder {
 			removals = append(removals, fmt.Errorf("your order %d was removed at height %d, because a newer order of yours met it (self_trade)", own.ID, own.Height))
 		}
 	}
@@ -159,11 +169,11 @@ func (s *session) checkSelfTrades(ctx context.Context, o *envelope.Order, first,
 
 var errOutcomesLost = errors.New("no validator has the outcomes")
 
-// wholeOutcomes is all of an account's outcomes in those blocks. If it fails, it gives those that it has read.
-func (s *session) wholeOutcomes(ctx context.Context, from, to unit.Height, account unit.Address) (outcomes []client.Outcome, err error) {
+// wholeOutcomes is all the outcomes in those blocks of some accounts, or of everyone. If it fails, it gives those that it has read.
+func (s *session) wholeOutcomes(ctx context.Context, from, to unit.Height, accounts ...unit.Address) (outcomes []client.Outcome, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, countingTime, fmt.Errorf("%w: blocks %d to %d took over %v", errTimeout, from, to, countingTime))
 	defer cancel()
-	whole := client.Subscription{From: client.Cursor{Height: from}, Accounts: []unit.Address{account}, Complete: true}
+	whole := client.Subscription{From: client.Cursor{Height: from}, Accounts: accounts, Complete: true}
 	for b, err := range s.client.Outcomes(ctx, whole) {
 		if err != nil {
 			return outcomes, err
@@ -296,6 +306,9 @@ func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, er
 	prices, err := s.client.CurrentIndex(ctx)
 	if err != nil {
 		return 0, err
+	}
+	if int(m) >= len(prices) {
+		return 0, notOpenYet(&s.genesis.Markets[m])
 	}
 	return prices[m].Price, nil
 }

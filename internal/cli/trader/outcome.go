@@ -61,8 +61,14 @@ func (s *session) failure(a *envelope.Action, r client.Result, what string) erro
 	if r.Status == block.Expired {
 		code = refusal.Expired
 	}
-	err := refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, s.explain(a, code))
-	if old := a.Order.Replaces; a.Kind == envelope.Place && old != 0 && code != refusal.OrderClosed {
+	var err error
+	if r.Status == block.Cancelled && code == refusal.None { // Its own account cancelled it, so there is no reason to explain.
+		err = fmt.Errorf("%s was cancelled at height %d", what, r.Height)
+	} else {
+		err = refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, s.explain(a, code))
+	}
+	cameTooLate := code == refusal.OrderClosed && !r.MayHaveCancelled
+	if old := a.Order.Replaces; a.Kind == envelope.Place && old != 0 && !cameTooLate {
 		return doneInPart(fmt.Errorf("%w\nIt may have cancelled order %d all the same, or may yet: see `halyard orders`", err, old))
 	}
 	return err

@@ -15,7 +15,6 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -34,7 +33,7 @@ func marketsCommand() *cobra.Command {
 			}
 			response.Markets = slices.DeleteFunc(response.Markets, func(m *halyardv1.Market) bool { return m.Name != wanted.Name })
 			if len(response.Markets) == 0 {
-				return refusal.Errorf(refusal.UnknownMarket, "%s is decreed, but not open yet; `halyard decree list` says from what height", wanted.Name)
+				return notOpenYet(wanted)
 			}
 		}
 		t := newTable("MARKET", "INDEX", "OPEN INTEREST", "FUNDING", "TICK", "LOT", "LEVERAGE", "BAND", "MAKER FEE", "TAKER FEE")

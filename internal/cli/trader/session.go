@@ -52,6 +52,7 @@ type session struct {
 	genesisDir   string
 	verifier     *client.Verifier // that of the client
 	client       *client.Client
+	signer       unit.Address // of the client's key, if it has one
 }
 
 // needs says how much of a session a command uses.
@@ -154,6 +155,7 @@ func (s *session) connect(signs bool) (err error) {
 		if config.Key, err = loadKey(s.keyFlag); err != nil {
 			return err
 		}
+		s.signer = addressOf(config.Key)
 		if config.Account, err = s.account(s.accountFlag); err != nil {
 			return err
 		}

@@ -58,6 +58,11 @@ func (s *session) market(name string) (unit.Market, *genesis.Market, error) {
 	return 0, nil, refusal.Errorf(refusal.UnknownMarket, "there is no market %q; `halyard markets` lists them", name)
 }
 
+// notOpenYet refuses a market that only a pending charter has.
+func notOpenYet(m *genesis.Market) error {
+	return refusal.Errorf(refusal.UnknownMarket, "%s is decreed, but not open yet; `halyard decree list` says from what height", m.Name)
+}
+
 // marketNumbered finds the market of a proved fill.
 func (s *session) marketNumbered(m unit.Market) (*genesis.Market, error) {
 	if int(m) >= len(s.genesis.Markets) {

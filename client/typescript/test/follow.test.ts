@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { Conn } from "../src/conn.js";
+import { follow, type Source } from "../src/follow.js";
+import { Pool } from "../src/pool.js";
+import { sleep } from "../src/wait.js";
+
+const HEAD = 10;
+const PATIENCE_MS = 20;
+const FOR_EVER_MS = 30_000;
+type Heights = Source<{ height: number }>;
+
+/** Follows a source at validators that all promptly prove the height HEAD. It gives up after FOR_EVER_MS. */
+function following(t: TestContext, source: Heights, from: number | bigint, endpoints = ["first", "second"]) {
+  const block = async () => ({ height: HEAD, time: Date.now() * 1000 });
+  const conns = endpoints.map((endpoint) => ({ endpoint, height: HEAD, streams: 0, block }) as unknown as Conn);
+  const pool = new Pool(conns, { patienceMs: PATIENCE_MS, clock: Date.now });
+  const limit = setTimeout(() => pool.end(new Error("the stream is stuck")), FOR_EVER_MS);
+  t.after(() => {
+    clearTimeout(limit);
+    pool.end(new Error("the test is over"));
+  });
+  return follow(pool, source, from as number);
+}
+
+const taking = (ms: number): Heights => ({
+  async *read(_, height, signal) {
+    await sleep(ms, signal);
+    signal.throwIfAborted();
+    yield { height };
+  },
+});
+
+test("a stream takes a height from a query, and refuses what is no height", async (t) => {
+  assert.deepEqual((await following(t, taking(0), 5n).next()).value, { height: 5 });
+  for (const from of [-1, 1.5, NaN, 2n ** 60n])
+    await assert.rejects(following(t, taking(0), from).next(), { code: "bad_request" });
+});
+
+test("a feed leaves a validator that gave a false height and fell silent", async (t) => {
+  const source: Heights = {
+    unproved: true,
+    async *read(conn, _, signal) {
+      yield { height: conn.endpoint === "first" ? 1_000_000 : HEAD };
+      await sleep(FOR_EVER_MS, signal);
+    },
+  };
+  for await (const { height } of following(t, source, 0)) if (height === HEAD) return;
+  assert.fail("the honest validator was never heard");
+});
+
+test("a block that takes far longer than the patience arrives", async (t) => {
+  for (const endpoints of [["only"], ["first", "second"]])
+    assert.deepEqual((await following(t, taking(25 * PATIENCE_MS), 5, endpoints).next()).value, { height: 5 });
+});
