@@ -80,6 +80,7 @@ type detours struct {
 
 func detourChain() (*genesis.Genesis, *handovertest.Chain, detours) {
 	g, real := councilChain(1)
+	g.Upgrade.Founding = genesis.Protocol2 // as the cases were published
 	founders, heirs, stranger := real.Sitting, handovertest.Of(4, 5, 6, 7), handovertest.Of(10)
 	handOverAt := func(c *handovertest.Chain, height unit.Height, next handovertest.Council) {
 		c.GrowTo(height - 1)
