@@ -130,9 +130,13 @@ func (s *siege) copyOf(book []byte, batches ...[]byte) *transfer.Shelf {
 
 // copySignedFrom is copyOf with the f+1 signers whose numbers begin at first.
 func (s *siege) copySignedFrom(first int, book []byte, batches ...[]byte) *transfer.Shelf {
+	return s.copySignedBy(first, first+siegeLiars, book, batches...)
+}
+
+func (s *siege) copySignedBy(first, last int, book []byte, batches ...[]byte) *transfer.Shelf {
 	signed := chunked(s.t, book)
 	anchor := &certified{Checkpoint: transfer.Checkpoint{Height: siegeAnchor, Chunks: signed.Chunks}}
-	for v := first; v <= first+siegeLiars; v++ {
+	for v := first; v <= last; v++ {
 		endorsement := signature.Sign(testkit.ValidatorKey(v), anchorMessage(s.cfg.Genesis.ChainID, anchor.Checkpoint))
 		anchor.Signers = append(anchor.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: endorsement})
 	}

@@ -115,7 +115,7 @@ func TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, trueBook, falseBook := newSiegeAfterRetirement(t, 0)
 		s.offer(0, s.copyOf(falseBook, nil, nil, nil))
-		s.run()
+		require.GreaterOrEqual(t, s.run(), noBooksWait, "the false copy has hastened a reset")
 		require.False(t, s.hasBook(), "it has taken the false book")
 		s.consented.Store(false) // It may consent while no true book is on offer.
 		s.offer(0, s.copySignedFrom(siegeLiars+1, trueBook, nil, nil, nil))
@@ -132,6 +132,22 @@ func TestASlowCopyThatSittingValidatorsSignedGoesBeforeThatOfRetiredKeys(t *test
 		s.run()
 		s.requireTrueBook()
 	})
+}
+
+// The anchor has the fewest signatures that outlast a retirement: the leaver's and f+1 more.
+func TestTheLastCopyIsTakenThoughALeaverIsAmongItsSigners(t *testing.T) {
+	for liarPromisesAnother, within := range map[bool]time.Duration{false: noBooksWait, true: unprovenWait} {
+		bubble.Test(t, func(t *testing.T) {
+			s, trueBook, _ := newSiegeAfterRetirement(t, stalledAfter)
+			last := s.copySignedBy(0, siegeLiars+1, trueBook, nil, nil, nil)
+			s.offer(0, last)
+			if liarPromisesAnother {
+				s.offer(0, last).anchor = 0
+			}
+			require.Less(t, s.run(), within+longestTry(1))
+			s.requireTrueBook()
+		})
+	}
 }
 
 func TestRetiredKeysCannotBlockAReset(t *testing.T) {
