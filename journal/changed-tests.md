@@ -1129,3 +1129,72 @@ The new rule is **less strict than before across a reset, and as strict as the p
 - **Judged again,** the record passes. P194 has 892 checks instead of 906, and every other count is the same. The 14 are those of the six quotes, and of a seventh that was replaced in block 86.
 - **What is excused:** only a quote whose first outcome follows a reset, and only from a pull before that reset. P27 still forbids an older order to fill, and a later pull still reaches the new ones. The old pull also no longer justifies cancelling such a quote as `protection`.
 - **The rule can fail.** With every pause in the record raised to 20 s, 265 of its checks fail, some after each of the two resets.
+
+## The fixes since 4c3007b0
+
+This is the project's own review, by one who wrote none of these changes. It read the difference in every test, checker, rig and patch that lost or changed a line.
+No file in `workloads/` changed, no seed was changed, and no time limit was made longer. Verdicts come from reading, unless a run is named. No defect was planted.
+
+### The last copy of the book
+
+[The second fix of bug 734](bug-734-a-validators-book-on-retired-keys.md) deleted `TestTheLastCopyIsTakenThoughALeaverSignedIt`, which was meant to stand, as was P92. **The test was not wrong, and its case now fails.**
+Run again, the validator consents to a reset after 4 s, while an honest peer offers the true book. P92 says that the book is not reset while one honest validator in touch has it.
+
+The test cannot pass beside `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes`, since the true copy and the false one have the same f+1 signers.
+So a wrong answer was traded for a rarer loss, of which traders are told. It takes a last book whose anchor has too few signers that still sit: one that was just fetched, or that 4c3007b0 wrote.
+Having sitting validators go on signing such an anchor, or putting its root in a header, has not been tried.
+
+### Made strict again
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| The last copy | No test had a validator take a copy that a leaver helped to sign. `TestAnAnchorOutlivesItsFirstSigners` only counts signatures | `TestTheLastCopyIsTakenThoughALeaverIsAmongItsSigners` has the old limits and the old liar, and passes. Its anchor has one more signature, so it restores only part |
+| `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn` | Any consent to a reset was allowed before the true copy came | The false copy may not bring consent before the usual wait. It passes |
+| The storm's `ready` | It gave a go-ahead on request after any reboot of all, though a brief one is promised to need none | It gives none after a mere reboot of under 20 s with the usual notice. `reboot` and `records`, seed 5, strike all four and pass. `power` and `flicker` were not run |
+
+### Weaker, and left so
+
+| Test | What is no longer required | Why it stays |
+|---|---|---|
+| The last copy, with only f+1 signers | That it is taken | Above |
+| `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn` | No consent in the 80 s before the true copy | Only the false copy held that consent back |
+| Four tests of restores in `internal/node` | Resuming with no operator when every record is lost | Bugs 800 and 904. Each must ask, gets one go-ahead, and gets none at a restart. P41, P97 and P118 were narrowed alike |
+| The storm | The same when every record is lost or copied, after a long reboot of all, and after any reboot of all in a run with decrees | The same. Those runs have a notice of 4 s |
+| Tests that resume a devnet | They cannot see a needless go-ahead | A devnet now gives its own |
+| `TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs`, `TestAStandbyCarriesOnlyWhatTheOtherLaneFails`, and the deleted `TestAStandbyThatHearsNoGossipGoesByFetchedOutcomes` | That copies of a cancel are carried once | Bug 836: no cancel is held. The last was tried with an order and fails, since that rule was only ever for cancels |
+| `TestAStandbyCarriesEveryCancelOfAnOpenOrderThatItCalledReceived` | That a second cancel is received. In a run only the first is, so it shows little | The second is shelved, which `TestACancelThatIsShelvedWhileItsOrderIsOpenIsNotCalledReceived` covers |
+| The two models, the two checkers, and tests on the usual genesis | Protocol 2's rules, which a network keeps until its decree | They follow the newest protocol. Six recorded chains pin protocol 2, one of them new |
+| `TestVotersRefuseAnswersThatNobodyAskedFor` | That voters refuse the first bit | It now tells of a far cancel. A false one only raises the floor of a reset |
+
+### These stand
+
+| Change | Verdict |
+|---|---|
+| The other two tests of the last resort | One now requires a refusal. The other tested a wait that is gone |
+| The storm's P51, and the lab's `trading` | Stricter. The storm's new schedule changes no old one's draws |
+| The checkers' and models' rules of protocol 3 | As strict for the new rules. Old seeds are kept, and new traffic has tests of its own |
+| Three tests of held cancels became `TestACancelIsNeverHeldForAnotherLane` | Stricter: at once, in place of a bound |
+| Two rows of `TestACancelOutlivesAStateSyncWhereverItWaits`, and two tests' set-ups | Put back, both rows stop at "it did not wait". The place is gone |
+| The gate's two tests of restarts | Each assertion is in `assurance_test.go` |
+| Three tests of forgeries, on a stopped clock | The same assertions. The check that a connection regains each second has its own test |
+| Two tests of liars take `replayed` for a receipt | As strict. The race is judged as before |
+| `TestACandleThatSpansAGapIsNotSent` | As strict on candles, and it requires the close. Its three updates only marked how long to listen |
+| `TestAnyWrongByteIsFoundOrHarmless` | Stricter. A whole volume of another version is still refused |
+| The twin's go-ahead; removing `seats` in the tests of seats | The twin is the forger. Without the removals those tests would have become easier |
+| `--vouch` in the trials of upgrades | It does what agreeing did |
+| Three patches also undo a new defence | Needed to plant the same bugs. They were not run here |
+| The adversary's marks on each disk; its new messages; the checker's operator keys | The rigs were behind. No judge's rule changed |
+| `withColdBlocks`; an hour's `replayWait` in the test of streams out of turn | Set-up only. The first now makes the hole that its tests need. The limit of 4 s has its own test |
+| `known_issues_test.go` | Stricter: each open bug needs an expected failure |
+| The next protocol is 4; new fields and signatures; moved helpers in the bridge's, the screen's and the command's tests | No assertion was lost |
+
+### Earlier weakenings
+
+| Known as | Verdict |
+|---|---|
+| K45: eleven expected failures became tests of a bound | **Mostly undone.** Bugs 67, 116, 117, 130, 131, 135, 136 and 166 are open, with expected failures. Bug 134 is fixed, by withholding the receipt. Bugs 118 and 119 stay stated limits, with none. Of the four deleted tests of order, one case passes again and one is bug 253's expected failure. A liar's echo and a second failover have no test of order |
+| K60: tests that skip themselves | **Settled for CI,** which installs the three programs, and fails those tests without them. Elsewhere they still skip |
+| K47: holes in `trading` | **The first is closed:** late gossip excuses no stall, and only a cut of gossip does. Thirty seconds are still allowed after too many faults |
+| K42, K43, K48, and the storm's part of K55 | Those checks have not changed, and **stay weaker** |
+| K49 to K52 | Those tests have not changed, and **stay weaker** |
+| K44, K46, K53, K54, K56 | Not judged |
