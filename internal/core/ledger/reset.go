@@ -45,8 +45,10 @@ func (d *Draft) ReplayClosed(bits block.Bits) {
 func (s *State) Reset(height unit.Height) *Result {
 	next := *s
 	next.enterCharter(height)
-	next.floor = max(unit.ID(s.time+s.genesis.Rules.NonceAhead), s.farTarget)
-	next.resetAt = s.time
+	next.floor = max(unit.ID(s.time+s.genesis.Rules.NonceAhead), next.farTarget)
+	if next.protocol >= genesis.Protocol3 { // Earlier records lack it, so only a node that had not restarted would have it.
+		next.resetAt = s.time
+	}
 	next.resets++ // changes the root, so that a reset's certificate works once
 	r := &Result{State: &next, Header: block.Header{Reset: true}}
 	next.notesHash = r.encodeNotes(s, nil, noDigests)

@@ -72,7 +72,7 @@ type head struct {
 	withdrawals uint64
 	notesHash   unit.Hash // of the last block's Notes, so that a peer can prove them
 
-	// See reset.go. The records have these from protocol 3 on.
+	// See reset.go. The records have these from protocol 3 on, so they must be 0 until then.
 	farTarget unit.ID   // no cancel has named a higher ID, but for those within NonceAhead
 	resetAt   unit.Time // the time of the last reset, which is that of the cut before it
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -101,10 +100,7 @@ func TestAResetVoidsEveryIDThatACancelCanHaveNamed(t *testing.T) {
 			replacement.Order.Replaces = id
 			actions := map[envelope.Kind]envelope.Action{envelope.Cancel: {Kind: kind, Target: id}, envelope.Shrink: shrink(id, 5), envelope.Place: replacement}
 			c.commit(c.sign("ana", actions[kind]))
-			c.height++
-			reset := c.state.Reset(c.height).State
-			c.save(reset, c.state)
-			c.state, c.matcher = reset, match.New(c.g)
+			c.reset()
 			for blocks := 0; c.now < id.Time(); blocks++ {
 				equal(c, "whether the book is known to be empty", c.state.FollowsReset(), blocks == 0)
 				c.commit()
