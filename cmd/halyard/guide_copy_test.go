@@ -36,3 +36,17 @@ func TestTheGuideGivesTheValidatorWhatItRestoresBehindALink(t *testing.T) {
 		m.do(`grep -q /home/data/archive/copied owned`)
 	}
 }
+
+// A store that is a link or a mount keeps what was set aside within itself, and damaged-* has a link to that.
+func TestTheGuideCopiesAndRestoresAroundWhatAStoreHasSetAside(t *testing.T) {
+	const noOwner = "chown() { :; }\n"
+	m := newGuide(t, 1).machine("ana")
+	m.do(`mkdir -p disk/aside-1 "$DIR/data/damaged-1"; echo new >disk/file; echo old >disk/aside-1/file`)
+	m.do(`ln -s "$PWD/disk" "$DIR/data/archive"; ln -s "$DIR/data/archive/aside-1" "$DIR/data/damaged-1/archive"`)
+	for _, restore := range []string{"restore an archive", "restore a whole copy"} {
+		m.do(noNode + m.steps["copy the data"])
+		m.do(`test "$(tar -tf "$COPY" | grep -c aside-1)" = 0; test "$(tar -xOf "$COPY" data/damaged-1/archive/file)" = old`)
+		m.do(noNode + noOwner + m.steps[restore])
+		m.do(`test "$(cat disk/file disk/aside-1/file | xargs)" = "new old"`)
+	}
+}

@@ -31,6 +31,8 @@ func TestTheLatestEventsGoBackToAGapThatWillNeverBeFilled(t *testing.T) {
 
 	_, err = whole(t.Context(), eventsAroundAGap, history.Forgone, history.Page{From: 1}, 0)
 	require.Equal(t, refusal.NotKept, refusal.CodeOf(err), "a span that was asked for")
+	_, err = whole(t.Context(), eventsAroundAGap, history.Forgone, span{Start: new(uint64)}.page(maxListed, false), 0)
+	require.Equal(t, refusal.NotKept, refusal.CodeOf(err), "a span from the time 0")
 	_, err = whole(t.Context(), eventsAroundAGap, history.Missed, history.Page{}, 0)
 	require.Equal(t, refusal.NotKept, refusal.CodeOf(err), "a gap that is being fetched")
 }

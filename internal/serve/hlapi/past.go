@@ -34,7 +34,7 @@ func (p span) end() unit.Time {
 func (p span) page(limit int, oldest bool) history.Page {
 	page := history.Page{To: p.end(), Limit: limit, Oldest: oldest}
 	if p.Start != nil {
-		page.From = fromMillis(*p.Start)
+		page.From = max(fromMillis(*p.Start), 1) // A page from 0 names no start.
 	}
 	return page
 }

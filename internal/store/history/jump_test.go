@@ -95,3 +95,20 @@ func TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched(t *testing.T) {
 		require.Equal(t, want, must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause)
 	}
 }
+
+// The node keeps history from before the gap, so no list may end there as if that were all.
+func TestAGapAmidTheHistoryIsNeverForgone(t *testing.T) {
+	c := newChain(t, 9, minute)
+	v := c.validator(forever)
+	v.keepBlocks = 10
+	c.grow(5)
+	v.run().follow()
+	c.grow(30)
+	v.jumpWhileFetching().Store(true)
+	for range 15 {
+		c.grow(1)
+		v.follow()
+	}
+	v.awaitMended()
+	require.Equal(t, Missed, must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause)
+}

@@ -26,7 +26,8 @@ const (
 	Pruned                      // it is older than this validator keeps
 	UnfilledPruned              // only the orders that ended with nothing filled are that old
 	Trailing                    // the index has not come so far yet
-	// Forgone is Missed for blocks that are older than this node keeps, so that it will never fetch them.
+	// Forgone is Missed for blocks that are older than this node keeps, so that it will never fetch them,
+	// and older than all that it has read. Its history begins after them.
 	// Clients are told "missed", since another node may have them.
 	Forgone
 )
