@@ -79,10 +79,7 @@ func (m *directions) Read(r *wire.Reader) {
 
 // serveDirections answers any observer of the network, since one that has no place is just who needs it.
 func (s *Server) serveDirections(w http.ResponseWriter, r *http.Request) {
-	key, err := keyOf(r.TLS)
-	if err == nil {
-		err = s.greeting.check(r.Header)
-	}
+	key, err := s.keyOfCaller(r)
 	if err != nil {
 		turnAway(w, err)
 		return

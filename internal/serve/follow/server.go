@@ -89,6 +89,7 @@ type Server struct {
 	greeting    greeting
 	run         string // see runHeader
 	downstreams downstreams
+	heeding     sync.Mutex // so that checking shown commits takes at most one core
 }
 
 // NewServer returns one that nobody follows.
@@ -141,7 +142,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /batches/{number}", s.handle(0, s.serveBatches))
 	mux.Handle("POST /ledger", s.handle(0, s.serveLedger))
 	mux.Handle("POST /seats", s.handle(maxAskBytes, s.serveSeats))
-	mux.Handle("POST /commit", s.handle(maxCommitBytes, s.takeCommit))
+	mux.HandleFunc("POST /commit", s.takeCommit)
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /standings", s.handle(maxStandingsBytes, s.serveStandings))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
@@ -228,14 +229,20 @@ func turnAway(w http.ResponseWriter, err error) {
 }
 
 func (s *Server) identify(r *http.Request) (*downstream, error) {
-	key, err := keyOf(r.TLS)
+	key, err := s.keyOfCaller(r)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.greeting.check(r.Header); err != nil {
-		return nil, err
-	}
 	return s.downstreams.enter(key)
+}
+
+// keyOfCaller fails unless the caller is of this network.
+func (s *Server) keyOfCaller(r *http.Request) (unit.Key, error) {
+	key, err := keyOf(r.TLS)
+	if err != nil {
+		return key, err
+	}
+	return key, s.greeting.check(r.Header)
 }
 
 // Write sends part of an answer, at the observer's expense. It fails if the observer has stopped reading.
