@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -72,19 +73,69 @@ func (p *program) watchBacking(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if next := s.latest.LastDeposit + 1; shortfall >= leastShortfall && time.Since(s.latest.Time()) > staleBlock {
-		if isCredited, err := p.ledger.HasCredited(ctx, next); err != nil {
+	r := reading{shortfall, s.latest, time.Now()}
+	if next := s.latest.LastDeposit + 1; shortfall >= leastShortfall {
+		isCredited, err := p.ledger.HasCredited(ctx, next)
+		switch {
+		case err == nil && !isCredited[next]:
+		case time.Since(s.latest.Time()) <= staleBlock:
+			p.deferred = append(p.deferred, r)
+			return p.countDeferred(ctx, s.latest)
+		case err != nil:
 			return err
-		} else if isCredited[next] {
+		default:
 			p.isBlind.Store(true)
 			return errBlind
 		}
 	}
+	p.deferred = nil
+	p.count(r)
+	return nil
+}
+
+// A reading compares the ledger, as it was at some time, with a view of the contract.
+type reading struct {
+	shortfall float64
+	view      *contract.View
+	at        time.Time
+}
+
+func (p *program) count(r reading) {
 	p.isBlind.Store(false)
-	p.metrics.shortfall.Set(max(0, shortfall))
-	p.shortage.noteBlock(s.latest.Time(), shortfall >= leastShortfall)
-	p.shortage.note(time.Now(), shortfall >= leastShortfall, p.terms.DisputePeriod/2)
+	p.metrics.shortfall.Set(max(0, r.shortfall))
+	p.shortage.noteBlock(r.view.Time(), r.shortfall >= leastShortfall)
+	p.shortage.note(r.at, r.shortfall >= leastShortfall, p.terms.DisputePeriod/2)
 	p.backing.Store(new(p.shortage))
+}
+
+// countDeferred counts the readings whose views may have lacked credited deposits, once a block from after them shows what those
+// brought in. So a node that trails makes no shortfall, and a thief who credits the next numbers only delays each reading.
+func (p *program) countDeferred(ctx context.Context, latest *contract.View) error {
+	for len(p.deferred) > 0 && latest.Time().After(p.deferred[0].at) {
+		r := p.deferred[0]
+		p.deferred = p.deferred[1:]
+		since, err := latest.Deposits(ctx, min(r.view.LastDeposit, latest.LastDeposit), latest.LastDeposit)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(since, func(a, b contract.Deposit) int { return cmp.Compare(b.Amount, a.Amount) })
+		for some := range slices.Chunk(since[:min(len(since), depositsPerRound)], numbersPerQuestion) {
+			var numbers []uint64
+			for _, d := range some {
+				numbers = append(numbers, d.Number)
+			}
+			isCredited, err := p.ledger.HasCredited(ctx, numbers...)
+			if err != nil {
+				return err
+			}
+			for _, d := range some {
+				if isCredited[d.Number] {
+					r.shortfall -= dollars(d.Amount)
+				}
+			}
+		}
+		p.count(r)
+	}
 	return nil
 }
 

@@ -66,6 +66,7 @@ type program struct {
 
 	// Each of these belongs to one loop.
 	shortage      shortage
+	deferred      []reading // oldest first
 	suspects      map[uint64]suspect
 	scan          scan
 	hasOwnNumbers bool
@@ -127,7 +128,7 @@ func Run(ctx context.Context, c Custodian) error {
 	for name, step := range map[string]func(context.Context) error{
 		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,
 		"backing": p.watchBacking, "signers": p.watchSigners, "numbers": p.checkNumbers, "scan": p.findOldCredits,
-		"deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
+		"queued": p.proveOrDeny, "refunds": p.proveRefunds, "deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
 	}

@@ -76,6 +76,32 @@ func (p *program) findCredits(ctx context.Context) error {
 	return p.seek(ctx, p.ledger, p.deposits.where(p.mayBeCredited), 1)
 }
 
+// proveRefunds looks for the credits of the queued refunds, so that the guard need not wait for a round of crediting.
+func (p *program) proveRefunds(ctx context.Context) error {
+	s := p.chain.Load()
+	if s == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	wanted := map[uint64]bool{}
+	for _, payment := range s.unpaid {
+		if !p.terms.IsRefund(payment.Number) || p.predatesRun(payment, s) {
+			continue
+		}
+		if err := p.deposits.hold(ctx, s.latest, payment.Number); err != nil {
+			return err
+		}
+		if p.deposits.awaits(payment.Number) {
+			wanted[payment.Number] = true
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	return p.ledger.Credits(ctx, RefundAccount, 1, func(number uint64) bool { return wanted[number] }, p.deposits.credited)
+}
+
 // findLateCredits reads all the history of the deposits that have been passed over longest, at a validator chosen at random.
 func (p *program) findLateCredits(ctx context.Context) error {
 	late := p.deposits.where(func(d *deposit) bool { return p.mayBeCredited(d) && p.isLate(d.seen) && p.isLate(d.sought) })

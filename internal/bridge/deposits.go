@@ -71,6 +71,16 @@ func (ds *deposits) preview(ctx context.Context, s *chainState) error {
 	return err
 }
 
+// hold reads a deposit, unless it is held already.
+func (ds *deposits) hold(ctx context.Context, v *contract.View, number uint64) error {
+	if _, isHeld := ds.get(number); isHeld {
+		return nil
+	}
+	list, err := v.Deposits(ctx, number-1, number)
+	ds.add(list, false)
+	return err
+}
+
 // add takes the contract's records. What the ledger has done with a number stays.
 func (ds *deposits) add(list []contract.Deposit, isFinal bool) {
 	ds.mu.Lock()

@@ -159,10 +159,8 @@ func (p *program) review(ctx context.Context, s *chainState) (map[uint64]finding
 		if p.predatesRun(payment, s) {
 			continue
 		}
-		if _, isHeld := p.deposits.get(payment.Number); p.terms.IsRefund(payment.Number) && !isHeld && failure == nil {
-			var list []contract.Deposit
-			list, failure = s.latest.Deposits(ctx, payment.Number-1, payment.Number)
-			p.deposits.add(list, false)
+		if p.terms.IsRefund(payment.Number) && failure == nil {
+			failure = p.deposits.hold(ctx, s.latest, payment.Number)
 		}
 		v := p.judge(payment)
 		if v == unproved && denial.covers(payment, s) {

@@ -3,7 +3,6 @@ package bridge
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -74,22 +73,21 @@ func (s *chainState) posted() uint64 {
 // maxReceipts bounds the withdrawals that wait for a batch in memory. The rest wait on the ledger.
 const maxReceipts = 1 << 17
 
-// followReceipts proves the withdrawals that the next batches need, and those that the contract is about to pay.
+// followReceipts proves the withdrawals that the next batches need.
 func (p *program) followReceipts(ctx context.Context) error {
 	s := p.chain.Load()
 	if s == nil {
 		return nil
 	}
 	p.receipts.forget(s)
-	var failure error
 	if known := len(p.receipts.runFrom(s.posted(), maxReceipts)); known < maxReceipts {
 		proved, err := p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
 		for _, w := range proved {
 			p.receipts.put(w.Number, inBatch(w))
 		}
-		failure = err
+		return err
 	}
-	return errors.Join(failure, p.proveOrDeny(ctx, s))
+	return nil
 }
 
 // A denial is the validators' word that they have no withdrawal from some number on, given after a state that had it queued.
@@ -105,7 +103,12 @@ func (d *denial) covers(payment contract.Payment, s *chainState) bool {
 }
 
 // proveOrDeny asks twice for a queued withdrawal that is missing. In between it sees that the ledger is moving, and that it hears of that.
-func (p *program) proveOrDeny(ctx context.Context, s *chainState) error {
+// It has a loop of its own, since the guard may not have the time that it takes to ask every validator for the next withdrawal.
+func (p *program) proveOrDeny(ctx context.Context) error {
+	s := p.chain.Load()
+	if s == nil {
+		return nil
+	}
 	var denied *denial
 	defer func() { p.denial.Store(denied) }()
 	missing, err := p.proveUnpaid(ctx, p.ledger, s)

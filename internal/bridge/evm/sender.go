@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	resendEvery = 3 * time.Second
 	// maxBids bounds the offers that one urgent call makes against a transaction whose fees it cannot see.
 	maxBids = 10
+	// distinctFees bounds the wei that a queued call adds by lot to the most that it offers for gas. Otherwise two commands that
+	// make the same call at once would sign the same bytes, and each would take the one transaction for its own.
+	distinctFees = 1 << 24
 )
 
 var (
@@ -91,6 +95,9 @@ func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 	for bids := 1; ; bids++ {
 		if tx.fees, err = m.offer(&tx, rival); err != nil {
 			return nil, err
+		}
+		if !call.Urgent && s.IsRoutine == nil {
+			tx.maxFee += rand.Uint64N(distinctFees)
 		}
 		raw := tx.signed(s.Key)
 		hash := signature.Keccak(raw)
@@ -190,6 +197,7 @@ type Log struct {
 }
 
 // Await waits for the transaction to be mined, through any failures of the node, and sends it again if the node loses it.
+// It returns the receipt with ErrReverted too.
 func (s *Sent) Await(ctx context.Context) (*Receipt, error) {
 	var isNonceUsed bool
 	sentAt := time.Now()
@@ -198,7 +206,7 @@ func (s *Sent) Await(ctx context.Context) (*Receipt, error) {
 		switch err := s.node.Do(ctx, &r, "eth_getTransactionReceipt", s.Hash); {
 		case err != nil:
 		case r != nil && r.Status.Uint64() != 1:
-			return nil, fmt.Errorf("%w: transaction %v", ErrReverted, s.Hash)
+			return r, fmt.Errorf("%w: transaction %v", ErrReverted, s.Hash)
 		case r != nil:
 			return r, nil
 		case isNonceUsed:

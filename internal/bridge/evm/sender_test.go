@@ -81,3 +81,20 @@ func TestARateLimitIsNoRevert(t *testing.T) {
 	require.False(t, IsRevert(&Error{Code: limitExceeded, Message: "limit exceeded"}))
 	require.True(t, IsRevert(&Error{Code: 3, Message: "execution reverted"}))
 }
+
+func TestCommandsThatMakeTheSameCallSignDifferentTransactions(t *testing.T) {
+	node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		var request struct{ Method string }
+		if _ = json.NewDecoder(r.Body).Decode(&request); request.Method == "eth_getBlockByNumber" {
+			io.WriteString(w, `{"result":{"baseFeePerGas":"0x100"}}`)
+		} else {
+			io.WriteString(w, `{"result":"0x10"}`)
+		}
+	})
+	hashes := map[string]bool{}
+	for range 5 {
+		sent, _ := (&Sender{Node: node, Key: &signature.WalletKey{1}}).Submit(t.Context(), Call{})
+		hashes[sent.Hash.String()] = true
+	}
+	require.GreaterOrEqual(t, len(hashes), 4, "two may draw the same lot")
+}

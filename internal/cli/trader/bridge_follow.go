@@ -2,6 +2,7 @@ package trader
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,21 +56,21 @@ func (c *crossing) awaitFinal(ctx context.Context, sent *evm.Sent) (*evm.Receipt
 	return receipt, sent.Doubt(err)
 }
 
-// finalReceipt is a look at whether a transaction is in a final block.
+// finalReceipt is a look at whether a transaction is in a final block. Until then, even a revert can be undone.
 func (c *crossing) finalReceipt(ctx context.Context, sent *evm.Sent) (*evm.Receipt, error) {
 	final, err := c.contract.Node.Block(ctx, evm.Finalized)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := sent.Await(ctx)
-	if err != nil {
-		return nil, err
+	receipt, outcome := sent.Await(ctx)
+	if receipt == nil {
+		return nil, outcome
 	}
 	if number := receipt.Block.Uint64(); number <= final.Number.Uint64() {
 		// Behind a balancer, the receipt may come from a node that has yet to undo its block.
 		block, err := c.contract.Node.Block(ctx, evm.Tag(fmt.Sprintf("%#x", number)))
 		if err != nil || bytes.Equal(block.Hash, receipt.BlockHash) {
-			return receipt, err
+			return receipt, cmp.Or(err, outcome)
 		}
 	}
 	return nil, c.waitFor("block %d to be final", receipt.Block.Uint64())

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -42,11 +44,24 @@ func asSlip(err error) error {
 
 // isTradingKey reports whether an address is that of a key which the session's account has granted.
 func (s *session) isTradingKey(ctx context.Context, address unit.Address) (bool, error) {
-	holdings, err := s.client.Holdings(ctx, s.client.Account())
+	return s.hasGranted(ctx, s.client.Account(), address)
+}
+
+func (s *session) hasGranted(ctx context.Context, account, address unit.Address) (bool, error) {
+	holdings, err := s.client.Holdings(ctx, account)
 	if refusal.CodeOf(err) == refusal.UnknownAccount {
 		return false, nil
 	}
 	return slices.ContainsFunc(holdings.GetKeys(), func(k *halyardv1.Key) bool { return k.Address == address.String() }), err
+}
+
+// isInKeyFolder reports whether an address is that of one of the user's named keys, none of which is an Ethereum key.
+func isInKeyFolder(address unit.Address) bool {
+	files, _ := os.ReadDir(keysDir()) // no folder, no keys
+	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		key, err := loadKey(filepath.Join(keysDir(), file.Name()))
+		return err == nil && addressOf(key) == address
+	})
 }
 
 // checkBridgePayee refuses an address from which nobody could spend tokens on the bridge's chain.
@@ -66,8 +81,14 @@ func (s *session) checkBridgePayee(ctx context.Context, to unit.Address) error {
 		return fmt.Errorf("%w: %v is your own Halyard address: no Ethereum key could spend the tokens", usage.Err, to)
 	}
 	isKey, err := s.isTradingKey(ctx, to)
+	if err == nil && !isKey && owner != s.client.Account() {
+		isKey, err = s.hasGranted(ctx, owner, to)
+	}
 	if isKey {
 		return fmt.Errorf("%w: %v is one of this account's trading keys: give the address of a wallet", usage.Err, to)
+	}
+	if isInKeyFolder(to) {
+		return fmt.Errorf("%w: %v is one of your Halyard keys: give the address of a wallet", usage.Err, to)
 	}
 	return err
 }
