@@ -47,3 +47,6 @@ The three bugs that it found in the validator are in [bugs.md](bugs.md).
 Seed 15 with `-eip712` gave another trace in 2 runs of 200, and so once failed CI. Both traces kept every promise.
 It was the only one of CI's seeds to reach the memory limit of 3 GiB, which started a collection, and the logs parted near the end of the run, where that came.
 The limit is now 12 GiB. That seed then has no collection, and gave one trace in 150 runs. So did each of the two seeds in which a validator itself asks for a collection.
+
+That was luck. Once validators rebuilt a book from their own anchors, three of them asked for one at the same instant in seed 38, and went on in an order that real time decided: 28 runs of 500 had another trace.
+The builder now takes those two calls out. The check itself is unchanged.

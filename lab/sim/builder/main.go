@@ -99,7 +99,7 @@ func (s sources) makeSeeded(root string) error {
 	return errors.Join(
 		s.apply(filepath.Join(root, "src", "runtime"), runtimeEdits),
 		s.apply(filepath.Join(root, "src"), libraryEdits),
-		s.apply(".", slices.Concat(crewEdits, sizeEdits)),
+		s.apply(".", slices.Concat(crewEdits, sizeEdits, collectionEdits)),
 	)
 }
 

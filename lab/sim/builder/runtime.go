@@ -62,6 +62,13 @@ const (
 	notify   = "func Notify(c chan<- os.Signal, sig ...os.Signal) {\n"
 )
 
+// collectionEdits take out the collections for which a validator waits. Other goroutines run meanwhile,
+// for as long as the collection takes in real time.
+var collectionEdits = []edit{
+	{"internal/catchup/booksync/copyseeker.go", "runtime.GC()", "_ = runtime.GC"},
+	{"internal/orders/replica/checkpoint.go", "runtime.GC()", "_ = runtime.GC"},
+}
+
 // libraryEdits let the adversary run code that opens sockets and syncs files, CometBFT included,
 // on the simulated clock. Each adds a hook that does nothing until it is set.
 var libraryEdits = []edit{
