@@ -377,8 +377,10 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 842 | [With its cold store down, a node fetched and gave no receipts](bug-842-no-receipts-while-the-store-is-down.md) | fixed |
 | 843 | [Past 16,384 orders, an account's feeds freeze on a stale position](bug-843-frozen-account-feeds.md) | fixed |
 | 844 | [A validator that is a block behind denies a listed market for good](bug-844-market-denied.md) | fixed |
+| 845 | [The command exits with 1 after it removed an order, and with 0 for an order that was never placed](bug-845-exit-statuses-of-order.md) | fixed |
 | 846 | [`config.toml` is misread if a key comes again in another letter case](bug-846-key-in-another-case.md) | fixed |
 | 847 | [`halyard check` passed a home that cannot start](bug-847-check-passes-a-home-that-cannot-start.md) | fixed |
+| 848 | [`history --to DAY` leaves out that day](bug-848-history-leaves-out-the-last-day.md) | fixed |
 | 849 | [`userFillsByTime` ignores `reversed`](bug-849-reversed-is-ignored.md) | fixed |
 | 850 | [A settlement is called a liquidation](bug-850-settlement-called-a-liquidation.md) | fixed |
 | 851 | [A settled market still shows depth](bug-851-settled-depth.md) | fixed |
@@ -391,6 +393,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 863 | [Sessions that resume after a short gap never catch up](bug-863-resumed-sessions-never-catch-up.md) | fixed |
 | 864 | [One misconfigured bot stops another trader's cancels](bug-864-one-bot-shuts-out-cancels.md) | fixed |
 | 865 | [A slow cold store stops recent answers, and `halyard cancel`](bug-865-a-slow-store-stalls-recent-answers.md) | fixed |
+| 866 | [One large block stops a client on a slow link for good](bug-866-large-block-stops-a-slow-link.md) | fixed |
 | 867 | [One market order closes half of the sockets that keep pace](bug-867-one-sweep-closes-sockets.md) | fixed |
 | 868 | [A node could not start with an empty `data/archive`, or with damage in a store that is a mount](bug-868-stores-that-are-mounts.md) | fixed |
 | 869 | [One wrong bit in a volume kept a validator down](bug-869-one-bit-passes-for-a-later-release.md) | fixed |
@@ -398,6 +401,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 871 | [With blocks of 20 ms or less, a wiped validator never got a book](bug-871-no-book-at-the-fastest-blocks.md) | fixed |
 | 872 | [A candle feed is accepted and then silent](bug-872-silent-candle-feed.md) | fixed |
 | 873 | [A revoked trading key keeps its owner from quoting for an hour](bug-873-pause-outlives-its-key.md) | fixed |
+| 874 | [A market order in a decreed market panics](bug-874-market-order-in-decreed-market-panics.md) | fixed |
+| 875 | [A height from a query, passed to a stream, ends the bot's process](bug-875-bigint-height-ends-the-process.md) | fixed |
 | 876 | [A withdrawal of "all" is refused while money is withdrawable](bug-876-withdraw-all.md) | fixed |
 | 877 | [A bucket with Object Lock took no volume](bug-877-object-lock.md) | fixed |
 | 878 | [A TLS file with a byte order mark is refused, with a false reason](bug-878-tls-byte-order-mark.md) | fixed |
@@ -430,11 +435,14 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1002 | [After a fast clock is put right, an old cancel of all is signed again over later orders](bug-1002-cancel-all-signed-over-later-order.md) | fixed |
 | 1003 | [One lying validator makes an honest custodian lock the bridge](bug-1003-one-liar-makes-the-bridge-lock.md) | fixed |
 | 1004 | [A client never leaves a liar that blames the request](bug-1004-liar-that-blames-is-never-left.md) | fixed |
+| 1005 | [One update with a false height freezes an account's feed](bug-1005-false-height-freezes-a-feed.md) | fixed |
 | 1006 | [A bridge's command exits with 1 although its transaction is mined](bug-1006-mined-transaction-exits-1.md) | fixed |
+| 1007 | [At Ctrl-C the example desk keeps its quotes alive for 10 s, and exits without cancelling them](bug-1007-desk-leaves-its-quotes.md) | fixed |
 | 1008 | [A replacement that is lost and then overtaken leaves the old order open](bug-1008-lost-replacement-leaves-old-order.md) | fixed |
 | 1009 | [An observer keeps parents that have retired, and passes on no order or cancel](bug-1009-an-observer-keeps-retired-parents.md) | fixed |
 | 1010 | [One intact validator that missed a handover lets the rest of its set sign a second chain](bug-1010-witness-missed-the-handover.md) | **open** |
 | 1011 | [A rollback of every validator to young snapshots reverts fills](bug-1011-young-snapshots-of-all.md) | **open** |
+| 1012 | [The last copy of the book is refused if it needs a leaver's signature](bug-1012-last-copy-that-a-leaver-signed.md) | **open** |
 | 1020 | [The chain took over 10 s to resume from one surviving disk](bug-1020-a-slow-return-from-one-survivor.md) | fixed |
 | 1030 | [The bridge's commands believe a block that is not final](bug-1030-commands-believe-blocks-that-are-not-final.md) | fixed |
 | 1040 | [A stop that is replaced every few seconds never gets past its hold](bug-1040-hold-begins-again.md) | fixed |
@@ -462,3 +470,18 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1075 | [A node that is behind tells queries and streams that a decreed market does not exist](bug-1075-a-node-behind-denies-a-market.md) | fixed |
 | 1076 | [After a settlement, repeats of orders that filled are refused with `unknown_market`](bug-1076-a-repeat-after-a-settlement.md) | fixed |
 | 1090 | [Two equal requests to a wallet in one millisecond are one action](bug-1090-two-wallet-requests-one-envelope.md) | **open** |
+| 1091 | [A busy account cannot export a statement over a slow link](bug-1091-statement-fails-on-a-slow-link.md) | fixed |
+| 1092 | [`shrink` can read a size in another market's lots](bug-1092-shrink-reads-only-the-first-page.md) | fixed |
+| 1110 | [A reset under protocol 2 splits the root when protocol 3 begins](bug-1110-reset-splits-the-root-at-protocol-3.md) | fixed |
+| 1111 | [An order fills after its cancel if protocol 3's first block is a reset](bug-1111-reset-as-protocol-3-begins.md) | fixed |
+| 1135 | [A restarted observer with seeds showed its commit to nobody, and the chain forked beside it](bug-1135-seeded-observer-shows-no-commit.md) | fixed |
+| 1136 | [A retiring validator's go-ahead resumes the chain for only one block](bug-1136-leavers-go-ahead.md) | **open** |
+| 1141 | [A restart just before a payment is due locks the bridge](bug-1141-restart-locks-the-bridge.md) | fixed |
+| 1142 | [Two commands both report one deposit as theirs](bug-1142-two-commands-one-deposit.md) | fixed |
+| 1143 | [An EVM node that is a minute behind locks the bridge](bug-1143-trailing-node-locks-the-bridge.md) | fixed |
+| 1144 | [A contract deployed with too high a --paid never pays some withdrawals](bug-1144-paid-too-high.md) | **open** |
+| 1145 | [A command believes a revert that is not final](bug-1145-revert-believed-too-soon.md) | fixed |
+| 1146 | [The command withdraws to the trader's own trading key, across a subaccount](bug-1146-withdrawal-to-a-key-across-a-subaccount.md) | fixed |
+| 1147 | [The screen withdraws to the address of the trader's own subaccount](bug-1147-screen-pays-a-subaccount.md) | fixed |
+| 1152 | [After an outage, a pruning node answers `userFills` with an empty list](bug-1152-a-gap-empties-lists.md) | fixed |
+| 1153 | [What a mounted store has set aside breaks the manual's copy and restore](bug-1153-set-aside-data-breaks-copies.md) | fixed |

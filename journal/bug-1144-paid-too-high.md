@@ -7,6 +7,6 @@ It is what is left of bug 811, and the last release has it too.
 
 **Cause.** Only `bridge withdraw` and the screen compare the contract's last number with the ledger's. `bridge deploy` reads no ledger, and the other clients read no contract.
 
-**Fix to try.** Have `bridge deploy` prove withdrawal `--paid`, and the program report a contract that is ahead of the ledger. There was no time to try it.
+**Fix to try.** Have `bridge deploy` prove withdrawal `--paid`, and the program report a contract that is ahead of the ledger. It has not been tried.
 
 **Test.** `TestAWithdrawalWhoseNumberTheContractCountsAsPaidIsStillOwed` in lab/crossing is expected to fail.

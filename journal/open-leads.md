@@ -16,6 +16,19 @@ The project's own testers left these. None has been shown twice on real processe
 | | If a decreed market's name equals a renamed price symbol, a restart may leave every decreed market unpriced | By reading |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | | In a settlement's first empty blocks, `GetMarkets` says `settled` while `GetDepth` shows orders | Once |
+| | A shrink that overtakes a stop's replacement by a whole block ends both stops | Once |
+| | `decree show` calls a payout to an expired API wallet sendable, and validators refuse it. Bug 1067's fix left that | By reading |
+| The test of the fixes to signing | An observer beyond a handover shows a commit that rolled-back founders cannot check, and does not offer its proof of the seats | By reading |
+| | Later blocks in a copy of an archive alone, or in a cold store, stop neither a go-ahead nor a resumption | By reading |
+| The test of the fixes to the past | After `reclaim`, `ListOrders` gave 4 of 73 orders and named a gap | Once |
+| | `askHistory` in Hyperliquid's API can still wait for a slow store in an ordinary turn | By reading |
+| The test of the bridge's fixes | With the contract's `rehearse`, a brief pause of the token lets one claim return every withdrawal that has long waited for the cap | By reading |
+| | `mayClaim` ignores the backing, so a program that starts late may claim an unbacked payment before it locks | By reading |
+| | A program that starts seconds before a payment is due still locks if its first validators hang | By reading |
+| | `order send --decree` takes an order for done if a lock came between. `bridge deploy` does not wait for finality | By reading |
+| | The screen waits for ever if the wallet cancels the approval. Neither it nor the command knows another subaccount's trading keys | By reading |
+| The test of the fixes to cancels | A cancel that names an order signed over 10 s ahead may get the others in its envelope refused | By reading |
+| The fix of the clients | `halyard cancel ID` without its `--account` says "cancelled" while the order rests. A Go call with a deadline under 2 s never leaves a silent node | Once; by reading |
 | The test of a desk's work | `candleSnapshot` gives the latest 5,000 even with a `startTime` | By reading |
 | The fix of the guard | A deposit that a forged batch passes over goes unnoticed if no honest program runs before that batch is final | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |

@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -148,6 +149,21 @@ func TestTheLastCopyIsTakenThoughALeaverIsAmongItsSigners(t *testing.T) {
 			s.requireTrueBook()
 		})
 	}
+}
+
+// The anchor has only f+1 signatures, as one that was just fetched has, and one of them is the leaver's.
+func TestTheLastCopyIsTakenThoughALeaverSignedIt(t *testing.T) {
+	if knownbug.Open(t, 1012, "it consents to a reset, though the true book is on offer") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s, trueBook, _ := newSiegeAfterRetirement(t, stalledAfter)
+		s.offer(0, s.copyOf(trueBook, nil, nil, nil))
+		took := s.run()
+		require.True(t, s.hasBook(), "it consents to a reset, though the true book is on offer")
+		require.Less(t, took, noBooksWait+longestTry(1))
+		s.requireTrueBook()
+	})
 }
 
 func TestRetiredKeysCannotBlockAReset(t *testing.T) {
