@@ -78,3 +78,20 @@ func TestAWriterStopsIfAnotherHasReplacedItsRecord(t *testing.T) {
 		t.Errorf("the record has gone back to %+v", last)
 	}
 }
+
+func TestAnUpgradeAfterGoingBackKeepsTheRecord(t *testing.T) {
+	path, _ := twoHomes(t)
+	check(t, voteAt(use(t, path, Node), 5))
+	check(t, voteAt(open(t, path), 6))
+	check(t, use(t, path, Node).Loss)
+}
+
+func TestGoingBackDoesNotRedeemARecordThatAMoveLeftBehind(t *testing.T) {
+	old, moved := twoHomes(t)
+	check(t, voteAt(use(t, old, Node), 5))
+	check(t, voteAt(use(t, moved, Node), 9))
+	check(t, voteAt(open(t, old), 6))
+	if loss := use(t, old, Node).Loss; loss != errRolledBack {
+		t.Errorf("the loss is %v", loss)
+	}
+}

@@ -29,7 +29,7 @@ const RuntimeDirVariable = "HALYARD_RUNTIME_DIR"
 
 const (
 	sharedMemory = "/dev/shm"
-	// markBytes has room for the boot and two digests.
+	// markBytes has room for the boot, a step and two digests.
 	markBytes = 256
 	// vouchedWord is in a mark that rests on an operator's word, and not on a write.
 	vouchedWord = "vouched"
@@ -122,9 +122,9 @@ func markOf(record string) (mark, error) {
 }
 
 // setMarks sets the folder's mark, and the key's once that is known.
-func (f *File) setMarks(digests ...string) error {
+func (f *File) setMarks(last Step, digests ...string) error {
 	if f.keyMark != "" {
-		if err := f.keyMark.set(digests...); err != nil {
+		if err := f.setKeyMark(last, digests...); err != nil {
 			return err
 		}
 	}
