@@ -72,12 +72,14 @@ func (n *node) findSeat(ctx context.Context) (err error) {
 // awaitSeatsOf waits until the validators of a ledger's next blocks are proved. They are unless it has lost its seatsFile.
 func (n *node) awaitSeatsOf(ctx context.Context, head voter.Head) error {
 	areProved := func() bool { return n.seats.Knows(head.State.Charters(), head.Height+2) }
-	if areProved() {
-		return nil
+	if !areProved() {
+		n.Logger.Warn("the ledger has changes of validators that nothing here proves: asking the peers, or copy another node's file",
+			"file", dataFolder(n.Dir).path(archiveDir, seatsFile))
+		if err := n.enquireUntil(ctx, areProved); err != nil {
+			return err
+		}
 	}
-	n.Logger.Warn("the ledger has changes of validators that nothing here proves: asking the peers, or copy another node's file",
-		"file", dataFolder(n.Dir).path(archiveDir, seatsFile))
-	return n.enquireUntil(ctx, areProved)
+	return n.seats.Cover(head.State.Charters(), head.Height)
 }
 
 func (n *node) enquireUntil(ctx context.Context, isDone func() bool) error {

@@ -75,8 +75,8 @@ type Config struct {
 	Charters func() charter.History
 	// Ancestry, if set, has the last word on the blocks that retired keys could have signed.
 	Ancestry Ancestry
-	// LastHandover, if set, returns the block of the newest handover that is known, or 0.
-	LastHandover func() (height unit.Height, hash []byte)
+	// LastDecided, if set, returns the newest block in the proof of the seats, or 0.
+	LastDecided func() (height unit.Height, hash []byte)
 	// WasBrieflyAway, if set, is asked for signguard.Guard.SetBrieflyAway.
 	WasBrieflyAway func() bool
 	contacts       *contacts

@@ -42,8 +42,8 @@ func (p *statusPoll) show(height int64, hash []byte) {
 // reviewSeats needs p.mu.
 func (p *statusPoll) reviewSeats() {
 	p.guard.EndAt(p.seating.until(p.firstOpen))
-	if p.lastHandover != nil {
-		height, hash := p.lastHandover()
+	if p.lastDecided != nil {
+		height, hash := p.lastDecided()
 		p.guard.Prove(int64(height), hash)
 		p.status.Prove(int64(height))
 	}

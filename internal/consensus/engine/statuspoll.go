@@ -47,7 +47,7 @@ type statusPoll struct {
 	lacksPast func() bool
 
 	// These are those of Config.
-	lastHandover   func() (unit.Height, []byte)
+	lastDecided    func() (unit.Height, []byte)
 	wasBrieflyAway func() bool
 
 	onRecord signrecord.Record // what was last given to learn; only review uses it
@@ -121,7 +121,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		status:    signguard.NewSyncStatus(powers, applied).AtPace(cfg.Pace),
 		peers:     make([]polledPeer, powers.Validators()),
 	}
-	p.lastHandover, p.wasBrieflyAway = cfg.LastHandover, cfg.WasBrieflyAway
+	p.lastDecided, p.wasBrieflyAway = cfg.LastDecided, cfg.WasBrieflyAway
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
 	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted}
 	p.status.SetDisk(p.guard.Disk())

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -36,9 +37,11 @@ var ErrFalse = errors.New("the validators are not proved")
 // A Record only grows. It is safe for concurrent use.
 type Record struct {
 	genesis   *genesis.Genesis
-	paths     []string
+	path      string
 	handovers *handover.History
 	charters  *watch.Value[charter.History]
+	decided   atomic.Pointer[decidedBlock]
+	archived  *Record // see Add
 
 	mu     sync.Mutex
 	proof  proof
@@ -51,7 +54,7 @@ type Record struct {
 // Open reads the file at path, which need not exist. A damaged one counts as none, since peers can replace it.
 func Open(path string, g *genesis.Genesis, logger *slog.Logger) (*Record, error) {
 	r := newRecord(g)
-	return r, r.Add(path, logger)
+	return r, r.load(path, logger)
 }
 
 func newRecord(g *genesis.Genesis) *Record {
@@ -61,9 +64,25 @@ func newRecord(g *genesis.Genesis) *Record {
 // Check returns nil if the contents of a file prove themselves.
 func Check(saved []byte, g *genesis.Genesis) error { return newRecord(g).Learn(saved) }
 
-// Add reads one more file as Open does, and has the Record kept there too. It must come before any other use of r.
-func (r *Record) Add(path string, logger *slog.Logger) error {
-	r.paths = append(r.paths, path)
+// Add reads a second file as Open does, and has the Record kept there. It must come before any other use of r.
+// The first file then follows the ledger alone, so that it never gains the proof of blocks which may yet be given up.
+func (r *Record) Add(path string, logger *slog.Logger) (err error) {
+	if r.archived, err = Open(r.path, r.genesis, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	return r.load(path, logger)
+}
+
+// Cover gives the first file the whole proof, if it lacks a handover that the ledger after that block has passed.
+func (r *Record) Cover(charters charter.History, height unit.Height) error {
+	if r.archived == nil || r.archived.Reached() >= charters.SeatedFrom(height+1) {
+		return nil
+	}
+	return r.archived.Learn(r.Answer(r.archived.Question()))
+}
+
+func (r *Record) load(path string, logger *slog.Logger) error {
+	r.path = path
 	saved, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -78,6 +97,11 @@ func (r *Record) Add(path string, logger *slog.Logger) error {
 
 // Keep saves the Record now and whenever it grows. Until then nothing is written, so its folder need not exist.
 func (r *Record) Keep() error {
+	if r.archived != nil {
+		if err := r.archived.Keep(); err != nil {
+			return err
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isKept = true
@@ -88,13 +112,7 @@ func (r *Record) save(p *proof) error {
 	if !r.isKept || p.progress() == 0 {
 		return nil
 	}
-	encoded := p.Append(nil)
-	for _, path := range r.paths {
-		if err := durable.WriteFile(path, encoded, 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
+	return durable.WriteFile(r.path, p.Append(nil), 0o644)
 }
 
 // Charters has every known change of seats. It may lack later charters that change none.
@@ -112,14 +130,33 @@ func (r *Record) Handovers() *handover.History { return r.handovers }
 // Reached is the first height of the newest validators that are known to have taken over.
 func (r *Record) Reached() unit.Height { return r.handovers.Newest().First }
 
-// LastHandover returns the block with which they took over, or 0 if they are the founders.
-func (r *Record) LastHandover() (height unit.Height, hash []byte) {
-	if r.handovers.Len() == 0 {
-		return 0, nil
+// LastDecided returns the newest block that the proof shows to be decided, or 0 if it shows none.
+func (r *Record) LastDecided() (height unit.Height, hash []byte) {
+	if last := r.decided.Load(); last != nil {
+		return last.height, last.hash
 	}
-	height = r.Reached() - 1
-	header := r.handovers.LastHeader(height)
-	return height, header.Hash()
+	return 0, nil
+}
+
+type decidedBlock struct {
+	height unit.Height
+	hash   []byte
+}
+
+// hold makes p the proof, and announces that. It needs the lock.
+func (r *Record) hold(p *proof) error {
+	newest := p.SignedHeader
+	if len(p.Handovers) >= p.seatings() {
+		newest = p.Handovers[len(p.Handovers)-1].SignedHeader
+	}
+	header, err := handover.ParseHeader(r.genesis.ChainID, newest)
+	if err != nil {
+		return err
+	}
+	r.proof = *p
+	r.decided.Store(&decidedBlock{unit.Height(header.Height), header.Hash()})
+	r.charters.Store(r.Charters())
+	return nil
 }
 
 // Sitting lists every known seat, with its power after the block at head, or after a later one if that is known to have been decided.
@@ -189,9 +226,7 @@ func (r *Record) learn(offered *proof) error {
 	if err := r.handovers.Add(offered.Handovers...); err != nil {
 		return fmt.Errorf("%w: %w", ErrFalse, err)
 	}
-	r.proof = *offered
-	r.charters.Store(r.Charters())
-	return nil
+	return r.hold(offered)
 }
 
 // agree reports whether one history begins with the other, as far as decrees go.
@@ -215,12 +250,27 @@ type Ledger interface {
 
 // Applied follows each block, and gives its signed header and the ledgers before and after it.
 func (r *Record) Applied(height unit.Height, signedHeader []byte, before, after Ledger) error {
+	if r.archived != nil {
+		if err := r.archived.apply(height, signedHeader, before, after); err != nil {
+			return err
+		}
+	}
+	if err := r.apply(height, signedHeader, before, after); err != nil {
+		return err
+	}
+	return r.Cover(after.Charters(), height)
+}
+
+func (r *Record) apply(height unit.Height, signedHeader []byte, before, after Ledger) error {
 	charters := after.Charters()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if decided, _ := r.LastDecided(); height >= decided && len(charters.Seatings()) < r.proof.seatings() {
+		return fmt.Errorf("%s has a change of validators that this chain never decreed: if block %d was given up, remove that file", r.path, decided)
+	}
 	if charters.Last() == charter.OfUpgrade {
 		return nil
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.adopt(charters)
 
 	// A node that has jumped over a handover can add nothing, until a peer has given it that one.
@@ -241,7 +291,8 @@ func (r *Record) Applied(height unit.Height, signedHeader []byte, before, after 
 	if p.progress() == r.proof.progress() {
 		return nil
 	}
-	r.proof = p
-	r.charters.Store(r.Charters())
+	if err := r.hold(&p); err != nil {
+		return err
+	}
 	return r.save(&p)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
@@ -51,9 +52,14 @@ func (c chain) council(height unit.Height) (keys handovertest.Council) {
 // follow gives a new Record the blocks up to a height that bear on seats.
 func (c chain) follow(t *testing.T, to unit.Height) *Record {
 	r := c.open(t, filepath.Join(t.TempDir(), "seats"))
+	c.feed(t, r, 0, to)
+	return r
+}
+
+func (c chain) feed(t *testing.T, r *Record, after, to unit.Height) {
 	for _, n := range c.Seatings() {
 		for _, before := range []unit.Height{10, 9, 1, 0} {
-			if height := c.History[n].Height - before; height <= to {
+			if height := c.History[n].Height - before; after < height && height <= to {
 				parent := c.ledgerAfter(height - 1)
 				root := parent.ProveCharters().Root()
 				header := cmt.Header{ChainID: testkit.ChainID, Height: int64(height), Time: testkit.Start, AppHash: root[:]}
@@ -61,7 +67,6 @@ func (c chain) follow(t *testing.T, to unit.Height) *Record {
 			}
 		}
 	}
-	return r
 }
 
 func (c chain) open(t *testing.T, path string) *Record {
@@ -80,7 +85,7 @@ func TestANodeLearnsFromAnyPeerThatIsFurtherOnAndKeepsIt(t *testing.T) {
 			require.NoError(t, r.Learn(peer.Answer(r.Question())))
 			require.Empty(t, peer.Answer(r.Question()))
 
-			r = c.open(t, r.paths[0])
+			r = c.open(t, r.path)
 			require.Equal(t, c.SeatsAt(peers+1), r.Sitting(own))
 			require.Equal(t, handovers, r.Handovers().Len())
 			require.Equal(t, handovers < 4, r.Lacks(400))
@@ -112,7 +117,7 @@ func TestAFalseAnswerChangesNothing(t *testing.T) {
 		require.ErrorIs(t, r.Learn(p.Append(nil)), ErrFalse, name)
 		require.Empty(t, r.Charters().Seatings(), name)
 		require.Zero(t, r.Handovers().Len(), name)
-		require.NoFileExists(t, r.paths[0], name)
+		require.NoFileExists(t, r.path, name)
 	}
 }
 
@@ -123,7 +128,7 @@ func TestRetiredKeysCannotFoolANodeThatHasSeenThemRetire(t *testing.T) {
 	}
 	r := honest.follow(t, 200)
 	require.ErrorIs(t, r.Learn(forged.follow(t, 5000).Answer(r.Question())), ErrFalse)
-	require.Equal(t, honest.SeatsAt(5000), honest.open(t, r.paths[0]).Sitting(5000))
+	require.Equal(t, honest.SeatsAt(5000), honest.open(t, r.path).Sitting(5000))
 }
 
 // The answer has true news, so it is taken. But the node traces old blocks from its newest handover, and serves them all.
@@ -138,7 +143,7 @@ func TestRetiredKeysCannotSwapAHandoverThatANodeHolds(t *testing.T) {
 	}
 	err = r.Learn(p.Append(nil))
 
-	restarted, peer := c.open(t, r.paths[0]), c.follow(t, 0)
+	restarted, peer := c.open(t, r.path), c.follow(t, 0)
 	require.NoError(t, peer.Learn(r.Answer(peer.Question())))
 	for _, node := range []*Record{r, restarted, peer} {
 		require.Equal(t, held, node.Handovers().From(0))
@@ -149,7 +154,53 @@ func TestRetiredKeysCannotSwapAHandoverThatANodeHolds(t *testing.T) {
 
 func TestADamagedFileCountsAsNone(t *testing.T) {
 	c := founded(1)
-	path := c.follow(t, 100).paths[0]
+	path := c.follow(t, 100).path
 	require.NoError(t, os.Truncate(path, 500))
 	require.Empty(t, c.open(t, path).Charters().Seatings())
+}
+
+// restored has an archive and a backup that were made at those heights.
+func (c chain) restored(t *testing.T, archive, backup unit.Height) (r *Record, inArchive string) {
+	inArchive, quiet := c.follow(t, archive).path, slog.New(slog.DiscardHandler)
+	r, err := Open(inArchive, c.Terms(charter.OfGenesis), quiet)
+	require.NoError(t, err)
+	require.NoError(t, r.Add(c.follow(t, backup).path, quiet))
+	require.NoError(t, r.Keep())
+	return r, inArchive
+}
+
+func TestTheProofOfAPendingChangeShowsADecidedBlock(t *testing.T) {
+	for backup, want := range map[unit.Height]unit.Height{50: 0, 95: 91, 150: 99, 195: 191, 250: 199} {
+		r, _ := founded(2).restored(t, 0, backup)
+		decided, _ := r.LastDecided()
+		require.Equal(t, want, decided)
+	}
+}
+
+func TestTheArchivesFileFollowsItsLedger(t *testing.T) {
+	c := founded(4)
+	r, inArchive := c.restored(t, 150, 450)
+	require.NoError(t, r.Cover(c.ledgerAfter(150).History, 150))
+	require.Len(t, c.open(t, inArchive).Charters().Seatings(), 1)
+	c.feed(t, r, 150, 250)
+	require.Len(t, c.open(t, inArchive).Charters().Seatings(), 2)
+	require.Equal(t, 2, c.open(t, inArchive).Handovers().Len())
+	c.feed(t, r, 399, 450) // It has jumped.
+	require.Equal(t, 4, c.open(t, inArchive).Handovers().Len())
+}
+
+func TestAChangeThatWasGivenUpIsNeverMade(t *testing.T) {
+	r, _ := founded(1).restored(t, 0, 95)
+	require.NoError(t, r.Applied(89, nil, founded(0), founded(0)))
+	require.ErrorContains(t, r.Applied(91, nil, founded(0), founded(0)), r.path)
+}
+
+func TestABackupWithAChangeThatWasGivenUpStillRestores(t *testing.T) {
+	if knownbug.Open(t, 1134, "this chain never decreed") {
+		return
+	}
+	r, _ := founded(1).restored(t, 0, 150)
+	wentOn := founded(0)
+	require.NoError(t, r.Applied(150, nil, wentOn, wentOn))
+	require.Equal(t, wentOn.SeatsAt(151), r.Sitting(150))
 }
