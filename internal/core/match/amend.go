@@ -71,8 +71,38 @@ func (r *canceller) arrivesWithFixedSize(t *trader, id unit.ID) bool {
 	if i, isListed := t.desk.replacing[subject{t, id}]; isListed {
 		return hasFixedSize(&t.desk.placements[i].order)
 	}
-	o := r.arrivalsAt(t.desk).byID[subject{t, id}]
-	return o != nil && id <= r.newest && hasFixedSize(o)
+	a, isArriving := r.arrivalsAt(t.desk).byID[subject{t, id}]
+	return isArriving && id <= r.newest && (hasFixedSize(a.order) || r.succeedsEntry(t, a))
+}
+
+// succeedsEntry reports whether an order that is yet to be listed will take the place of a bracket's entry. It may do
+// so through other replacements of this block. One envelope's worth of those is followed, since they may form a ring.
+func (r *canceller) succeedsEntry(t *trader, a inboxOrder) bool {
+	heir := placement{trader: t, order: *a.order}
+	for range envelope.MaxActions {
+		target := a.order.Replaces
+		if name, byName := a.in.ReplacedName(a.index); byName {
+			target = t.desk.lastNamed[naming{t, name}]
+		}
+		if h := t.firstReplacedBy(a.in, a.index); h != 0 {
+			r.inheritFrom(&heir, h)
+			break
+		}
+		if _, isListed := t.desk.replacing[subject{t, target}]; isListed {
+			r.inherit(&heir, target)
+			break
+		}
+		a = r.arrivalsAt(t.desk).byID[subject{t, target}]
+		if a.order == nil || !passesOnEntry(a.order, &heir.order) {
+			break
+		}
+	}
+	return heir.order.Link == envelope.Entry
+}
+
+// passesOnEntry reports whether a replacement would inherit any entry's place that its own heir fits.
+func passesOnEntry(o, heir *envelope.Order) bool {
+	return o.Link == envelope.Unlinked && !o.ReduceOnly && o.Market == heir.Market && o.Side == heir.Side
 }
 
 func (r *canceller) holdSize(t *trader, id unit.ID, size unit.Lots) {
@@ -159,7 +189,7 @@ func (r *canceller) leftOf(t *trader, id unit.ID) (left unit.Lots, isKnown bool)
 		listed := &t.desk.placements[i]
 		return r.heldSize(t, id, listed.order.Size-listed.surplus), true
 	}
-	if o := r.arrivalsAt(t.desk).byID[subject{t, id}]; o != nil && o.Replaces == 0 && r.ids.pastClaim(t, id) == granted {
+	if o := r.arrivalsAt(t.desk).byID[subject{t, id}].order; o != nil && o.Replaces == 0 && r.ids.pastClaim(t, id) == granted {
 		return r.heldSize(t, id, o.Size), true
 	}
 	return 0, false

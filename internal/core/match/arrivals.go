@@ -10,7 +10,7 @@ import (
 
 // arrivals is an index of the orders in a desk's inbox.
 type arrivals struct {
-	byID map[subject]*envelope.Order
+	byID map[subject]inboxOrder
 	// byName has the highest ID under each client ID, of the orders that replace none and are in no bracket.
 	byName map[naming]inboxOrder
 }
@@ -20,12 +20,13 @@ type inboxOrder struct {
 	in    *envelope.Envelope
 	id    unit.ID
 	order *envelope.Order
+	index int // among the envelope's actions
 }
 
 // arrivalsAt returns a desk's index. Few blocks need it, so it is built at the first question.
 func (r *canceller) arrivalsAt(d *desk) *arrivals {
 	if d.arrivals == nil {
-		d.arrivals = &arrivals{byID: map[subject]*envelope.Order{}, byName: map[naming]inboxOrder{}}
+		d.arrivals = &arrivals{byID: map[subject]inboxOrder{}, byName: map[naming]inboxOrder{}}
 		for _, e := range d.inbox {
 			if sender := r.sender(e.Envelope); sender != nil && !e.CancelsOnly {
 				d.arrivals.add(sender, e.Envelope)
@@ -42,18 +43,18 @@ func (a *arrivals) add(sender *trader, e *envelope.Envelope) {
 			continue
 		}
 		id, o := e.ID(i), &e.Actions[i].Order
-		a.byID[subject{sender, id}] = o
+		a.byID[subject{sender, id}] = inboxOrder{e, id, o, i}
 		standsAlone := !modifies && o.Replaces == 0 && o.Link == envelope.Unlinked
 		name := naming{sender, o.ClientID}
 		if standsAlone && o.ClientID != (unit.ClientID{}) && id > a.byName[name].id {
-			a.byName[name] = inboxOrder{e, id, o}
+			a.byName[name] = inboxOrder{e, id, o, i}
 		}
 	}
 }
 
 // isInBlock reports whether the block has an order of t's with that ID, before or after the cancel that asks.
 func (r *canceller) isInBlock(t *trader, id unit.ID) bool {
-	return r.arrivalsAt(t.desk).byID[subject{t, id}] != nil
+	return r.arrivalsAt(t.desk).byID[subject{t, id}].order != nil
 }
 
 // endsArrivingOrder reports whether a cancel of the orders with that client ID, below limit, is what will end one of this block.

@@ -4,6 +4,7 @@ package decrees
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -173,6 +174,29 @@ func TestAShrinkThatIsDoneHoldsAnOrderThatCannotBeShrunk(t *testing.T) {
 			e := c.sign("ana", shrink(prompt.Nonce, 5))
 			corrected(c, "a shrink in its order's block", c.lastOutcome(c.commit(e, prompt), e).Status, block.Done, block.Refused)
 		})
+	}
+}
+
+func TestAShrinkAheadOfAnEntrysReplacementLeavesItsBracket(t *testing.T) {
+	entry, exit := order(0, unit.Buy, 10, start), stop(0, unit.Sell, start/2, start/2)
+	entry.Order.Link, exit.Order.Link, exit.Order.ReduceOnly = envelope.Entry, envelope.EntryExit, true
+	for _, replacements := range []int{1, 2} {
+		for place := range replacements {
+			inBothProtocols(t, governed(1), func(c *chain) {
+				last := c.sign("ana", entry, exit)
+				c.commit(last)
+				var moves []*envelope.Envelope
+				for range replacements {
+					move := order(0, unit.Buy, 10, start-100)
+					move.Order.Replaces = last.Nonce
+					last = c.sign("ana", move)
+					moves = append(moves, last)
+				}
+				e := c.sign("ana", shrink(last.Nonce, 5))
+				corrected(c, "the shrink", c.lastOutcome(c.commit(slices.Insert(moves, place, e)...), e).Status, block.Done, block.Refused)
+				equal(c, "the number of open orders", len(c.matcher.OpenOrders(testkit.Address("ana"))), 2)
+			})
+		}
 	}
 }
 
